@@ -1,0 +1,72 @@
+//! References to snapshots in the object store.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Incarnation, SessionId, TemplateName, VmId};
+
+/// Identifies one capture within a session. A later capture compares greater, and no two writers
+/// share an id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SnapshotId {
+    /// The captured VM.
+    pub vm: VmId,
+    /// The host agent start that captured it.
+    pub incarnation: Incarnation,
+    /// Number of the capture within `vm` and `incarnation`.
+    pub sequence: u64,
+}
+
+impl fmt::Display for SnapshotId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{}-{}", self.vm, self.incarnation, self.sequence)
+    }
+}
+
+/// The writer of a snapshot. With the cluster id it determines the keys of the written objects.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum SnapshotOrigin {
+    /// A capture of a session's VM.
+    Session {
+        /// The captured session.
+        session: SessionId,
+        /// The capture.
+        id: SnapshotId,
+    },
+    /// An upload of a base image.
+    Template {
+        /// The template's name.
+        name: TemplateName,
+        /// Random number that separates concurrent uploads of one name.
+        upload_id: u64,
+    },
+}
+
+/// What a reader needs to fetch a manifest and verify it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ManifestDigest {
+    /// Length of the manifest in bytes.
+    pub length: u64,
+    /// BLAKE3 hash of the manifest.
+    pub hash: [u8; 32],
+}
+
+/// A snapshot that is completely stored. An empty host can restore it from this alone.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SnapshotRef {
+    /// Who wrote the snapshot.
+    pub origin: SnapshotOrigin,
+    /// The snapshot's manifest.
+    pub manifest: ManifestDigest,
+}
+
+impl SnapshotRef {
+    /// Returns the id of a session's snapshot, or `None` for a template.
+    pub fn snapshot_id(&self) -> Option<SnapshotId> {
+        match self.origin {
+            SnapshotOrigin::Session { id, .. } => Some(id),
+            SnapshotOrigin::Template { .. } => None,
+        }
+    }
+}

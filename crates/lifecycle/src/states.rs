@@ -1,0 +1,79 @@
+//! The states that the API reports.
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! define_states {
+    ($(
+        $(#[$doc:meta])* $name:ident { $($(#[$variant_doc:meta])* $variant:ident = $text:literal,)* }
+    )*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub enum $name {
+            $($(#[$variant_doc])* #[serde(rename = $text)] $variant,)*
+        }
+
+        impl $name {
+            /// Every value.
+            pub const ALL: &[Self] = &[$(Self::$variant),*];
+
+            /// Returns the value's name in the API.
+            pub fn as_str(self) -> &'static str {
+                match self {
+                    $(Self::$variant => $text,)*
+                }
+            }
+        }
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                formatter.pad(self.as_str())
+            }
+        }
+    )*};
+}
+
+define_states! {
+    /// State of a session.
+    SessionState {
+        /// A host is restoring a VM, which does not run yet.
+        Resuming = "resuming",
+        /// A VM serves the current binding.
+        Active = "active",
+        /// The VM is being saved and is kept until its snapshot is recorded.
+        Evicting = "evicting",
+        /// The session is a saved snapshot.
+        Idle = "idle",
+        /// The lease of the VM's host has expired. The VM is frozen and kept.
+        Unreachable = "unreachable",
+        /// The session cannot be resumed.
+        Dead = "dead",
+    }
+
+    /// Why a session is dead.
+    DeadReason {
+        /// A client deleted it.
+        Deleted = "deleted",
+        /// Its saved snapshot is corrupt or missing, and no VM can rewrite it.
+        SnapshotCorrupt = "snapshot_corrupt",
+        /// Its VM exited before the first save.
+        VmExited = "vm_exited",
+        /// Its host was lost before the first save. The session revives if the host returns.
+        HostLost = "host_lost",
+    }
+
+    /// State of a host.
+    HostState {
+        /// Accepts new VMs.
+        Ready = "ready",
+        /// Evicts its VMs and accepts none.
+        Draining = "draining",
+        /// All of its VMs are saved and destroyed.
+        Drained = "drained",
+        /// Silent for `suspect_timeout`. Its VMs keep serving, and it accepts none.
+        Suspect = "suspect",
+        /// Its lease has expired and its VMs are frozen.
+        Expired = "expired",
+        /// Silent for `host_lost_timeout`, or confirmed lost by an operator.
+        Lost = "lost",
+    }
+}

@@ -1,0 +1,241 @@
+//! Bodies and query strings of the coordinator's HTTP API.
+
+use std::collections::BTreeMap;
+
+use sandplane_lifecycle::{
+    ClusterId, DeadReason, Epoch, Generation, HostId, HostState, Incarnation, SessionId,
+    SessionState, TemplateName,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::Token;
+
+/// A session.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Session {
+    /// The session's id.
+    #[schema(value_type = String)]
+    pub id: SessionId,
+    /// `resuming`, `active`, `evicting`, `idle`, `unreachable` or `dead`.
+    #[schema(value_type = String)]
+    pub state: SessionState,
+    /// Version of the binding.
+    #[schema(value_type = u64)]
+    pub epoch: Epoch,
+    /// Where to send guest requests. Set while `active`.
+    pub binding: Option<Binding>,
+    /// The newest saved snapshot.
+    pub saved_snapshot: Option<SavedSnapshot>,
+    /// Whether a resume could lose acknowledged writes and needs `allow_rollback`.
+    pub rollback_required: bool,
+    /// Number of resumes that accepted a rollback.
+    pub rollback_count: u64,
+    /// `deleted`, `snapshot_corrupt`, `vm_exited` or `host_lost`. Set while `dead`.
+    #[schema(value_type = Option<String>)]
+    pub dead_reason: Option<DeadReason>,
+    /// The host that holds or restores the session's VM.
+    #[schema(value_type = Option<String>)]
+    pub host: Option<HostId>,
+    /// The base image.
+    #[schema(value_type = Option<String>)]
+    pub template: Option<TemplateName>,
+    /// Size of the guest's memory.
+    pub memory_bytes: u64,
+    /// Size of the guest's disk.
+    pub disk_bytes: u64,
+    /// The client's labels.
+    pub metadata: BTreeMap<String, String>,
+}
+
+/// The address of an active session's guest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Binding {
+    /// The host that runs the VM.
+    #[schema(value_type = String)]
+    pub host: HostId,
+    /// Base URL of guest requests, without a trailing slash.
+    pub url: String,
+    /// Bearer token of guest requests, valid for this session and epoch.
+    #[schema(value_type = String)]
+    pub token: Token,
+}
+
+/// A snapshot that is stored and recorded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SavedSnapshot {
+    /// Unique within the session.
+    pub id: String,
+    /// When it was recorded, in RFC 3339 format.
+    #[schema(value_type = String, format = DateTime)]
+    pub saved_at: jiff::Timestamp,
+}
+
+/// Body of `POST /v1/sessions`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateSession {
+    /// 1 to 128 ASCII letters, digits, `-`, `_` or `.`, starting with a letter or digit.
+    #[schema(value_type = String)]
+    pub id: SessionId,
+    /// The base image. Default: all zeros.
+    #[schema(value_type = Option<String>)]
+    pub template: Option<TemplateName>,
+    /// A multiple of 4,096. Default: the template's, or 2 GiB.
+    pub memory_bytes: Option<u64>,
+    /// A multiple of 4,096. Default: the template's, or 10 GiB.
+    pub disk_bytes: Option<u64>,
+    /// Labels of at most 4,096 bytes in total.
+    pub metadata: Option<BTreeMap<String, String>>,
+}
+
+impl CreateSession {
+    /// Returns a request for session `id` with every default.
+    pub fn new(id: SessionId) -> Self {
+        Self { id, template: None, memory_bytes: None, disk_bytes: None, metadata: None }
+    }
+}
+
+/// Body of `POST /v1/sessions/{id}/resume`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ResumeSession {
+    /// Accepts the loss of writes since the saved snapshot. Needs `epoch`.
+    #[serde(default)]
+    pub allow_rollback: bool,
+    /// The expected epoch.
+    #[schema(value_type = Option<u64>)]
+    pub epoch: Option<Epoch>,
+    /// Pins the placement of an `idle` session.
+    #[schema(value_type = Option<String>)]
+    pub host: Option<HostId>,
+}
+
+/// Body of evict and checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExpectedEpoch {
+    /// The expected epoch.
+    #[schema(value_type = u64)]
+    pub epoch: Epoch,
+}
+
+/// Query of `DELETE /v1/sessions/{id}`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DeleteSession {
+    /// The expected epoch.
+    #[param(value_type = Option<u64>)]
+    pub epoch: Option<Epoch>,
+}
+
+/// Query of `GET /v1/sessions`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ListSessions {
+    /// Lists only sessions in this state.
+    #[param(value_type = Option<String>)]
+    pub state: Option<SessionState>,
+    /// Lists only sessions on this host.
+    #[param(value_type = Option<String>)]
+    pub host: Option<HostId>,
+    /// Page size from 1 to 1,000. Default: 100.
+    pub limit: Option<u32>,
+    /// `next_cursor` of the previous page.
+    #[param(value_type = Option<String>)]
+    pub cursor: Option<SessionId>,
+}
+
+/// One page of sessions, in ascending order of id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SessionList {
+    /// The sessions of this page.
+    pub sessions: Vec<Session>,
+    /// Continues the listing; null on the last page.
+    #[schema(value_type = Option<String>)]
+    pub next_cursor: Option<SessionId>,
+}
+
+/// A host.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Host {
+    /// The host's id.
+    #[schema(value_type = String)]
+    pub id: HostId,
+    /// Rises with every start of the host agent.
+    #[schema(value_type = u64)]
+    pub incarnation: Incarnation,
+    /// Rises with every drain and undrain.
+    #[schema(value_type = u64)]
+    pub generation: Generation,
+    /// `ready`, `draining`, `drained`, `suspect`, `expired` or `lost`.
+    #[schema(value_type = String)]
+    pub state: HostState,
+    /// Number of VMs that are assigned and not yet destroyed.
+    pub vm_count: u64,
+}
+
+/// Response of `GET /v1/hosts`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HostList {
+    /// All hosts, in ascending order of id.
+    pub hosts: Vec<Host>,
+}
+
+/// Body of drain and undrain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExpectedGeneration {
+    /// The host's current generation.
+    #[schema(value_type = u64)]
+    pub generation: Generation,
+}
+
+/// Body of `POST /v1/hosts/{id}/confirm-lost`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExpectedIncarnation {
+    /// The incarnation whose machine is off.
+    #[schema(value_type = u64)]
+    pub incarnation: Incarnation,
+}
+
+/// An uploaded base image: the body and the response of `POST /v1/templates`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Template {
+    /// The template's name. A name always denotes the same image.
+    #[schema(value_type = String)]
+    pub name: TemplateName,
+    /// Size of the guest's memory.
+    pub memory_bytes: u64,
+    /// Size of the guest's disk.
+    pub disk_bytes: u64,
+    /// Random number in the keys of the uploaded objects.
+    pub upload_id: u64,
+    /// Length of the manifest in bytes.
+    pub manifest_length: u64,
+    /// BLAKE3 hash of the manifest in hexadecimal.
+    pub manifest_hash: String,
+}
+
+/// Response of `GET /v1/templates`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TemplateList {
+    /// All templates, in ascending order of name.
+    pub templates: Vec<Template>,
+}
+
+/// Response of `GET /v1/cluster`: the answering replica's view, which may be stale.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Cluster {
+    /// The cluster's id, which is part of every object key.
+    #[schema(value_type = String)]
+    pub id: ClusterId,
+    /// The answering replica.
+    pub replica: u64,
+    /// The replica that it believes to be the leader.
+    pub leader: Option<u64>,
+}

@@ -1,0 +1,110 @@
+//! Node-to-node calls: a `postcard` body in an authenticated POST to a versioned path.
+
+use std::time::Duration;
+
+use axum::extract::FromRequest;
+use axum::response::IntoResponse;
+use http::header;
+use sandplane_runtime::{Body, Request, Response, Runtime, TransportError};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::json::read_body;
+use crate::{ApiError, ErrorCode, Token};
+
+/// Maximum length of a message.
+pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
+
+/// A request from one node to another.
+pub trait Rpc: Serialize + DeserializeOwned + Send + Sync {
+    /// The request's path, such as `/node/v1/heartbeat`. The version covers the encoding of the
+    /// request and of its reply.
+    const PATH: &'static str;
+    /// The reply to the request.
+    type Reply: Serialize + DeserializeOwned + Send;
+}
+
+/// A call got no reply.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RpcError {
+    /// See [`TransportError`].
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    /// No reply arrived in time. The outcome is unknown.
+    #[error("no reply within {0:?}")]
+    Timeout(Duration),
+    /// The peer answered with an error, or its reply could not be decoded (`unavailable`).
+    #[error(transparent)]
+    Remote(#[from] ApiError),
+}
+
+/// Sends node-to-node requests.
+#[derive(Clone)]
+pub struct RpcClient {
+    runtime: Runtime,
+    node_token: Token,
+}
+
+impl RpcClient {
+    /// Creates a client that authenticates with `node_token`.
+    pub fn new(runtime: Runtime, node_token: Token) -> Self {
+        Self { runtime, node_token }
+    }
+
+    /// Sends `message` once to the node at `base_url`, which has no trailing slash.
+    pub async fn call<M: Rpc>(
+        &self,
+        base_url: &str,
+        message: &M,
+        timeout: Duration,
+    ) -> Result<M::Reply, RpcError> {
+        let request = http::Request::post(format!("{base_url}{}", M::PATH))
+            .header(header::AUTHORIZATION, self.node_token.to_header_value())
+            .body(Body::from(encode_message(message)))
+            .map_err(|error| {
+                TransportError::NotSent(format!("invalid URL {base_url:?}: {error}"))
+            })?;
+        let exchange = async { Ok(decode_reply(self.runtime.send(request).await?).await?) };
+        self.runtime.timeout(timeout, exchange).await.unwrap_or(Err(RpcError::Timeout(timeout)))
+    }
+}
+
+async fn decode_reply<T: DeserializeOwned>(response: Response) -> Result<T, ApiError> {
+    let status = response.status();
+    let body = read_body(response.into_body(), MAX_MESSAGE_BYTES).await?;
+    if status.is_success() {
+        return decode_message(&body).map_err(|error| ErrorCode::Unavailable.with_message(error));
+    }
+    Err(serde_json::from_slice(&body).unwrap_or_else(|_| {
+        ErrorCode::Unavailable.with_message(format_args!("unexpected HTTP status {status}"))
+    }))
+}
+
+/// Encodes a request or a reply.
+pub fn encode_message(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_vec(message).expect("message types have infallible serializers")
+}
+
+/// Decodes a request or a reply.
+pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ApiError> {
+    postcard::from_bytes_exact(bytes).map_err(|error| {
+        ErrorCode::InvalidRequest.with_message(format_args!("malformed node message: {error}"))
+    })
+}
+
+/// A request or reply in an `axum` handler.
+pub struct Message<T>(pub T);
+
+impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Message<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, ApiError> {
+        decode_message(&read_body(request.into_body(), MAX_MESSAGE_BYTES).await?).map(Self)
+    }
+}
+
+impl<T: Serialize> IntoResponse for Message<T> {
+    fn into_response(self) -> Response {
+        Response::new(Body::from(encode_message(&self.0)))
+    }
+}

@@ -1,0 +1,37 @@
+//! One flat directory of files.
+
+use std::io;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+/// A node's directory. Creations, renames and removals are durable only after `sync_directory`.
+#[async_trait]
+pub trait Disk: Send + Sync {
+    /// Opens the file `name`, and creates it empty if it does not exist.
+    async fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Returns the names of all files, sorted.
+    async fn list(&self) -> io::Result<Vec<String>>;
+    /// Atomically renames `from` to `to`, replacing `to`.
+    async fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Removes the file `name`. Open handles stay readable.
+    async fn remove(&self, name: &str) -> io::Result<()>;
+    /// Makes all completed creations, renames and removals durable.
+    async fn sync_directory(&self) -> io::Result<()>;
+}
+
+/// An open file. A power loss can drop or tear any write that no `sync` has covered.
+#[async_trait]
+pub trait File: Send + Sync {
+    /// Returns the length in bytes.
+    async fn get_length(&self) -> io::Result<u64>;
+    /// Reads exactly `length` bytes at `offset`, or fails with `UnexpectedEof`.
+    async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes>;
+    /// Writes all of `data` at `offset`. After an error, any part may have been written.
+    async fn write_at(&self, offset: u64, data: Bytes) -> io::Result<()>;
+    /// Truncates the file, or extends it with zeros.
+    async fn set_length(&self, length: u64) -> io::Result<()>;
+    /// Makes all completed writes and length changes durable.
+    async fn sync(&self) -> io::Result<()>;
+}

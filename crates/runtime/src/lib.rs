@@ -1,0 +1,18 @@
+//! Traits for every source of nondeterminism: clock, tasks, randomness, CPU work, network, disk
+//! and object store.
+//!
+//! Each has two implementations, in `sandplane-runtime-tokio` and `sandplane-runtime-sim`.
+//! Implementations never retry; retries, scheduling and recovery are written once, above them.
+
+mod backoff;
+mod disk;
+mod object_store;
+mod scheduler;
+mod transport;
+
+pub use backoff::Backoff;
+pub use disk::{Disk, File};
+pub use object_store::{ObjectInfo, ObjectPage, ObjectStore, StoreError};
+pub use sandplane_lifecycle::Instant;
+pub use scheduler::{CpuWork, Elapsed, Runtime, Scheduler, Task};
+pub use transport::{Body, Request, Response, Transport, TransportError};

@@ -1,0 +1,58 @@
+//! The subset of S3 that snapshots use.
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+/// A request to the object store failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// The object does not exist.
+    #[error("object not found")]
+    NotFound,
+    /// The range starts at or after the end of the object.
+    #[error("range starts after the end of the object")]
+    InvalidRange,
+    /// The store asked the client to slow down (503).
+    #[error("object store is throttling requests")]
+    Throttled,
+    /// The request transferred no data for the stall timeout, or failed otherwise. A write or
+    /// delete may have been applied, or may be applied later.
+    #[error("object store request failed: {0}")]
+    Failed(String),
+}
+
+/// One listed object.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ObjectInfo {
+    /// The object's key.
+    pub key: String,
+    /// The object's length in bytes.
+    pub length: u64,
+}
+
+/// One page of a listing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ObjectPage {
+    /// Objects in ascending key order.
+    pub objects: Vec<ObjectInfo>,
+    /// Continues the listing; `None` on the last page.
+    pub next_token: Option<String>,
+}
+
+/// One bucket. Each call is one request: it is not retried, and it fails when it stalls, never
+/// because of its age, so callers add no timeout.
+#[async_trait]
+pub trait ObjectStore: Send + Sync {
+    /// Atomically and durably stores `data` under `key`.
+    async fn put(&self, key: &str, data: Bytes) -> Result<(), StoreError>;
+    /// Reads the non-empty `range` of an object, or all of it. A range is cut at the object's end.
+    /// The result is unverified: it can be corrupt or truncated.
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError>;
+    /// Lists one page of the objects whose keys start with `prefix`, which ends in `/`.
+    async fn list(&self, prefix: &str, token: Option<String>) -> Result<ObjectPage, StoreError>;
+    /// Deletes up to 1,000 objects. A missing object is not an error. After an error, any subset
+    /// may have been deleted.
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;
+}

@@ -1,0 +1,30 @@
+//! HTTP between processes. Servers are `axum::Router`s, which both implementations serve.
+
+use async_trait::async_trait;
+pub use axum::body::Body;
+
+/// An HTTP request with a streaming body.
+pub type Request = http::Request<Body>;
+/// An HTTP response with a streaming body.
+pub type Response = http::Response<Body>;
+
+/// A request got no response.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TransportError {
+    /// No connection could be made, so the server never sees the request.
+    #[error("cannot connect: {0}")]
+    NotSent(String),
+    /// The connection failed, and the server may have processed the request or may still do so.
+    #[error("connection failed: {0}")]
+    Interrupted(String),
+}
+
+/// An HTTP client.
+#[async_trait]
+pub trait Transport: Send + Sync {
+    /// Sends `request` to its absolute URI and returns once the response head has arrived.
+    ///
+    /// There is no timeout: a lost request or response never completes. After the future is
+    /// dropped the server may still process the request, or cancel its handler at any await.
+    async fn send(&self, request: Request) -> Result<Response, TransportError>;
+}

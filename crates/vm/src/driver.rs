@@ -1,0 +1,93 @@
+//! Creating, adopting, running, capturing and destroying VMs.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use sandplane_lifecycle::{DestroyPermit, Instant, LeasePeriod, SnapshotId, VmKey, VmSize};
+use sandplane_runtime::{Request, Response};
+
+use crate::{Capture, Geometry, PageWriter};
+
+/// An operation on a VM failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum VmError {
+    /// The VM's process has verifiably ended, and the operation can never succeed.
+    #[error("the VM has exited")]
+    Exited,
+    /// The VM is frozen or its lease has expired. A guest request was not applied.
+    #[error("the VM is frozen")]
+    Frozen,
+    /// Any other failure, such as a full disk. The VM may be alive, and a retry may succeed.
+    #[error("{0}")]
+    Failed(String),
+}
+
+/// What a driver knows about a VM that an earlier agent may have created.
+pub enum VmLookup {
+    /// The VM's process exists.
+    Alive(Arc<dyn Vm>),
+    /// The VM was created on this machine and its process has verifiably ended.
+    Exited,
+    /// Nothing is known. The disk may be old or empty, so this is not evidence of an exit.
+    Unknown,
+}
+
+/// Manages the VMs of one host. Every method may be cancelled and then called again.
+#[async_trait]
+pub trait VmDriver: Send + Sync {
+    /// Returns every VM that has a process or files on this host, in ascending order.
+    async fn list_vms(&self) -> Result<Vec<VmKey>, VmError>;
+    /// Connects to a VM without changing whether it runs. Never starts a process.
+    async fn find_vm(&self, key: &VmKey) -> Result<VmLookup, VmError>;
+    /// Creates a frozen VM whose memory and disk are all zeros. After an error or a cancellation,
+    /// `destroy_vm` removes whatever was created.
+    async fn create_vm(&self, key: &VmKey, size: VmSize) -> Result<Arc<dyn Vm>, VmError>;
+    /// Ends the VM's process, waits for its exit and removes its files. A missing VM is not an error.
+    async fn destroy_vm(&self, permit: &DestroyPermit) -> Result<(), VmError>;
+    /// Lets the VMs that this driver instance started under `period` run until `deadline`.
+    ///
+    /// VMs started under any other period are frozen from now on. VMs started by an earlier driver
+    /// instance keep that instance's last deadline. Deadlines are enforced outside the agent's
+    /// process, so they hold while the agent is dead or paused.
+    fn set_lease(&self, period: LeasePeriod, deadline: Instant);
+}
+
+/// One VM. Control operations are applied in the order in which they were called, even if
+/// cancelled, and none from an earlier driver instance is applied after one from a later instance.
+#[async_trait]
+pub trait Vm: PageWriter {
+    /// Returns the VM's geometry.
+    fn geometry(&self) -> Geometry;
+    /// Ends the restore of a new VM, which stays frozen. `device_state` is empty for a VM that
+    /// boots. `base` is the session's own snapshot that was restored, if any; dirty tracking starts
+    /// relative to the restored contents.
+    async fn finish_restore(
+        &self,
+        device_state: Bytes,
+        base: Option<SnapshotId>,
+    ) -> Result<(), VmError>;
+    /// Runs the VM for as long as `period` is the driver's lease period and has not expired.
+    async fn run(&self, period: LeasePeriod) -> Result<(), VmError>;
+    /// Freezes the VM. Once this returns, the guest changes nothing until the next `run`.
+    async fn freeze(&self) -> Result<(), VmError>;
+    /// Returns whether the last of `run` and `freeze`, by any driver instance, was not `run`.
+    async fn is_frozen(&self) -> Result<bool, VmError>;
+    /// Captures the VM as snapshot `id`, and ends any earlier capture. A running VM keeps running.
+    ///
+    /// `parent` is the session's saved snapshot, or `None` before the first save. The capture is
+    /// incremental if `parent` is the previous capture, that capture's own parent, or the restored
+    /// base. Otherwise, or if `force_full` is set, it holds every page that may be non-zero.
+    /// Dropping the capture releases its resources; its pages stay dirty until it is named as a
+    /// `parent`.
+    async fn capture(
+        &self,
+        id: SnapshotId,
+        parent: Option<SnapshotId>,
+        force_full: bool,
+    ) -> Result<Arc<dyn Capture>, VmError>;
+    /// Forwards an HTTP request, whose URI is a path and query, to the guest. Bodies are streamed.
+    async fn send_request(&self, request: Request) -> Result<Response, VmError>;
+    /// Completes when the VM's process has verifiably ended.
+    async fn wait_for_exit(&self);
+}

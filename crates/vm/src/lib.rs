@@ -1,0 +1,11 @@
+//! The interface between the host agent and a virtual machine monitor.
+//!
+//! A driver needs only what QEMU and Firecracker offer: pausing, a dirty page log for memory and
+//! disk, and a serialized device state. VMs are separate processes that outlive the agent.
+
+mod driver;
+mod pages;
+
+pub use driver::{Vm, VmDriver, VmError, VmLookup};
+pub use pages::{Capture, CaptureInfo, Device, Geometry, PAGE_BYTES, PageSets, PageWriter};
+pub use roaring::RoaringBitmap;

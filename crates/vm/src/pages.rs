@@ -1,0 +1,89 @@
+//! A VM's contents as pages: what a snapshot reads and a restore writes.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+use sandplane_lifecycle::VmSize;
+use serde::{Deserialize, Serialize};
+
+use crate::VmError;
+
+/// Page size of real VMs. Fleet-size simulations use smaller pages.
+pub const PAGE_BYTES: u32 = 4096;
+
+/// A page-addressed part of a VM.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Device {
+    /// Guest memory.
+    Memory,
+    /// The guest's disk.
+    Disk,
+}
+
+impl Device {
+    /// Every device, in the order of [`PageSets`].
+    pub const ALL: [Self; 2] = [Self::Memory, Self::Disk];
+}
+
+/// The sizes of a VM's devices and of its pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Geometry {
+    /// Device sizes, which are multiples of `page_bytes`.
+    pub size: VmSize,
+    /// Granularity of dirty tracking and of snapshots.
+    pub page_bytes: u32,
+}
+
+impl Geometry {
+    /// Returns the size of `device` in bytes.
+    pub fn device_bytes(&self, device: Device) -> u64 {
+        match device {
+            Device::Memory => self.size.memory_bytes,
+            Device::Disk => self.size.disk_bytes,
+        }
+    }
+
+    /// Returns the size of `device` in pages.
+    pub fn page_count(&self, device: Device) -> u64 {
+        self.device_bytes(device) / u64::from(self.page_bytes)
+    }
+}
+
+/// Page indexes of each device, indexed by `Device as usize`.
+pub type PageSets = [RoaringBitmap; 2];
+
+/// Describes a [`Capture`].
+#[derive(Clone, Debug)]
+pub struct CaptureInfo {
+    /// The VM's geometry.
+    pub geometry: Geometry,
+    /// Processor and device state at the instant of the capture.
+    pub device_state: Bytes,
+    /// The pages that can be read from the capture.
+    pub pages: PageSets,
+    /// `true`: pages outside `pages` equal those of the parent snapshot. `false`: they are zero.
+    pub is_incremental: bool,
+}
+
+/// A VM's contents at one instant. Later writes by the guest do not change it.
+#[async_trait]
+pub trait Capture: Send + Sync {
+    /// Returns what was captured.
+    fn info(&self) -> &CaptureInfo;
+    /// Returns the contents of `pages`, a subset of [`CaptureInfo::pages`], concatenated in
+    /// ascending order.
+    async fn read_pages(&self, device: Device, pages: &RoaringBitmap) -> Result<Bytes, VmError>;
+}
+
+/// The destination of a restore. It starts as all zeros.
+#[async_trait]
+pub trait PageWriter: Send + Sync {
+    /// Writes `data`, the contents of `pages` concatenated in ascending order.
+    async fn write_pages(
+        &self,
+        device: Device,
+        pages: &RoaringBitmap,
+        data: Bytes,
+    ) -> Result<(), VmError>;
+}
