@@ -1,0 +1,66 @@
+//! Sizes, limits and timeouts of a snapshot engine.
+
+use std::time::Duration;
+
+use crate::format::{MAX_FRAME_BYTES, MAX_PACK_BYTES};
+
+/// Settings of a [`SnapshotEngine`](crate::SnapshotEngine). Engines with different settings read
+/// each other's snapshots. A size or count outside its valid range is clamped to it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EngineConfig {
+    /// Uncompressed size of a frame, the unit of compression and verification. From one page to
+    /// 1 MiB.
+    pub frame_bytes: u32,
+    /// Maximum uncompressed size of a pack. From one page to 64 MiB.
+    pub pack_bytes: u32,
+    /// zstd compression level.
+    pub compression_level: i32,
+    /// Memory for the page data of all uploads. Their reads of earlier snapshots use a quarter of
+    /// this in addition.
+    pub upload_buffer_bytes: u32,
+    /// Memory for the page data of all restores and verifications.
+    pub restore_buffer_bytes: u32,
+    /// Maximum concurrent requests of the engine for each of: writes by uploads, reads by uploads,
+    /// and reads by restores.
+    pub max_requests: u32,
+    /// Maximum number of packs or ranges that one upload or restore processes at a time.
+    pub operation_concurrency: usize,
+    /// Delay before the first retry of a failed request.
+    pub initial_retry_delay: Duration,
+    /// Maximum delay between retries.
+    pub max_retry_delay: Duration,
+    /// How long the requests of an operation can fail without any success before it is stalled.
+    /// Does not apply to uploads.
+    pub stall_timeout: Duration,
+}
+
+impl Default for EngineConfig {
+    fn default() -> Self {
+        Self {
+            frame_bytes: 64 << 10,
+            pack_bytes: 8 << 20,
+            compression_level: 1,
+            upload_buffer_bytes: 256 << 20,
+            restore_buffer_bytes: 256 << 20,
+            max_requests: 128,
+            operation_concurrency: 16,
+            initial_retry_delay: Duration::from_millis(50),
+            max_retry_delay: Duration::from_secs(2),
+            stall_timeout: Duration::from_secs(30),
+        }
+    }
+}
+
+impl EngineConfig {
+    pub(crate) fn pages_per_frame(&self, page_bytes: u32) -> u32 {
+        (self.frame_bytes.min(MAX_FRAME_BYTES) / page_bytes).max(1)
+    }
+
+    pub(crate) fn pages_per_pack(&self, page_bytes: u32) -> u32 {
+        (self.pack_bytes.min(MAX_PACK_BYTES) / page_bytes).max(1)
+    }
+
+    pub(crate) fn concurrency(&self) -> usize {
+        self.operation_concurrency.max(1)
+    }
+}

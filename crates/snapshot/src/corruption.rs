@@ -1,0 +1,140 @@
+//! Verified reads, and the evidence that separates a damaged object from a failed transfer.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use sandplane_lifecycle::SnapshotOrigin;
+use sandplane_runtime::{CpuWork, StoreError};
+use sandplane_testpoint::{is_bug_planted, record_coverage};
+
+use crate::RestoreError;
+use crate::budget::Reservation;
+use crate::format::{FormatError, Hash, hash_bytes};
+use crate::operation::{MISSING_MARKER, Operation};
+
+/// Number of consecutive reads that must show the same defect before it is attributed to the object.
+const REQUIRED_OBSERVATIONS: u32 = 5;
+
+/// A byte range of an object.
+pub(crate) struct ReadTarget {
+    pub(crate) writer: SnapshotOrigin,
+    pub(crate) key: String,
+    pub(crate) range: Range<u64>,
+    /// Size of the decoded result.
+    pub(crate) output_bytes: u64,
+    pub(crate) work: CpuWork,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Defect {
+    /// The object was not found, or ended before the range did.
+    Incomplete,
+    /// The bytes with this hash failed verification.
+    WrongBytes(Hash),
+}
+
+struct ReadFailure {
+    /// `None` if the request failed, which says nothing about the object.
+    defect: Option<Defect>,
+    cause: String,
+}
+
+impl Operation<'_> {
+    /// Reads `target` until `decode` accepts it, the object proves corrupt or the operation stalls.
+    /// The reservation covers the result's memory.
+    pub(crate) async fn read_verified<T: Send + 'static>(
+        &self,
+        target: ReadTarget,
+        decode: impl Fn(&[u8]) -> Result<T, FormatError> + Send + Sync + 'static,
+    ) -> Result<(T, Reservation), RestoreError> {
+        let decode = Arc::new(decode);
+        let mut backoff = self.engine.create_backoff();
+        let (mut last_defect, mut observation_count) = (None, 0);
+        let mut is_marker_missing = false;
+        loop {
+            let ReadFailure { defect, mut cause } = match self.read_once(&target, &decode).await {
+                Ok(output) => {
+                    self.record_progress();
+                    return Ok(output);
+                }
+                Err(failure) => failure,
+            };
+            if let Some(defect) = defect {
+                record_coverage("snapshot_read_invalid");
+                self.engine.stats.lock().invalid_reads += 1;
+                let is_repeated = last_defect.replace(defect) == Some(defect);
+                observation_count = if is_repeated { observation_count + 1 } else { 1 };
+                let mut is_corrupt = is_bug_planted("r15_one_invalid_read_is_corruption");
+                if observation_count == REQUIRED_OBSERVATIONS {
+                    observation_count = 0;
+                    let verdict = self.confirm_defect(&target, defect).await?;
+                    is_marker_missing = verdict.is_none();
+                    is_corrupt |= verdict == Some(true);
+                }
+                if is_corrupt {
+                    record_coverage("snapshot_object_corrupt");
+                    let error = RestoreError::from_corruption(&target.writer, &target.key, &cause);
+                    tracing::error!(%error, "snapshot object is corrupt");
+                    return Err(error);
+                }
+            }
+            if is_marker_missing {
+                cause = format!("{cause}; {MISSING_MARKER}");
+            }
+            self.wait_for_retry(&mut backoff, &target.key, &cause).await?;
+        }
+    }
+
+    async fn read_once<T: Send + 'static>(
+        &self,
+        target: &ReadTarget,
+        decode: &Arc<impl Fn(&[u8]) -> Result<T, FormatError> + Send + Sync + 'static>,
+    ) -> Result<(T, Reservation), ReadFailure> {
+        let length = target.range.end - target.range.start;
+        let mut reservation = self.reserve_read_buffer(length + target.output_bytes).await;
+        let request = self.engine.store.get(&target.key, Some(target.range.clone()));
+        let data = self.send(request).await.map_err(|error| {
+            let is_incomplete = matches!(error, StoreError::NotFound | StoreError::InvalidRange);
+            let defect = is_incomplete.then_some(Defect::Incomplete);
+            ReadFailure { defect, cause: error.to_string() }
+        })?;
+        self.engine.stats.lock().downloaded_bytes += data.len() as u64;
+        if data.len() as u64 != length {
+            let cause = format!("read {} bytes of the range {:?}", data.len(), target.range);
+            return Err(ReadFailure { defect: Some(Defect::Incomplete), cause });
+        }
+        let (decode, output_bytes) = (decode.clone(), target.output_bytes as usize);
+        let job = move || {
+            let output = decode(&data).map_err(|FormatError(cause)| ReadFailure {
+                defect: Some(Defect::WrongBytes(hash_bytes(&data))),
+                cause,
+            })?;
+            drop(data);
+            reservation.shrink_to(output_bytes);
+            Ok((output, reservation))
+        };
+        self.engine.runtime.compute(target.work, job).await
+    }
+
+    /// Returns whether the repeatedly observed `defect` is the object's, or `None` if the store is
+    /// not the cluster's.
+    ///
+    /// Transfers can be cut repeatedly at the same offset, so an incomplete object must also be
+    /// incomplete in a listing, and the marker must exist before and after that listing.
+    async fn confirm_defect(
+        &self,
+        target: &ReadTarget,
+        defect: Defect,
+    ) -> Result<Option<bool>, RestoreError> {
+        if !self.read_marker().await? {
+            return Ok(None);
+        }
+        if defect != Defect::Incomplete {
+            return Ok(Some(true));
+        }
+        let prefix = self.engine.keys.format_writer_prefix(&target.writer);
+        let lengths = self.list_objects(&prefix).await?;
+        let is_incomplete = lengths.get(&target.key).is_none_or(|it| *it < target.range.end);
+        Ok(self.read_marker().await?.then_some(is_incomplete))
+    }
+}

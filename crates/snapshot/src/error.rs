@@ -1,0 +1,73 @@
+//! Errors of the engine's operations.
+
+use std::time::Duration;
+
+use sandplane_lifecycle::SnapshotOrigin;
+use sandplane_vm::VmError;
+
+/// An upload ended without a snapshot. Object store failures never end an upload.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UploadError {
+    /// The capture is incremental and its parent is unusable. Upload a full capture instead.
+    #[error("the parent snapshot is unusable: {0}")]
+    ParentCorrupt(String),
+    /// The VM has exited, or a template's image cannot be read.
+    #[error("cannot read the capture: {0}")]
+    Capture(VmError),
+    /// The request is inconsistent, or exceeds a limit of the format.
+    #[error("invalid upload: {0}")]
+    Invalid(String),
+}
+
+/// Reading a snapshot failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RestoreError {
+    /// An object is verifiably missing or damaged in this cluster's store. The message names it.
+    #[error("{0}")]
+    Corrupt(String),
+    /// The store is unavailable. This says nothing about the snapshot.
+    #[error(transparent)]
+    Stalled(#[from] StallError),
+    /// The snapshot is intact, but has another format version or geometry.
+    #[error("incompatible snapshot: {0}")]
+    Incompatible(String),
+    /// The destination refused a write.
+    #[error("cannot write restored pages: {0}")]
+    Writer(VmError),
+}
+
+impl RestoreError {
+    pub(crate) fn from_corruption(origin: &SnapshotOrigin, key: &str, cause: &str) -> Self {
+        Self::Corrupt(match origin {
+            SnapshotOrigin::Session { session, .. } => {
+                format!("data of session {session} is corrupt: object {key}: {cause}")
+            }
+            SnapshotOrigin::Template { name, .. } => {
+                format!("template {name} is corrupt: object {key}: {cause}")
+            }
+        })
+    }
+}
+
+/// Requests failed for `stall_timeout`, and none succeeded.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("no object store request succeeded for {timeout:?}; the last was for {key}: {cause}")]
+pub struct StallError {
+    /// The configured `stall_timeout`.
+    pub timeout: Duration,
+    /// The key or prefix of the last failed request.
+    pub key: String,
+    /// Why that request failed.
+    pub cause: String,
+}
+
+/// Deleting objects failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DeleteError {
+    /// Nothing was deleted.
+    #[error("refusing to delete {0}: it is not a session object of this cluster")]
+    ForeignKey(String),
+    /// Any subset of the objects may have been deleted.
+    #[error(transparent)]
+    Stalled(#[from] StallError),
+}

@@ -1,0 +1,84 @@
+//! Object keys. Each ends in a hash of the object's contents, so no key has two values.
+
+use sandplane_lifecycle::{
+    ClusterId, Incarnation, SessionId, SnapshotId, SnapshotOrigin, SnapshotRef, VmId,
+};
+
+use super::{Hash, truncate_hash};
+
+/// Number of first segments over which keys are spread; S3 limits request rates per prefix.
+const PREFIX_COUNT: u8 = 32;
+
+/// The parts of the key of a session's object.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct SessionKey {
+    pub(crate) writer: SnapshotId,
+    /// `None` for a manifest.
+    pub(crate) pack_id: Option<Hash>,
+}
+
+/// The keys of one cluster.
+pub(crate) struct KeySpace {
+    pub(crate) cluster: ClusterId,
+}
+
+impl KeySpace {
+    fn format_root(&self, name: &str) -> String {
+        let prefix = blake3::hash(name.as_bytes()).as_bytes()[0] % PREFIX_COUNT;
+        format!("{prefix:02x}/{}", self.cluster)
+    }
+
+    pub(crate) fn format_marker_key(&self) -> String {
+        format!("{}/cluster-marker", self.format_root(self.cluster.as_str()))
+    }
+
+    pub(crate) fn format_session_prefix(&self, session: &SessionId) -> String {
+        format!("{}/sessions/{session}/", self.format_root(session.as_str()))
+    }
+
+    /// Returns the prefix of every object that `origin`'s manifest can name directly.
+    pub(crate) fn format_owner_prefix(&self, origin: &SnapshotOrigin) -> String {
+        match origin {
+            SnapshotOrigin::Session { session, .. } => self.format_session_prefix(session),
+            SnapshotOrigin::Template { .. } => self.format_writer_prefix(origin),
+        }
+    }
+
+    /// Returns the prefix of the objects that `writer` wrote.
+    pub(crate) fn format_writer_prefix(&self, writer: &SnapshotOrigin) -> String {
+        match writer {
+            SnapshotOrigin::Session { session, id } => {
+                format!("{}{id}/", self.format_session_prefix(session))
+            }
+            SnapshotOrigin::Template { name, upload_id } => {
+                format!("{}/templates/{name}/{upload_id:016x}/", self.format_root(name.as_str()))
+            }
+        }
+    }
+
+    pub(crate) fn format_manifest_key(&self, snapshot: &SnapshotRef) -> String {
+        let id = hex::encode(truncate_hash(&snapshot.manifest.hash));
+        format!("{}{id}.manifest", self.format_writer_prefix(&snapshot.origin))
+    }
+
+    pub(crate) fn format_pack_key(&self, writer: &SnapshotOrigin, id: &Hash) -> String {
+        format!("{}{}.pack", self.format_writer_prefix(writer), hex::encode(id))
+    }
+
+    /// Returns `None` unless `key` is that of a pack or manifest of one of this cluster's sessions.
+    pub(crate) fn parse_session_key(&self, key: &str) -> Option<SessionKey> {
+        let session = key.split('/').nth(3)?.parse().ok()?;
+        let (writer, name) =
+            key.strip_prefix(&self.format_session_prefix(&session))?.split_once('/')?;
+        let numbers: Option<Vec<u64>> = writer.split('-').map(|it| it.parse().ok()).collect();
+        let [vm, incarnation, sequence] = numbers?.try_into().ok()?;
+        let writer = SnapshotId { vm: VmId(vm), incarnation: Incarnation(incarnation), sequence };
+        let (id, extension) = name.split_once('.')?;
+        let id: Hash = hex::FromHex::from_hex(id).ok()?;
+        match extension {
+            "pack" => Some(SessionKey { writer, pack_id: Some(id) }),
+            "manifest" => Some(SessionKey { writer, pack_id: None }),
+            _ => None,
+        }
+    }
+}

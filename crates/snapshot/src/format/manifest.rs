@@ -1,0 +1,106 @@
+//! Manifests: where each page of a snapshot is.
+//!
+//! A page comes from the pack in which it is live. Otherwise it is zero if it is in `zero_pages`,
+//! and else it is the template's page.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+use sandplane_lifecycle::{SnapshotId, SnapshotOrigin, SnapshotRef};
+use sandplane_vm::{Device, Geometry};
+use serde::{Deserialize, Serialize};
+
+use super::address::{is_within, validate_geometry};
+use super::pack::Pack;
+use super::{FormatError, decode_record, encode_record, ensure};
+
+const MAGIC: &[u8; 4] = b"SPMF";
+
+/// A pack from which a snapshot takes at least one page.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PackEntry {
+    /// The capture of the same session that wrote the pack. `None` in a template's manifest.
+    pub(crate) writer: Option<SnapshotId>,
+    pub(crate) pack: Arc<Pack>,
+    /// The pack's pages that are not part of the snapshot. The others are live.
+    pub(crate) obsolete_pages: RoaringBitmap,
+}
+
+/// The root object of a snapshot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub(crate) geometry: Geometry,
+    pub(crate) template: Option<SnapshotRef>,
+    /// Pages of the template that are zero in this snapshot.
+    pub(crate) zero_pages: RoaringBitmap,
+    pub(crate) packs: Vec<PackEntry>,
+    pub(crate) device_state: Bytes,
+}
+
+impl PackEntry {
+    pub(crate) fn compute_live_pages(&self) -> RoaringBitmap {
+        &self.pack.layout.pages - &self.obsolete_pages
+    }
+
+    /// Returns the pack's writer, given the origin of the manifest that holds this entry.
+    pub(crate) fn resolve_writer(&self, owner: &SnapshotOrigin) -> SnapshotOrigin {
+        match (owner, self.writer) {
+            (SnapshotOrigin::Session { session, .. }, Some(id)) => {
+                SnapshotOrigin::Session { session: session.clone(), id }
+            }
+            _ => owner.clone(),
+        }
+    }
+}
+
+impl Manifest {
+    pub(crate) fn encode(&self) -> Bytes {
+        encode_record(MAGIC, self).into()
+    }
+
+    pub(crate) fn decode(data: &[u8]) -> Result<Self, FormatError> {
+        let (manifest, rest) = decode_record::<Self>(MAGIC, data)?;
+        ensure!(rest.is_empty(), "{} bytes follow the manifest", rest.len());
+        manifest.validate()?;
+        Ok(manifest)
+    }
+
+    fn validate(&self) -> Result<(), FormatError> {
+        validate_geometry(self.geometry)?;
+        ensure!(
+            self.template.as_ref().is_none_or(|template| template.snapshot_id().is_none()),
+            "the template reference names a session's snapshot"
+        );
+        let mut defined_pages = self.zero_pages.clone();
+        for (index, entry) in self.packs.iter().enumerate() {
+            entry.pack.validate()?;
+            let page_bytes = entry.pack.layout.page_bytes;
+            ensure!(page_bytes == self.geometry.page_bytes, "pack {index} has another page size");
+            let live_pages = entry.compute_live_pages();
+            ensure!(defined_pages.is_disjoint(&live_pages), "pack {index} redefines a page");
+            defined_pages |= live_pages;
+        }
+        ensure!(is_within(&defined_pages, self.geometry), "a page is beyond the end of its device");
+        Ok(())
+    }
+
+    /// Returns the pages that are live in any pack.
+    pub(crate) fn compute_stored_pages(&self) -> RoaringBitmap {
+        let mut pages = RoaringBitmap::new();
+        self.packs.iter().for_each(|entry| pages |= entry.compute_live_pages());
+        pages
+    }
+
+    /// Checks that the snapshot can be the contents of a VM with `geometry`, whose devices may be
+    /// larger.
+    pub(crate) fn check_fit(&self, geometry: Geometry) -> Result<(), FormatError> {
+        let own = self.geometry;
+        let is_large_enough = |device| own.device_bytes(device) <= geometry.device_bytes(device);
+        ensure!(
+            own.page_bytes == geometry.page_bytes && Device::ALL.into_iter().all(is_large_enough),
+            "the snapshot's {own:?} does not fit the VM's {geometry:?}"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,257 @@
+//! Packs: an index, then compressed frames that each end in a checksum.
+//!
+//! A pack's id is the hash of its index. A frame's checksum covers that id and the frame's number,
+//! so a reader that knows the id verifies any frame from one range read, and a manifest needs no
+//! hash per frame.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+use sandplane_testpoint::is_bug_planted;
+use serde::{Deserialize, Serialize};
+
+use super::address::find_index;
+use super::{
+    FormatError, Hash, MAX_FRAME_BYTES, MAX_PACK_BYTES, decode_record, encode_record, ensure,
+    hash_bytes, truncate_hash,
+};
+
+const MAGIC: &[u8; 4] = b"SPPK";
+const CHECKSUM_BYTES: usize = size_of::<Hash>();
+
+/// Which pages a pack holds, and in which frames. Pages are stored in address order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Layout {
+    pub(crate) page_bytes: u32,
+    /// Number of pages in every frame but the last.
+    pub(crate) pages_per_frame: u32,
+    pub(crate) pages: RoaringBitmap,
+    /// Stored length of each frame, checksum included.
+    pub(crate) frame_lengths: Vec<u32>,
+}
+
+/// The start of a pack.
+#[derive(Serialize, Deserialize)]
+struct Index {
+    layout: Layout,
+    /// Hash of the compressed frames, which makes the id depend on every stored byte.
+    frames_hash: Hash,
+    page_hashes: Vec<Hash>,
+}
+
+/// Everything needed to locate and verify any page of a pack.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Pack {
+    pub(crate) id: Hash,
+    pub(crate) index_length: u32,
+    pub(crate) layout: Layout,
+}
+
+/// One range read of consecutive frames.
+#[derive(Clone, Debug)]
+pub(crate) struct FrameRead {
+    pub(crate) byte_range: Range<u64>,
+    first_frame: usize,
+    /// The pages to extract. The first and the last frame hold at least one of them.
+    pub(crate) pages: RoaringBitmap,
+}
+
+/// Builds a pack from `contents`: the address, hash and data of each page, in address order.
+pub(crate) fn encode_pack(
+    contents: &[(u32, Hash, &[u8])],
+    page_bytes: u32,
+    pages_per_frame: u32,
+    compression_level: i32,
+) -> (Pack, Bytes) {
+    // zstd clamps the level, so it fails only when it cannot allocate.
+    let mut compressor = zstd::bulk::Compressor::new(compression_level).expect("zstd context");
+    let mut frames = Vec::new();
+    let mut frames_hasher = blake3::Hasher::new();
+    let mut plain = Vec::new();
+    for pages in contents.chunks(pages_per_frame as usize) {
+        plain.clear();
+        pages.iter().for_each(|(_, _, data)| plain.extend_from_slice(data));
+        let mut frame = compressor.compress(&plain).expect("zstd compression");
+        frame.shrink_to_fit();
+        frames_hasher.update(&frame);
+        frames.push(frame);
+    }
+    let mut pages: RoaringBitmap = contents.iter().map(|(address, ..)| address).collect();
+    pages.optimize();
+    let frame_lengths = frames.iter().map(|frame| (frame.len() + CHECKSUM_BYTES) as u32).collect();
+    let index = Index {
+        layout: Layout { page_bytes, pages_per_frame, pages, frame_lengths },
+        frames_hash: truncate_hash(frames_hasher.finalize().as_bytes()),
+        page_hashes: contents.iter().map(|(_, hash, _)| *hash).collect(),
+    };
+    let mut data = encode_record(MAGIC, &index);
+    let pack =
+        Pack { id: hash_bytes(&data), index_length: data.len() as u32, layout: index.layout };
+    data.reserve_exact(pack.length() as usize - data.len());
+    for (frame_number, frame) in frames.into_iter().enumerate() {
+        data.extend_from_slice(&frame);
+        data.extend_from_slice(&pack.compute_checksum(frame_number, &frame));
+    }
+    (pack, data.into())
+}
+
+/// Decodes the index at the start of `data` into the pack's description and its page hashes.
+pub(crate) fn decode_index(id: Hash, data: &[u8]) -> Result<(Pack, Vec<Hash>), FormatError> {
+    let (index, rest) = decode_record::<Index>(MAGIC, data)?;
+    let index_length = data.len() - rest.len();
+    ensure!(hash_bytes(&data[..index_length]) == id, "the index does not match the pack's id");
+    let pack = Pack { id, index_length: index_length as u32, layout: index.layout };
+    pack.validate()?;
+    let (hash_count, page_count) = (index.page_hashes.len() as u64, pack.layout.pages.len());
+    ensure!(hash_count == page_count, "the index has {hash_count} hashes for {page_count} pages");
+    Ok((pack, index.page_hashes))
+}
+
+/// Verifies every byte of the complete pack `data`, and returns its description.
+pub(crate) fn verify_pack(id: Hash, data: &[u8]) -> Result<Pack, FormatError> {
+    let (pack, _) = decode_index(id, data)?;
+    let length = pack.length();
+    ensure!(data.len() as u64 == length, "length is {}; expected {length}", data.len());
+    let mut frames = &data[pack.index_length as usize..];
+    for frame_number in 0..pack.layout.frame_lengths.len() {
+        let frame = pack.take_frame(frame_number, &mut frames)?;
+        pack.verify_frame(frame_number, frame)?;
+    }
+    Ok(pack)
+}
+
+impl Pack {
+    /// Checks the conditions on which the other methods rely.
+    pub(crate) fn validate(&self) -> Result<(), FormatError> {
+        let Layout { page_bytes, pages_per_frame, ref pages, ref frame_lengths } = self.layout;
+        let frame_bytes = u64::from(page_bytes) * u64::from(pages_per_frame);
+        ensure!(
+            (1..=MAX_FRAME_BYTES.into()).contains(&frame_bytes),
+            "frame size is {frame_bytes}; expected 1 to {MAX_FRAME_BYTES}"
+        );
+        let pack_bytes = pages.len() * u64::from(page_bytes);
+        ensure!(
+            (1..=MAX_PACK_BYTES.into()).contains(&pack_bytes),
+            "pack size is {pack_bytes}; expected 1 to {MAX_PACK_BYTES}"
+        );
+        let (frame_count, page_count) = (frame_lengths.len() as u64, pages.len());
+        ensure!(
+            frame_count == page_count.div_ceil(pages_per_frame.into()),
+            "{frame_count} frames of {pages_per_frame} pages cannot hold {page_count} pages"
+        );
+        let max_length = zstd::zstd_safe::compress_bound(frame_bytes as usize) + CHECKSUM_BYTES;
+        ensure!(
+            frame_lengths.iter().all(|it| (CHECKSUM_BYTES..=max_length).contains(&(*it as usize))),
+            "a frame length is outside {CHECKSUM_BYTES} to {max_length}"
+        );
+        ensure!(self.index_length > 0, "index_length is 0");
+        Ok(())
+    }
+
+    /// Returns the length of the stored object.
+    pub(crate) fn length(&self) -> u64 {
+        self.sum_frame_lengths(0..self.layout.frame_lengths.len()) + u64::from(self.index_length)
+    }
+
+    fn sum_frame_lengths(&self, frames: Range<usize>) -> u64 {
+        self.layout.frame_lengths[frames].iter().copied().map(u64::from).sum()
+    }
+
+    /// Plans the reads of `pages`, which the pack holds. Frames at most `max_gap_bytes` apart are
+    /// read together.
+    pub(crate) fn plan_reads(&self, pages: &RoaringBitmap, max_gap_bytes: u64) -> Vec<FrameRead> {
+        let mut reads: Vec<FrameRead> = Vec::new();
+        let (mut offset, mut offset_frame) = (u64::from(self.index_length), 0);
+        for address in pages {
+            let frame =
+                find_index(&self.layout.pages, address) / self.layout.pages_per_frame as usize;
+            offset += self.sum_frame_lengths(offset_frame..frame);
+            offset_frame = frame;
+            let end = offset + u64::from(self.layout.frame_lengths[frame]);
+            match reads.last_mut() {
+                Some(read) if offset <= read.byte_range.end + max_gap_bytes => {
+                    read.byte_range.end = end;
+                    read.pages.insert(address);
+                }
+                _ => {
+                    let pages = RoaringBitmap::from([address]);
+                    reads.push(FrameRead { byte_range: offset..end, first_frame: frame, pages });
+                }
+            }
+        }
+        reads
+    }
+
+    /// Verifies and decompresses the frames in `data` that hold `read.pages`, and returns those
+    /// pages concatenated. Damage to the frames between them is irrelevant and ignored.
+    pub(crate) fn decode_frames(
+        &self,
+        read: &FrameRead,
+        mut data: &[u8],
+    ) -> Result<Bytes, FormatError> {
+        let page_bytes = self.layout.page_bytes as usize;
+        let pages_per_frame = self.layout.pages_per_frame as usize;
+        let mut decompressor = zstd::bulk::Decompressor::new().expect("zstd context");
+        let mut output = Vec::with_capacity(read.pages.len() as usize * page_bytes);
+        let mut plain = Vec::with_capacity(pages_per_frame * page_bytes);
+        let mut stored_pages = self.layout.pages.iter().skip(read.first_frame * pages_per_frame);
+        let mut addresses = Vec::new();
+        for frame_number in read.first_frame..self.layout.frame_lengths.len() {
+            if output.len() == read.pages.len() as usize * page_bytes {
+                break;
+            }
+            let frame = self.take_frame(frame_number, &mut data)?;
+            addresses.clear();
+            addresses.extend(stored_pages.by_ref().take(pages_per_frame));
+            if !addresses.iter().any(|address| read.pages.contains(*address)) {
+                continue;
+            }
+            let compressed = self.verify_frame(frame_number, frame)?;
+            let length = decompressor.decompress_to_buffer(compressed, &mut plain).ok();
+            ensure!(
+                length == Some(addresses.len() * page_bytes),
+                "frame {frame_number} does not decompress to {} pages",
+                addresses.len()
+            );
+            for (address, page) in addresses.iter().zip(plain.chunks_exact(page_bytes)) {
+                if read.pages.contains(*address) {
+                    output.extend_from_slice(page);
+                }
+            }
+        }
+        Ok(output.into())
+    }
+
+    /// Removes frame `frame_number` from the start of `data`.
+    fn take_frame<'a>(
+        &self,
+        frame_number: usize,
+        data: &mut &'a [u8],
+    ) -> Result<&'a [u8], FormatError> {
+        data.split_off(..self.layout.frame_lengths[frame_number] as usize)
+            .ok_or_else(|| FormatError(format!("frame {frame_number} is truncated")))
+    }
+
+    /// Returns the compressed part of `frame` if its checksum matches.
+    fn verify_frame<'a>(
+        &self,
+        frame_number: usize,
+        frame: &'a [u8],
+    ) -> Result<&'a [u8], FormatError> {
+        let (compressed, checksum) = frame.split_at(frame.len() - CHECKSUM_BYTES);
+        ensure!(
+            checksum == self.compute_checksum(frame_number, compressed)
+                || is_bug_planted("r15_skip_frame_checksum"),
+            "frame {frame_number} does not match its checksum"
+        );
+        Ok(compressed)
+    }
+
+    fn compute_checksum(&self, frame_number: usize, compressed: &[u8]) -> Hash {
+        let mut key = [0; 32];
+        key[..16].copy_from_slice(&self.id);
+        key[16..24].copy_from_slice(&(frame_number as u64).to_le_bytes());
+        truncate_hash(blake3::keyed_hash(&key, compressed).as_bytes())
+    }
+}

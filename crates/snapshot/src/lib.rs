@@ -1,0 +1,26 @@
+//! Stores VM captures in an object store, and restores them.
+//!
+//! A snapshot is one manifest and the immutable packs that it names, layered over an optional
+//! template. `docs/snapshot-format.md` specifies the format and the rules for callers.
+
+mod budget;
+mod collection;
+mod config;
+mod corruption;
+mod engine;
+mod error;
+mod format;
+mod image;
+mod operation;
+mod reader;
+mod restore;
+mod stats;
+mod upload;
+
+pub use collection::StoredObject;
+pub use config::EngineConfig;
+pub use engine::SnapshotEngine;
+pub use error::{DeleteError, RestoreError, StallError, UploadError};
+pub use image::{ImageCapture, ImageError};
+pub use stats::EngineStats;
+pub use upload::UploadRequest;

@@ -1,0 +1,212 @@
+//! The stored data to which a new snapshot may refer instead of storing a page again.
+
+use std::sync::Arc;
+
+use roaring::RoaringBitmap;
+use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef};
+use sandplane_runtime::CpuWork;
+use sandplane_testpoint::record_coverage;
+
+use super::batch::Outcome;
+use super::{AttemptError, Upload};
+use crate::RestoreError;
+use crate::corruption::ReadTarget;
+use crate::format::Hash;
+use crate::format::pack::{Pack, verify_pack};
+use crate::reader::PackPages;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    Template,
+    Parent,
+    /// Written by an interrupted upload.
+    Unrecorded,
+}
+
+/// A pack's page hashes, kept from the first batch that needs them until the last.
+struct HashCache {
+    hashes: Option<Arc<[Hash]>>,
+    /// Captured pages of the pack whose batch has not yet taken the hashes.
+    remaining_pages: u64,
+}
+
+/// A pack whose pages are compared with the captured pages at the same addresses.
+struct Candidate {
+    role: Role,
+    source: PackPages,
+    cache: tokio::sync::Mutex<HashCache>,
+}
+
+/// The part of a candidate that overlaps one batch.
+pub(super) struct Overlap {
+    pub(super) candidate_index: usize,
+    pub(super) pages: RoaringBitmap,
+    pub(super) pack: Arc<Pack>,
+    /// Hashes of all pages of `pack`.
+    pub(super) hashes: Arc<[Hash]>,
+}
+
+/// The default is a base to which nothing can refer.
+#[derive(Default)]
+pub(super) struct Base {
+    pub(super) template: Option<SnapshotRef>,
+    /// Whether pages outside the capture are the parent's; otherwise they are zero.
+    is_incremental: bool,
+    parent_zero_pages: RoaringBitmap,
+    /// In order of preference: a page equal to the template's occupies no session storage.
+    candidates: Vec<Candidate>,
+}
+
+impl Upload<'_> {
+    pub(super) async fn load_base(&self) -> Result<Base, AttemptError> {
+        let is_incremental = self.request.capture.info().is_incremental;
+        let mut base =
+            Base { template: self.request.template.clone(), is_incremental, ..Base::default() };
+        let mut parent_packs = Vec::new();
+        match self.request.parent.as_ref().filter(|_| is_incremental) {
+            Some(parent) if parent.snapshot_id().is_some() => {
+                let manifest = self.operation.read_manifest(parent, Some(self.geometry)).await?;
+                parent_packs = PackPages::from_manifest(&manifest, &parent.origin);
+                base.template = manifest.template;
+                base.parent_zero_pages = manifest.zero_pages;
+            }
+            Some(template) => base.template = Some(template.clone()),
+            None => {}
+        }
+        let template_packs =
+            self.operation.read_template_packs(base.template.as_ref(), self.geometry).await?;
+        let groups = [
+            (Role::Template, template_packs),
+            (Role::Parent, parent_packs),
+            (Role::Unrecorded, self.find_unrecorded_packs().await?),
+        ];
+        for (role, sources) in groups {
+            base.candidates.extend(sources.into_iter().map(|source| {
+                let remaining_pages = source.pages.intersection_len(&self.pages);
+                let cache = HashCache { hashes: None, remaining_pages }.into();
+                Candidate { role, source, cache }
+            }));
+        }
+        Ok(base)
+    }
+
+    /// Returns the intact packs of interrupted uploads that the new snapshot may refer to.
+    async fn find_unrecorded_packs(&self) -> Result<Vec<PackPages>, AttemptError> {
+        let SnapshotOrigin::Session { session, .. } = &self.request.origin else {
+            return Ok(Vec::new());
+        };
+        if !self.request.reuse_stored_packs {
+            return Ok(Vec::new());
+        }
+        let keys = &self.operation.engine.keys;
+        let lengths = self.operation.list_objects(&keys.format_session_prefix(session)).await?;
+        let verify_object = |(key, length): (String, u64)| {
+            let parts = keys.parse_session_key(&key)?;
+            let writer = SnapshotOrigin::Session { session: session.clone(), id: parts.writer };
+            let pack_id = parts.pack_id.filter(|_| length > 0 && self.is_unrecorded(&writer))?;
+            Some(self.verify_stored_pack(writer, pack_id, length))
+        };
+        let jobs = self.operation.run_concurrently(lengths.into_iter().filter_map(verify_object));
+        let mut sources: Vec<PackPages> = jobs.await?.into_iter().flatten().collect();
+        sources.sort_by_key(|source| (source.writer.clone(), source.pack.id));
+        Ok(sources)
+    }
+
+    /// Reads a whole pack. Returns `None` if it is damaged or has another page size.
+    async fn verify_stored_pack(
+        &self,
+        writer: SnapshotOrigin,
+        pack_id: Hash,
+        length: u64,
+    ) -> Result<Option<PackPages>, RestoreError> {
+        let target = ReadTarget {
+            key: self.operation.engine.keys.format_pack_key(&writer, &pack_id),
+            writer: writer.clone(),
+            range: 0..length,
+            output_bytes: 0,
+            work: CpuWork::Serialize(length),
+        };
+        match self.operation.read_verified(target, move |data| verify_pack(pack_id, data)).await {
+            Ok((pack, _)) if pack.layout.page_bytes == self.geometry.page_bytes => {
+                let pages = pack.layout.pages.clone();
+                Ok(Some(PackPages { writer, pack: Arc::new(pack), pages }))
+            }
+            Ok(_) | Err(RestoreError::Corrupt(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns the candidates' hashes for the pages of `batch`, in order of preference.
+    pub(super) async fn read_overlaps(
+        &self,
+        base: &Base,
+        batch: &RoaringBitmap,
+    ) -> Result<Vec<Overlap>, RestoreError> {
+        let read_overlap = |candidate_index: usize| {
+            let Candidate { source, cache, .. } = &base.candidates[candidate_index];
+            (!source.pages.is_disjoint(batch)).then_some(async move {
+                let pages = &source.pages & batch;
+                let mut cache = cache.lock().await;
+                let hashes = match cache.hashes.take() {
+                    Some(hashes) => hashes,
+                    None => self.operation.read_page_hashes(source).await?.into(),
+                };
+                cache.remaining_pages -= pages.len();
+                cache.hashes = (cache.remaining_pages > 0).then(|| hashes.clone());
+                Ok::<_, RestoreError>(Overlap {
+                    candidate_index,
+                    pages,
+                    pack: source.pack.clone(),
+                    hashes,
+                })
+            })
+        };
+        let indexes = 0..base.candidates.len();
+        let jobs = self.operation.run_concurrently(indexes.filter_map(read_overlap));
+        let mut overlaps = jobs.await?;
+        overlaps.sort_by_key(|overlap| overlap.candidate_index);
+        Ok(overlaps)
+    }
+}
+
+impl Base {
+    /// Returns the new snapshot's `zero_pages`, and its packs with their live pages.
+    pub(super) fn apply_outcomes(
+        self,
+        captured_pages: &RoaringBitmap,
+        outcomes: Vec<Outcome>,
+    ) -> (RoaringBitmap, Vec<PackPages>) {
+        let mut zero_pages = self.parent_zero_pages - captured_pages;
+        let mut equal_pages = vec![RoaringBitmap::new(); self.candidates.len()];
+        let mut packs = Vec::new();
+        for outcome in outcomes {
+            zero_pages |= outcome.zero_pages;
+            for (candidate_index, pages) in outcome.equal_pages {
+                equal_pages[candidate_index] |= pages;
+            }
+            packs.extend(outcome.new_pack);
+        }
+        let mut template_pages = RoaringBitmap::new();
+        for (candidate, equal_pages) in self.candidates.into_iter().zip(equal_pages) {
+            let Candidate { role, mut source, .. } = candidate;
+            source.pages = match role {
+                Role::Template => {
+                    template_pages |= source.pages;
+                    continue;
+                }
+                Role::Parent => (source.pages - captured_pages) | equal_pages,
+                Role::Unrecorded => equal_pages,
+            };
+            if !source.pages.is_empty() {
+                if role == Role::Unrecorded {
+                    record_coverage("snapshot_stored_pack_reused");
+                }
+                packs.push(source);
+            }
+        }
+        if !self.is_incremental {
+            zero_pages |= &template_pages - captured_pages;
+        }
+        (zero_pages & template_pages, packs)
+    }
+}

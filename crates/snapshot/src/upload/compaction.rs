@@ -1,0 +1,101 @@
+//! Rewriting older packs, so that stored bytes and restore requests do not grow with the number of
+//! snapshots.
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use roaring::RoaringBitmap;
+use sandplane_testpoint::{buggify, record_coverage};
+
+use super::base::Base;
+use super::batch::PageSource;
+use super::{AttemptError, Upload};
+use crate::RestoreError;
+use crate::format::address::find_index;
+use crate::format::pack::FrameRead;
+use crate::reader::PackPages;
+
+/// A pack is small if its live pages fill less than one in this many of a full pack's.
+const SMALL_PACK_DIVISOR: u64 = 8;
+/// Small packs are merged when a snapshot inherits more than this many.
+const MAX_SMALL_PACKS: usize = 32;
+
+/// Estimates the stored size of the live pages, assuming that a pack's pages compress equally.
+fn estimate_live_bytes(source: &PackPages) -> u64 {
+    source.pack.length() * source.pages.len() / source.pack.layout.pages.len()
+}
+
+impl Upload<'_> {
+    /// Replaces some of the older packs in `packs` with new ones that hold only their live pages.
+    pub(super) async fn compact_packs(
+        &self,
+        packs: &mut Vec<PackPages>,
+    ) -> Result<(), AttemptError> {
+        let victims = self.take_victims(packs);
+        if victims.is_empty() {
+            return Ok(());
+        }
+        record_coverage("snapshot_packs_compacted");
+        let mut pages = RoaringBitmap::new();
+        victims.iter().for_each(|victim| pages |= &victim.pages);
+        let source = PageSource::Packs(&victims);
+        // Stored pages are never zero and the base is empty, so every page enters a new pack.
+        let outcomes = self.store_pages(pages, &source, &Base::default()).await?;
+        packs.extend(outcomes.into_iter().filter_map(|outcome| outcome.new_pack));
+        Ok(())
+    }
+
+    /// Removes the packs to rewrite: the emptiest, until at least half of the stored bytes are
+    /// live, and the small ones if there are too many.
+    fn take_victims(&self, packs: &mut Vec<PackPages>) -> Vec<PackPages> {
+        let live_bytes: u64 = packs.iter().map(estimate_live_bytes).sum();
+        let mut stored_bytes: u64 = packs.iter().map(|source| source.pack.length()).sum();
+        packs.sort_by_cached_key(|it| (it.pages.len() << 32) / it.pack.layout.pages.len());
+        let is_older = |source: &PackPages| source.writer != self.request.origin;
+        let select_victim = |source: &mut PackPages| {
+            let is_victim = is_older(source)
+                && (stored_bytes > 2 * live_bytes || buggify("snapshot_compact_pack"));
+            if is_victim {
+                stored_bytes -= source.pack.length() - estimate_live_bytes(source);
+            }
+            is_victim
+        };
+        let mut victims: Vec<PackPages> = packs.extract_if(.., select_victim).collect();
+
+        let full_pages = self.operation.engine.config.pages_per_pack(self.geometry.page_bytes);
+        let is_small = |source: &PackPages| {
+            is_older(source) && source.pages.len() * SMALL_PACK_DIVISOR < full_pages.into()
+        };
+        if packs.iter().filter(|source| is_small(source)).count() > MAX_SMALL_PACKS {
+            victims.extend(packs.extract_if(.., |source| is_small(source)));
+        }
+        victims
+    }
+
+    /// Returns the contents of `pages`, which are live in `packs`, in address order.
+    pub(super) async fn read_stored_pages(
+        &self,
+        pages: &RoaringBitmap,
+        packs: &[PackPages],
+    ) -> Result<Bytes, RestoreError> {
+        let page_bytes = self.geometry.page_bytes as usize;
+        let sources: Vec<PackPages> =
+            packs.iter().map(|it| PackPages { pages: &it.pages & pages, ..it.clone() }).collect();
+        let output = Mutex::new(vec![0; pages.len() as usize * page_bytes]);
+        let copy_range = |(source, read): (_, FrameRead)| {
+            let output = &output;
+            async move {
+                let (data, _reservation) = self.operation.read_pages(source, &read).await?;
+                let mut output = output.lock();
+                for (address, page) in read.pages.iter().zip(data.chunks_exact(page_bytes)) {
+                    let offset = find_index(pages, address) * page_bytes;
+                    output[offset..offset + page_bytes].copy_from_slice(page);
+                }
+                Ok::<_, RestoreError>(())
+            }
+        };
+        let jobs =
+            self.operation.run_concurrently(self.operation.plan_reads(&sources).map(copy_range));
+        jobs.await?;
+        Ok(output.into_inner().into())
+    }
+}

@@ -1,0 +1,256 @@
+//! Uploads: packs, then the manifest, then a check that the store holds everything it names.
+
+mod base;
+mod batch;
+mod compaction;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+use sandplane_lifecycle::{ManifestDigest, SnapshotOrigin, SnapshotRef};
+use sandplane_runtime::CpuWork;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
+use sandplane_vm::{Capture, Geometry};
+
+use self::base::Base;
+use self::batch::PageSource;
+use crate::format::MAX_MANIFEST_BYTES;
+use crate::format::address::{join_devices, split_batches};
+use crate::format::manifest::Manifest;
+use crate::operation::{MISSING_MARKER, Operation};
+use crate::reader::PackPages;
+use crate::stats::GaugeGuard;
+use crate::{RestoreError, SnapshotEngine, StallError, UploadError};
+
+/// What to upload. A VM has at most one upload at a time.
+#[derive(Clone)]
+pub struct UploadRequest {
+    /// The new snapshot's writer.
+    pub origin: SnapshotOrigin,
+    /// The contents.
+    pub capture: Arc<dyn Capture>,
+    /// The session's saved snapshot, or its template before the first save. It is read only if the
+    /// capture is incremental.
+    pub parent: Option<SnapshotRef>,
+    /// The session's template. Pages equal to its pages are not stored again.
+    pub template: Option<SnapshotRef>,
+    /// Whether to look for packs that an interrupted upload of the same VM has already stored.
+    pub reuse_stored_packs: bool,
+}
+
+/// Why one attempt at an upload ended.
+enum AttemptError {
+    Fatal(UploadError),
+    /// An object that the new snapshot would depend on is unusable.
+    Dependency(RestoreError),
+    /// The store acknowledged objects and may not hold them.
+    Unconfirmed(String),
+}
+
+impl From<RestoreError> for AttemptError {
+    fn from(error: RestoreError) -> Self {
+        Self::Dependency(error)
+    }
+}
+
+impl From<StallError> for AttemptError {
+    fn from(error: StallError) -> Self {
+        Self::Unconfirmed(error.to_string())
+    }
+}
+
+struct Upload<'a> {
+    operation: Operation<'a>,
+    request: UploadRequest,
+    geometry: Geometry,
+    /// Addresses of the captured pages.
+    pages: RoaringBitmap,
+    /// Held while a batch waits for memory and reads its pages. Uploads are therefore served in
+    /// rotation, and one whose capture does not answer holds the memory of only one batch.
+    admission: tokio::sync::Mutex<()>,
+}
+
+impl SnapshotEngine {
+    /// Stores a capture, and returns once an empty host could restore it.
+    ///
+    /// Store failures and transient failures of a session's capture are retried without limit.
+    /// Dropping the future stops the upload, though a PUT already sent may still be applied.
+    pub async fn upload(&self, request: UploadRequest) -> Result<SnapshotRef, UploadError> {
+        let _gauge = GaugeGuard::new(&self.shared.stats, |stats| &mut stats.uploads_in_flight);
+        validate_lineage(&request).map_err(|cause| UploadError::Invalid(cause.to_owned()))?;
+        let info = request.capture.info();
+        let pages = join_devices(&info.pages, info.geometry)
+            .map_err(|error| UploadError::Invalid(error.to_string()))?;
+        let upload = Upload {
+            operation: Operation::for_upload(&self.shared),
+            geometry: info.geometry,
+            pages,
+            request,
+            admission: tokio::sync::Mutex::new(()),
+        };
+        upload.run().await
+    }
+}
+
+/// Checks that the snapshot would refer only to its own session and to a template.
+fn validate_lineage(request: &UploadRequest) -> Result<(), &'static str> {
+    use SnapshotOrigin::{Session, Template};
+    if request.template.as_ref().is_some_and(|template| template.snapshot_id().is_some()) {
+        return Err("template is a session's snapshot");
+    }
+    let parent = request.parent.as_ref().or(request.template.as_ref());
+    match (&request.origin, parent.map(|parent| &parent.origin)) {
+        (Template { .. }, Some(_)) => Err("a template cannot have a parent or a template"),
+        (Session { session, .. }, Some(Session { session: other, .. })) if session != other => {
+            Err("parent belongs to another session")
+        }
+        _ => Ok(()),
+    }
+}
+
+impl Upload<'_> {
+    async fn run(mut self) -> Result<SnapshotRef, UploadError> {
+        let mut backoff = self.operation.engine.create_backoff();
+        loop {
+            let cause = match self.store_snapshot().await {
+                Ok(snapshot) => return Ok(snapshot),
+                Err(AttemptError::Fatal(error)) => return Err(error),
+                Err(AttemptError::Unconfirmed(cause)) => {
+                    self.request.reuse_stored_packs = true;
+                    cause
+                }
+                Err(AttemptError::Dependency(error)) => {
+                    if self.request.capture.info().is_incremental {
+                        record_coverage("snapshot_parent_corrupt");
+                        return Err(UploadError::ParentCorrupt(error.to_string()));
+                    }
+                    // A full capture needs no other object, so it continues without any.
+                    record_coverage("snapshot_upload_without_template");
+                    self.request.template = None;
+                    self.request.reuse_stored_packs = false;
+                    error.to_string()
+                }
+            };
+            tracing::warn!(origin = ?self.request.origin, cause, "restarting a snapshot upload");
+            backoff.wait(&self.operation.engine.runtime).await;
+        }
+    }
+
+    async fn store_snapshot(&self) -> Result<SnapshotRef, AttemptError> {
+        if !self.operation.engine.is_marker_present.load(Ordering::Relaxed) {
+            self.require_marker().await?;
+        }
+        let base = self.load_base().await?;
+        let outcomes = self.store_pages(self.pages.clone(), &PageSource::Capture, &base).await?;
+        let template = base.template.clone();
+        let (mut zero_pages, mut packs) = base.apply_outcomes(&self.pages, outcomes);
+        self.compact_packs(&mut packs).await?;
+        zero_pages.optimize();
+        // The order of completion must not change the manifest.
+        packs.sort_by_key(|source| (source.writer.clone(), source.pack.layout.pages.min()));
+
+        let manifest = Manifest {
+            geometry: self.geometry,
+            template,
+            zero_pages,
+            packs: packs.iter().map(PackPages::to_entry).collect(),
+            device_state: self.request.capture.info().device_state.clone(),
+        };
+        let snapshot = self.store_manifest(manifest).await?;
+        if !is_bug_planted("r8_failed_put_counts_as_stored") {
+            self.confirm_storage(&snapshot, &packs).await?;
+        }
+        Ok(snapshot)
+    }
+
+    /// Processes `pages` in batches of one pack each.
+    async fn store_pages(
+        &self,
+        pages: RoaringBitmap,
+        source: &PageSource<'_>,
+        base: &Base,
+    ) -> Result<Vec<batch::Outcome>, AttemptError> {
+        let batch_size = self.operation.engine.config.pages_per_pack(self.geometry.page_bytes);
+        let store_batch = |batch| self.store_batch(batch, source, base);
+        let jobs =
+            self.operation.run_concurrently(split_batches(pages, batch_size).map(store_batch));
+        jobs.await
+    }
+
+    async fn store_manifest(&self, manifest: Manifest) -> Result<SnapshotRef, AttemptError> {
+        let engine = self.operation.engine;
+        let frame_count: usize =
+            manifest.packs.iter().map(|entry| entry.pack.layout.frame_lengths.len()).sum();
+        let work = CpuWork::Serialize((4 * frame_count + manifest.device_state.len()) as u64);
+        let encode = move || {
+            let data = manifest.encode();
+            (blake3::hash(&data).into(), data)
+        };
+        let (hash, data): ([u8; 32], Bytes) = engine.runtime.compute(work, encode).await;
+        let length = data.len() as u64;
+        if length > MAX_MANIFEST_BYTES {
+            let cause = format!("manifest length is {length}; the limit is {MAX_MANIFEST_BYTES}");
+            return Err(AttemptError::Fatal(UploadError::Invalid(cause)));
+        }
+        let origin = self.request.origin.clone();
+        let snapshot = SnapshotRef { origin, manifest: ManifestDigest { length, hash } };
+        let key = engine.keys.format_manifest_key(&snapshot);
+        self.operation.retry(&key, || self.operation.put(&key, data.clone())).await?;
+        Ok(snapshot)
+    }
+
+    async fn require_marker(&self) -> Result<(), AttemptError> {
+        if self.operation.read_marker().await? {
+            return Ok(());
+        }
+        Err(AttemptError::Unconfirmed(MISSING_MARKER.to_owned()))
+    }
+
+    /// Checks that the cluster's store lists the manifest and every pack at its full length. This
+    /// is the last moment at which the VM can still replace a pack that the store has lost.
+    async fn confirm_storage(
+        &self,
+        snapshot: &SnapshotRef,
+        packs: &[PackPages],
+    ) -> Result<(), AttemptError> {
+        let keys = &self.operation.engine.keys;
+        let lengths =
+            self.operation.list_objects(&keys.format_owner_prefix(&snapshot.origin)).await?;
+        self.require_marker().await?;
+        let is_stored = |key: &str, length| lengths.get(key).is_some_and(|it| *it >= length);
+        let report_loss = |key: &str| {
+            record_coverage("snapshot_acknowledged_object_lost");
+            Err(AttemptError::Unconfirmed(format!("object {key} was stored and is now incomplete")))
+        };
+        let manifest_key = keys.format_manifest_key(snapshot);
+        if !is_stored(&manifest_key, snapshot.manifest.length) {
+            return report_loss(&manifest_key);
+        }
+        for source in packs {
+            let key = self.operation.format_pack_key(source);
+            if is_stored(&key, source.pack.length()) {
+                continue;
+            }
+            if self.is_unrecorded(&source.writer) {
+                return report_loss(&key);
+            }
+            let cause = "it is missing or truncated";
+            return Err(RestoreError::from_corruption(&source.writer, &key, cause).into());
+        }
+        Ok(())
+    }
+
+    /// Returns whether `writer` is this upload, or an earlier upload of the same VM that is newer
+    /// than the saved snapshot. Collection never deletes the objects of such a writer.
+    fn is_unrecorded(&self, writer: &SnapshotOrigin) -> bool {
+        match (writer, &self.request.origin) {
+            (SnapshotOrigin::Session { id, .. }, SnapshotOrigin::Session { id: own_id, .. }) => {
+                let saved_id = self.request.parent.as_ref().and_then(SnapshotRef::snapshot_id);
+                id == own_id || (id.vm == own_id.vm && Some(*id) > saved_id && id < own_id)
+            }
+            (writer, own) => writer == own,
+        }
+    }
+}
