@@ -1,0 +1,189 @@
+//! Files in a locked directory.
+
+use std::fs::{self, DirBuilder, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use sandplane_runtime::{Disk, File};
+
+/// An exclusive lock on a directory, held until it is dropped or the process ends.
+#[derive(Debug)]
+pub struct DirectoryLock {
+    /// Opened with `O_CLOEXEC`, so child processes do not keep the lock.
+    directory: fs::File,
+    path: PathBuf,
+}
+
+impl Drop for DirectoryLock {
+    fn drop(&mut self) {
+        // Closing is not enough: a child between fork and exec has a copy of the descriptor.
+        if let Err(error) = self.directory.unlock() {
+            tracing::warn!(%error, path = %self.path.display(), "cannot unlock directory");
+        }
+    }
+}
+
+/// Durably creates the directory `path` with mode 0700 if it is missing, and locks it. Fails with
+/// `ResourceBusy` if it is locked already.
+pub fn lock_directory(path: impl AsRef<Path>) -> io::Result<DirectoryLock> {
+    let lock = |path: &Path| {
+        let path = std::path::absolute(path)?;
+        create_directory(&path)?;
+        let directory = fs::File::open(&path)?;
+        directory.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => {
+                io::Error::new(io::ErrorKind::ResourceBusy, "it is in use by another process")
+            }
+            TryLockError::Error(error) => error,
+        })?;
+        Ok(DirectoryLock { directory, path })
+    };
+    let path = path.as_ref();
+    lock(path).map_err(|error: io::Error| {
+        io::Error::new(error.kind(), format!("cannot lock directory {}: {error}", path.display()))
+    })
+}
+
+fn create_directory(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_directory(parent)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+/// Runs the file system calls in `job` on tokio's blocking pool. The job completes even if the
+/// returned future is dropped.
+pub async fn run_blocking<T: Send + 'static>(
+    job: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    tokio::task::spawn_blocking(job).await?
+}
+
+/// A [`Disk`] on a directory, which stays locked while the disk or one of its files is open.
+#[derive(Debug)]
+pub struct DirectoryDisk(Arc<DirectoryLock>);
+
+impl DirectoryDisk {
+    /// Opens `path` with [`lock_directory`].
+    pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        Ok(Self(Arc::new(lock_directory(path)?)))
+    }
+
+    fn resolve_name(&self, name: &str) -> io::Result<PathBuf> {
+        if matches!(name, "" | "." | "..") || name.contains('/') {
+            let message = format!("{name:?} is not a file name");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        Ok(self.0.path.join(name))
+    }
+
+    async fn run_locked<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(Arc<DirectoryLock>) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let lock = self.0.clone();
+        // `lock` outlives the job, even if the caller is cancelled and the job drops its clone.
+        run_blocking(move || job(lock.clone())).await
+    }
+}
+
+#[async_trait]
+impl Disk for DirectoryDisk {
+    async fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let path = self.resolve_name(name)?;
+        self.run_locked(|lock| {
+            let file = OpenOptions::new()
+                .read(true)
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .open(path)?;
+            Ok(Arc::new(DirectoryFile { file: Arc::new(file), lock }) as _)
+        })
+        .await
+    }
+
+    async fn list(&self) -> io::Result<Vec<String>> {
+        self.run_locked(|lock| {
+            let mut names = Vec::new();
+            for entry in fs::read_dir(&lock.path)? {
+                let entry = entry?;
+                if !entry.file_type()?.is_dir() {
+                    names.extend(entry.file_name().into_string());
+                }
+            }
+            names.sort();
+            Ok(names)
+        })
+        .await
+    }
+
+    async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let (from, to) = (self.resolve_name(from)?, self.resolve_name(to)?);
+        self.run_locked(|_| fs::rename(from, to)).await
+    }
+
+    async fn remove(&self, name: &str) -> io::Result<()> {
+        let path = self.resolve_name(name)?;
+        self.run_locked(|_| fs::remove_file(path)).await
+    }
+
+    async fn sync_directory(&self) -> io::Result<()> {
+        self.run_locked(|lock| lock.directory.sync_all()).await
+    }
+}
+
+struct DirectoryFile {
+    file: Arc<fs::File>,
+    lock: Arc<DirectoryLock>,
+}
+
+impl DirectoryFile {
+    async fn run_locked<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&fs::File) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (file, lock) = (self.file.clone(), self.lock.clone());
+        run_blocking(move || {
+            let _lock = lock;
+            job(&file)
+        })
+        .await
+    }
+}
+
+#[async_trait]
+impl File for DirectoryFile {
+    async fn get_length(&self) -> io::Result<u64> {
+        self.run_locked(|file| Ok(file.metadata()?.len())).await
+    }
+
+    async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        self.run_locked(move |file| {
+            // Checked before allocating, because `length` can come from a corrupt file.
+            if length as u64 > file.metadata()?.len().saturating_sub(offset) {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            let mut data = vec![0; length];
+            file.read_exact_at(&mut data, offset)?;
+            Ok(data.into())
+        })
+        .await
+    }
+
+    async fn write_at(&self, offset: u64, data: Bytes) -> io::Result<()> {
+        self.run_locked(move |file| file.write_all_at(&data, offset)).await
+    }
+
+    async fn set_length(&self, length: u64) -> io::Result<()> {
+        self.run_locked(move |file| file.set_len(length)).await
+    }
+
+    async fn sync(&self) -> io::Result<()> {
+        self.run_locked(fs::File::sync_data).await
+    }
+}

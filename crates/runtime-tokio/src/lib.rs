@@ -1,0 +1,36 @@
+//! The `sandplane-runtime` traits on real clocks, threads, sockets, files and S3.
+
+#![allow(
+    clippy::disallowed_methods,
+    clippy::disallowed_macros,
+    reason = "this crate implements the runtime and never runs under the simulator"
+)]
+
+mod clock;
+mod disk;
+mod s3;
+mod s3_http;
+mod scheduler;
+mod server;
+mod socket;
+mod transport;
+
+use std::sync::Arc;
+
+pub use clock::read_boot_clock;
+pub use disk::{DirectoryDisk, DirectoryLock, lock_directory, run_blocking};
+pub use s3::{InvalidS3Config, S3Config, S3Credentials, S3Store};
+use sandplane_runtime::Runtime;
+pub use server::{ProgressReporter, bind_listener, serve};
+
+/// Creates a runtime whose tasks run on the current tokio runtime.
+///
+/// # Panics
+///
+/// Panics outside a tokio runtime.
+pub fn create_runtime() -> Runtime {
+    Runtime::new(
+        Arc::new(scheduler::TokioScheduler::new()),
+        Arc::new(transport::HttpTransport::new()),
+    )
+}

@@ -1,0 +1,189 @@
+//! [`ObjectStore`] on an S3 bucket. The `object_store` crate builds, signs and parses requests,
+//! and [`crate::s3_http`] sends them.
+
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use http::Uri;
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::path::Path;
+use object_store::{GetOptions, ObjectStore as _, PutOptions, RetryConfig};
+use sandplane_runtime::{ObjectInfo, ObjectPage, ObjectStore, StoreError};
+
+use crate::s3_http::S3HttpClient;
+use crate::transport::{format_causes, list_causes};
+
+/// Static S3 credentials. `Debug` shows only the key id.
+#[derive(Clone, PartialEq, Eq)]
+pub struct S3Credentials {
+    /// The access key id.
+    pub access_key_id: String,
+    /// The secret access key.
+    pub secret_access_key: String,
+    /// The session token of temporary credentials.
+    pub session_token: Option<String>,
+}
+
+impl S3Credentials {
+    /// Creates credentials without a session token.
+    pub fn new(access_key_id: impl Into<String>, secret_access_key: impl Into<String>) -> Self {
+        Self {
+            access_key_id: access_key_id.into(),
+            secret_access_key: secret_access_key.into(),
+            session_token: None,
+        }
+    }
+}
+
+impl fmt::Debug for S3Credentials {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "S3Credentials({:?}, ..)", self.access_key_id)
+    }
+}
+
+/// Where a bucket is. Nothing is read from the environment or from an instance metadata service.
+#[derive(Clone, Debug)]
+pub struct S3Config {
+    /// Base URL such as `http://127.0.0.1:9000`; `None` is Amazon S3 in `region`.
+    pub endpoint: Option<String>,
+    /// The bucket, which must exist.
+    pub bucket: String,
+    /// The region that requests are signed for.
+    pub region: String,
+    /// The credentials that requests are signed with.
+    pub credentials: S3Credentials,
+    /// A request fails after its connection has moved no data for this long.
+    pub stall_timeout: Duration,
+}
+
+impl S3Config {
+    /// Uses the region `us-east-1` and a stall timeout of 20 seconds.
+    pub fn new(
+        endpoint: Option<String>,
+        bucket: impl Into<String>,
+        credentials: S3Credentials,
+    ) -> Self {
+        Self {
+            endpoint,
+            bucket: bucket.into(),
+            region: "us-east-1".to_owned(),
+            credentials,
+            stall_timeout: Duration::from_secs(20),
+        }
+    }
+
+    /// Rejects values that cannot be part of a URL or a header.
+    fn validate(&self) -> Result<(), InvalidS3Config> {
+        let invalid = |message| Err(InvalidS3Config(message));
+        if let Some(endpoint) = &self.endpoint
+            && !endpoint.parse::<Uri>().is_ok_and(|uri| {
+                matches!(uri.scheme_str(), Some("http" | "https")) && uri.query().is_none()
+            })
+        {
+            return invalid(format!("endpoint {endpoint:?} is not an http:// or https:// URL"));
+        }
+        for (field, value) in [("bucket", &self.bucket), ("region", &self.region)] {
+            let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
+            if value.is_empty() || !value.bytes().all(is_allowed) {
+                return invalid(format!("{field} {value:?} must match [A-Za-z0-9._-]+"));
+            }
+        }
+        let S3Credentials { access_key_id, secret_access_key, session_token } = &self.credentials;
+        let mut values = [access_key_id, secret_access_key].into_iter().chain(session_token);
+        if values.any(|value| value.is_empty() || value.chars().any(char::is_control)) {
+            return invalid("a credential is empty or contains a control character".to_owned());
+        }
+        if self.stall_timeout.is_zero() {
+            return invalid("stall_timeout must be above 0".to_owned());
+        }
+        Ok(())
+    }
+}
+
+/// An [`S3Config`] cannot be used.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("invalid S3 configuration: {0}")]
+pub struct InvalidS3Config(String);
+
+/// A client for one bucket. It must be used inside a tokio runtime.
+#[derive(Clone)]
+pub struct S3Store(AmazonS3);
+
+impl S3Store {
+    /// Creates a client. It sends no request.
+    pub fn new(config: S3Config) -> Result<Self, InvalidS3Config> {
+        config.validate()?;
+        let uses_tls = config.endpoint.as_ref().is_none_or(|url| !url.starts_with("http://"));
+        let http_client = S3HttpClient::new(uses_tls, config.stall_timeout)
+            .map_err(|error| InvalidS3Config(format!("cannot set up TLS: {error}")))?;
+        let mut builder = AmazonS3Builder::new()
+            .with_bucket_name(config.bucket)
+            .with_region(config.region)
+            .with_access_key_id(config.credentials.access_key_id)
+            .with_secret_access_key(config.credentials.secret_access_key)
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            .with_http_connector(http_client);
+        if let Some(endpoint) = config.endpoint {
+            builder = builder.with_endpoint(endpoint);
+        }
+        if let Some(session_token) = config.credentials.session_token {
+            builder = builder.with_token(session_token);
+        }
+        builder.build().map(Self).map_err(|error| InvalidS3Config(error.to_string()))
+    }
+}
+
+#[async_trait]
+impl ObjectStore for S3Store {
+    async fn put(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
+        let path = parse_key(key)?;
+        self.0.put_opts(&path, data.into(), PutOptions::default()).await.map_err(convert_error)?;
+        Ok(())
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
+        let object = self.0.get_opts(&parse_key(key)?, options).await.map_err(convert_error)?;
+        object.bytes().await.map_err(convert_error)
+    }
+
+    async fn list(&self, prefix: &str, token: Option<String>) -> Result<ObjectPage, StoreError> {
+        let options = PaginatedListOptions { page_token: token, ..PaginatedListOptions::default() };
+        let page = self.0.list_paginated(Some(prefix), options).await.map_err(convert_error)?;
+        let objects = page.result.objects.into_iter();
+        Ok(ObjectPage {
+            objects: objects
+                .map(|object| ObjectInfo { key: object.location.into(), length: object.size })
+                .collect(),
+            next_token: page.page_token.filter(|token| !token.is_empty()),
+        })
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        let paths = keys.iter().map(|key| parse_key(key)).collect::<Result<Vec<_>, _>>()?;
+        // The response is 200 even if single keys failed; those are errors in this stream.
+        let results = self.0.delete_stream(stream::iter(paths).map(Ok).boxed());
+        results.map_ok(drop).try_collect().await.map_err(convert_error)
+    }
+}
+
+/// Converts `key` unchanged. `Path::from` would escape characters, and `Path::parse` alone would
+/// strip a leading or trailing slash.
+fn parse_key(key: &str) -> Result<Path, StoreError> {
+    Path::parse(key).ok().filter(|path| !key.is_empty() && path.as_ref() == key).ok_or_else(|| {
+        StoreError::Failed(format!(
+            "key {key:?} has a control character, or a segment that is empty, `.` or `..`"
+        ))
+    })
+}
+
+/// Recovers the error that [`S3HttpClient`] produced.
+fn convert_error(error: object_store::Error) -> StoreError {
+    let cause = list_causes(&error).find_map(|cause| cause.downcast_ref::<StoreError>());
+    cause.cloned().unwrap_or_else(|| StoreError::Failed(format_causes(&error)))
+}

@@ -1,0 +1,98 @@
+//! The HTTP/1.1 server.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::time::Duration;
+
+use axum::Router;
+use axum::serve::Listener;
+use http::HeaderName;
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::graceful::GracefulShutdown;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::task::JoinSet;
+use tower::ServiceExt;
+
+use crate::socket::{SharedStream, SocketHandle};
+
+/// A client sends this request header to say that it accepts any number of interim responses.
+pub(crate) const PROGRESS_HEADER: HeaderName = HeaderName::from_static("sandplane-progress");
+
+const LISTEN_BACKLOG: u32 = 4096;
+/// Closes a connection that is idle, or does not complete a request head, for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long requests in progress may continue after shutdown begins.
+const SHUTDOWN_GRACE_PERIOD: Duration = Duration::from_secs(2);
+
+/// Listens on `address` with `SO_REUSEADDR`, so that a restarted node can bind it at once.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let listen = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    listen().map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+    })
+}
+
+/// Serves `router` until `shutdown` completes, and then gives running requests 2 seconds.
+///
+/// Returning, or dropping the future, closes every connection.
+pub async fn serve(mut listener: TcpListener, router: Router, shutdown: impl Future<Output = ()>) {
+    let graceful_shutdown = GracefulShutdown::new();
+    let mut connections = JoinSet::new();
+    let mut shutdown = pin!(shutdown);
+    // Builds the route table once instead of for each request.
+    let router: Router = router.with_state(());
+    loop {
+        let (stream, _) = tokio::select! {
+            // Retries after errors such as descriptor exhaustion.
+            accepted = Listener::accept(&mut listener) => accepted,
+            Some(_) = connections.join_next() => continue,
+            () = &mut shutdown => break,
+        };
+        if let Err(error) = stream.set_nodelay(true) {
+            tracing::debug!(%error, "cannot set TCP_NODELAY");
+        }
+        let stream = SharedStream::new(stream);
+        let (router, socket) = (router.clone(), stream.create_handle());
+        let service = service_fn(move |mut request: http::Request<Incoming>| {
+            if request.headers().contains_key(PROGRESS_HEADER) {
+                request.extensions_mut().insert(ProgressReporter(socket.clone()));
+            }
+            router.clone().oneshot(request)
+        });
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(IDLE_TIMEOUT)
+            .serve_connection(TokioIo::new(stream), service);
+        connections.spawn(graceful_shutdown.watch(connection));
+    }
+    drop(listener);
+    if tokio::time::timeout(SHUTDOWN_GRACE_PERIOD, graceful_shutdown.shutdown()).await.is_err() {
+        tracing::debug!("closing connections that are still in use");
+    }
+    connections.shutdown().await;
+}
+
+/// Request extension, present if the client asked for progress reports.
+///
+/// A client cannot see a server consume an upload that already sits in socket buffers. The
+/// reports let it tell a slow server from a stalled one.
+#[derive(Clone)]
+pub struct ProgressReporter(SocketHandle);
+
+impl ProgressReporter {
+    /// Sends `102 Processing`. Call it only from the request's handler, before that returns, and
+    /// abandon the request after an error.
+    pub fn report_progress(&self) -> io::Result<()> {
+        // hyper has no API for interim responses. It writes nothing while it polls the handler.
+        self.0.write_now(b"HTTP/1.1 102 Processing\r\n\r\n")
+    }
+}

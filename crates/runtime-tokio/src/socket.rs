@@ -1,0 +1,117 @@
+//! A TCP stream that stays accessible while hyper owns it.
+
+use std::io::{self, IoSlice};
+use std::os::fd::AsRawFd;
+use std::pin::Pin;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, ready};
+
+use hyper_util::client::legacy::connect::{Connected, Connection};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+struct Socket {
+    stream: TcpStream,
+    /// Bytes read plus bytes written.
+    byte_count: u64,
+}
+
+/// The owner of a connection. Dropping it closes the socket.
+pub(crate) struct SharedStream(Arc<Mutex<Socket>>);
+
+/// Refers to a connection without keeping it open.
+#[derive(Clone)]
+pub(crate) struct SocketHandle(Weak<Mutex<Socket>>);
+
+/// A value that changes whenever a connection moves data in either direction.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct SocketProgress {
+    byte_count: u64,
+    unacknowledged_bytes: libc::c_int,
+}
+
+impl SharedStream {
+    pub(crate) fn new(stream: TcpStream) -> Self {
+        Self(Arc::new(Mutex::new(Socket { stream, byte_count: 0 })))
+    }
+
+    pub(crate) fn create_handle(&self) -> SocketHandle {
+        SocketHandle(Arc::downgrade(&self.0))
+    }
+}
+
+impl SocketHandle {
+    /// Returns `None` once the connection is closed.
+    pub(crate) fn read_progress(&self) -> Option<SocketProgress> {
+        let socket = self.0.upgrade()?;
+        let socket = socket.lock();
+        let mut unacknowledged_bytes: libc::c_int = 0;
+        // SAFETY: `socket` keeps the descriptor open, and TIOCOUTQ writes one `c_int`. A failure
+        // leaves the value at zero.
+        unsafe {
+            libc::ioctl(socket.stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut unacknowledged_bytes)
+        };
+        Some(SocketProgress { byte_count: socket.byte_count, unacknowledged_bytes })
+    }
+
+    /// Writes all of `data` without blocking. After an error any part may have been written.
+    pub(crate) fn write_now(&self, data: &[u8]) -> io::Result<()> {
+        let socket = self.0.upgrade().ok_or(io::ErrorKind::NotConnected)?;
+        let written = socket.lock().stream.try_write(data)?;
+        if written == data.len() { Ok(()) } else { Err(io::ErrorKind::WriteZero.into()) }
+    }
+}
+
+impl Connection for SharedStream {
+    fn connected(&self) -> Connected {
+        Connected::new().extra(self.create_handle())
+    }
+}
+
+impl AsyncRead for SharedStream {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let mut socket = self.0.lock();
+        let filled_before = buffer.filled().len();
+        ready!(Pin::new(&mut socket.stream).poll_read(context, buffer))?;
+        socket.byte_count += (buffer.filled().len() - filled_before) as u64;
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for SharedStream {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        data: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(data)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let mut socket = self.0.lock();
+        let written = ready!(Pin::new(&mut socket.stream).poll_write_vectored(context, slices))?;
+        socket.byte_count += written as u64;
+        Poll::Ready(Ok(written))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0.lock().stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0.lock().stream).poll_shutdown(context)
+    }
+}
