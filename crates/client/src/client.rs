@@ -1,0 +1,196 @@
+//! One method per API route.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use http::Method;
+use sandplane_lifecycle::{Epoch, Generation, HostId, Incarnation, SessionId};
+use sandplane_protocol::api::{
+    Cluster, CreateSession, DeleteSession, ExpectedEpoch, ExpectedGeneration, ExpectedIncarnation,
+    Host, HostList, ListSessions, ResumeSession, Session, SessionList, Template, TemplateList,
+};
+use sandplane_runtime::Runtime;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::exchange::{Request, decode_json};
+use crate::failover::Latency;
+use crate::{ClientConfig, ClientError, InvalidConfig, parse_base_url};
+
+/// A cheaply cloned connection to a cluster's coordinators.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) runtime: Runtime,
+    pub(crate) config: Arc<ClientConfig>,
+    /// Index of the coordinator that is tried first: the last one that gave a final answer.
+    pub(crate) preferred_index: Arc<AtomicUsize>,
+}
+
+impl Client {
+    /// Creates a client. It starts with a random coordinator, which spreads the load.
+    pub fn new(runtime: Runtime, mut config: ClientConfig) -> Result<Self, InvalidConfig> {
+        for url in &mut config.coordinator_urls {
+            *url = parse_base_url(url)?;
+        }
+        let preferred_index = (runtime.random_u64() as usize)
+            .checked_rem(config.coordinator_urls.len())
+            .ok_or(InvalidConfig::NoCoordinator)?;
+        Ok(Self {
+            runtime,
+            config: Arc::new(config),
+            preferred_index: Arc::new(preferred_index.into()),
+        })
+    }
+
+    /// Returns a random session id with 128 bits of entropy.
+    pub fn generate_session_id(&self) -> SessionId {
+        let id = format!("s-{:016x}{:016x}", self.runtime.random_u64(), self.runtime.random_u64());
+        id.parse().expect("hexadecimal digits form a valid session id")
+    }
+
+    /// Creates a session with a generated id and every default.
+    pub async fn create_default_session(&self) -> Result<Session, ClientError> {
+        self.create_session(&CreateSession::new(self.generate_session_id())).await
+    }
+
+    /// Creates an active session. A repeat returns its current state without resuming it.
+    pub async fn create_session(&self, request: &CreateSession) -> Result<Session, ClientError> {
+        self.post_json("/v1/sessions".into(), request, Latency::Transfer).await
+    }
+
+    /// Reads a session linearizably. This does not count as activity.
+    pub async fn get_session(&self, id: &SessionId) -> Result<Session, ClientError> {
+        self.get_json(format!("/v1/sessions/{id}"), &()).await
+    }
+
+    /// Returns one page of sessions.
+    pub async fn list_sessions(&self, query: &ListSessions) -> Result<SessionList, ClientError> {
+        self.get_json("/v1/sessions".into(), query).await
+    }
+
+    /// Returns the sessions of every page from `query.cursor` on.
+    pub async fn list_all_sessions(
+        &self,
+        query: &ListSessions,
+    ) -> Result<Vec<Session>, ClientError> {
+        let mut query = query.clone();
+        let mut sessions = Vec::new();
+        loop {
+            let page = self.list_sessions(&query).await?;
+            sessions.extend(page.sessions);
+            query.cursor = page.next_cursor;
+            if query.cursor.is_none() {
+                return Ok(sessions);
+            }
+        }
+    }
+
+    /// Makes a session active and returns it with its binding.
+    pub async fn resume_session(
+        &self,
+        id: &SessionId,
+        request: &ResumeSession,
+    ) -> Result<Session, ClientError> {
+        self.post_json(format!("/v1/sessions/{id}/resume"), request, Latency::Transfer).await
+    }
+
+    /// Starts an eviction. [`Self::wait_for_eviction`] waits for its end.
+    pub async fn evict_session(
+        &self,
+        id: &SessionId,
+        epoch: Epoch,
+    ) -> Result<Session, ClientError> {
+        let path = format!("/v1/sessions/{id}/evict");
+        self.post_json(path, &ExpectedEpoch { epoch }, Latency::Consensus).await
+    }
+
+    /// Returns once every write acknowledged before the call is saved.
+    pub async fn checkpoint_session(
+        &self,
+        id: &SessionId,
+        epoch: Epoch,
+    ) -> Result<Session, ClientError> {
+        let path = format!("/v1/sessions/{id}/checkpoint");
+        self.post_json(path, &ExpectedEpoch { epoch }, Latency::Transfer).await
+    }
+
+    /// Deletes a session, at `epoch` if one is given. Returns once its VM can no longer answer.
+    pub async fn delete_session(
+        &self,
+        id: &SessionId,
+        epoch: Option<Epoch>,
+    ) -> Result<(), ClientError> {
+        let request = Request::new(Method::DELETE, format!("/v1/sessions/{id}"))
+            .with_query(&DeleteSession { epoch });
+        self.send_with_failover(&request, Latency::Consensus).await.map(drop)
+    }
+
+    /// Returns all hosts.
+    pub async fn list_hosts(&self) -> Result<Vec<Host>, ClientError> {
+        Ok(self.get_json::<HostList>("/v1/hosts".into(), &()).await?.hosts)
+    }
+
+    /// Starts evicting every VM of a host, and stops placements on it.
+    pub async fn drain_host(
+        &self,
+        id: &HostId,
+        generation: Generation,
+    ) -> Result<Host, ClientError> {
+        let path = format!("/v1/hosts/{id}/drain");
+        self.post_json(path, &ExpectedGeneration { generation }, Latency::Consensus).await
+    }
+
+    /// Allows placements on a host again.
+    pub async fn undrain_host(
+        &self,
+        id: &HostId,
+        generation: Generation,
+    ) -> Result<Host, ClientError> {
+        let path = format!("/v1/hosts/{id}/undrain");
+        self.post_json(path, &ExpectedGeneration { generation }, Latency::Consensus).await
+    }
+
+    /// Attests that the machine of a silent host is powered off.
+    pub async fn confirm_host_lost(
+        &self,
+        id: &HostId,
+        incarnation: Incarnation,
+    ) -> Result<Host, ClientError> {
+        let path = format!("/v1/hosts/{id}/confirm-lost");
+        self.post_json(path, &ExpectedIncarnation { incarnation }, Latency::Consensus).await
+    }
+
+    /// Returns all templates.
+    pub async fn list_templates(&self) -> Result<Vec<Template>, ClientError> {
+        Ok(self.get_json::<TemplateList>("/v1/templates".into(), &()).await?.templates)
+    }
+
+    /// Records a template whose objects are already in the object store.
+    pub async fn register_template(&self, template: &Template) -> Result<Template, ClientError> {
+        self.post_json("/v1/templates".into(), template, Latency::Transfer).await
+    }
+
+    /// Returns the cluster's id and the answering replica's view of the leader.
+    pub async fn get_cluster(&self) -> Result<Cluster, ClientError> {
+        self.get_json("/v1/cluster".into(), &()).await
+    }
+
+    async fn get_json<T: DeserializeOwned>(
+        &self,
+        path: String,
+        query: &impl Serialize,
+    ) -> Result<T, ClientError> {
+        let request = Request::new(Method::GET, path).with_query(query);
+        decode_json(self.send_with_failover(&request, Latency::Consensus).await?)
+    }
+
+    async fn post_json<T: DeserializeOwned>(
+        &self,
+        path: String,
+        body: &impl Serialize,
+        latency: Latency,
+    ) -> Result<T, ClientError> {
+        let request = Request::new(Method::POST, path).with_json(body);
+        decode_json(self.send_with_failover(&request, latency).await?)
+    }
+}

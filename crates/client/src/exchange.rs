@@ -1,0 +1,134 @@
+//! One HTTP request and its buffered response.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::{HeaderMap, Method, header};
+use sandplane_protocol::guest::MAX_TRANSFER_BYTES;
+use sandplane_protocol::json::read_body;
+use sandplane_protocol::{ApiError, ErrorCode, Token};
+use sandplane_runtime::{Backoff, Body, Runtime, TransportError};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{Cause, ClientError};
+
+const MAX_RESPONSE_BYTES: usize = MAX_TRANSFER_BYTES as usize;
+const MAX_QUOTED_BYTES: usize = 200;
+
+/// A buffered response.
+pub(crate) type Response = http::Response<Bytes>;
+
+/// A request that can be sent several times and to several servers.
+pub(crate) struct Request {
+    pub(crate) method: Method,
+    /// Path and query, with a leading slash.
+    pub(crate) path: String,
+    pub(crate) headers: HeaderMap,
+    pub(crate) body: Bytes,
+}
+
+/// One attempt failed.
+pub(crate) struct AttemptError {
+    pub(crate) error: ClientError,
+    /// The response's `Retry-After`, or zero.
+    pub(crate) retry_after: Duration,
+}
+
+impl From<Cause> for AttemptError {
+    fn from(cause: Cause) -> Self {
+        Self { error: cause.into(), retry_after: Duration::ZERO }
+    }
+}
+
+impl Request {
+    pub(crate) fn new(method: Method, path: impl Into<String>) -> Self {
+        Self { method, path: path.into(), headers: HeaderMap::new(), body: Bytes::new() }
+    }
+
+    pub(crate) fn with_json(mut self, body: &impl Serialize) -> Self {
+        self.headers
+            .insert(header::CONTENT_TYPE, http::HeaderValue::from_static("application/json"));
+        self.body = serde_json::to_vec(body).expect("API types serialize to JSON").into();
+        self
+    }
+
+    pub(crate) fn with_query(mut self, query: &impl Serialize) -> Self {
+        let query = serde_urlencoded::to_string(query).expect("API queries are flat structs");
+        if !query.is_empty() {
+            self.path = format!("{}?{query}", self.path);
+        }
+        self
+    }
+
+    /// Sends the request once. A response with an [`ApiError`] body is a failure; any other is
+    /// returned, whatever its status.
+    pub(crate) async fn send(
+        &self,
+        runtime: &Runtime,
+        base_url: &str,
+        token: &Token,
+        timeout: Duration,
+    ) -> Result<Response, AttemptError> {
+        let url = format!("{base_url}{}", self.path);
+        let mut request = http::Request::builder()
+            .method(&self.method)
+            .uri(&url)
+            .body(Body::from(self.body.clone()))
+            .map_err(|error| {
+                let message = format!("invalid URL {url:?}: {error}");
+                Cause::Api(ErrorCode::InvalidRequest.with_message(message))
+            })?;
+        *request.headers_mut() = self.headers.clone();
+        request.headers_mut().insert(header::AUTHORIZATION, token.to_header_value());
+
+        let exchange = async {
+            let (head, body) = runtime.send(request).await?.into_parts();
+            let body = read_body(body, MAX_RESPONSE_BYTES).await;
+            let body = body.map_err(|error| TransportError::Interrupted(error.message))?;
+            Ok(Response::from_parts(head, body))
+        };
+        let response =
+            runtime.timeout(timeout, exchange).await.unwrap_or(Err(Cause::Timeout(timeout)))?;
+        match parse_api_error(&response) {
+            Some(error) => Err(AttemptError {
+                error: Cause::Api(error).into(),
+                retry_after: parse_retry_after(response.headers()).unwrap_or_default(),
+            }),
+            None => Ok(response),
+        }
+    }
+}
+
+fn parse_api_error(response: &Response) -> Option<ApiError> {
+    if response.status().is_success() {
+        return None;
+    }
+    let error: ApiError = serde_json::from_slice(response.body()).ok()?;
+    (error.code.status() == response.status()).then_some(error)
+}
+
+fn parse_retry_after(headers: &HeaderMap) -> Option<Duration> {
+    headers.get(header::RETRY_AFTER)?.to_str().ok()?.parse().ok().map(Duration::from_secs)
+}
+
+/// Fails unless the status is 2xx.
+pub(crate) fn require_success(response: Response) -> Result<Response, Cause> {
+    if response.status().is_success() {
+        return Ok(response);
+    }
+    let body = response.body();
+    let excerpt = String::from_utf8_lossy(&body[..body.len().min(MAX_QUOTED_BYTES)]);
+    Err(Cause::InvalidResponse(format!("status {}, body {excerpt:?}", response.status())))
+}
+
+/// Decodes the JSON body of a 2xx response.
+pub(crate) fn decode_json<T: DeserializeOwned>(response: Response) -> Result<T, ClientError> {
+    serde_json::from_slice(require_success(response)?.body())
+        .map_err(|error| Cause::InvalidResponse(error.to_string()).into())
+}
+
+/// Returns the delays between the attempts of one call.
+pub(crate) fn create_backoff() -> Backoff {
+    Backoff::new(Duration::from_millis(20), Duration::from_secs(1))
+}

@@ -1,0 +1,176 @@
+//! Sends an idempotent request to the coordinators until one gives a final answer.
+//!
+//! Each coordinator has its own retry loop with at most one open attempt. The loops start one
+//! after another: the next starts when the previous has failed once or has been silent for
+//! `hedge_delay`. A paused replica therefore costs `hedge_delay`, and a slow operation keeps its
+//! first attempt open.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::select_all;
+use parking_lot::Mutex;
+use sandplane_protocol::ErrorCode;
+use sandplane_runtime::Instant;
+use sandplane_testpoint::record_coverage;
+use tokio::sync::Notify;
+
+use crate::exchange::{AttemptError, Request, Response, create_backoff, require_success};
+use crate::{Cause, Client, ClientError, Outcome};
+
+/// Multiplies `attempt_timeout` for requests that wait for a snapshot transfer.
+const TRANSFER_ATTEMPT_FACTOR: u32 = 6;
+
+/// How long the server may legitimately take to answer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Latency {
+    /// About one consensus round.
+    Consensus,
+    /// An upload or download of a snapshot.
+    Transfer,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LoopState {
+    NotStarted,
+    AttemptOpen,
+    /// The last attempt could not connect or found no capacity, so no transfer is in progress.
+    Refused,
+    Failed,
+}
+
+struct Progress {
+    /// Indexed by rank, the position of a coordinator in this call's order.
+    loops: Vec<LoopState>,
+    /// Outcome of the attempts that have ended.
+    outcome: Outcome,
+    last_error: Option<ClientError>,
+}
+
+struct Call<'a> {
+    client: &'a Client,
+    request: &'a Request,
+    latency: Latency,
+    start_time: Instant,
+    first_index: usize,
+    /// Indexed by rank.
+    start_signals: Vec<Notify>,
+    progress: Mutex<Progress>,
+}
+
+impl Client {
+    /// Returns the first 2xx response, the first error that a retry cannot change, or the last
+    /// error once the timeout has passed.
+    pub(crate) async fn send_with_failover(
+        &self,
+        request: &Request,
+        latency: Latency,
+    ) -> Result<Response, ClientError> {
+        let coordinator_count = self.config.coordinator_urls.len();
+        let call = Call {
+            client: self,
+            request,
+            latency,
+            start_time: self.runtime.now(),
+            first_index: self.preferred_index.load(Ordering::Relaxed),
+            start_signals: (0..coordinator_count).map(|_| Notify::new()).collect(),
+            progress: Mutex::new(Progress {
+                loops: vec![LoopState::NotStarted; coordinator_count],
+                outcome: Outcome::NotApplied,
+                last_error: None,
+            }),
+        };
+        let timeout = match latency {
+            Latency::Consensus => self.config.timeout,
+            Latency::Transfer => self.config.transfer_timeout,
+        };
+        let loops = select_all((0..coordinator_count).map(|rank| call.run_loop(rank).boxed()));
+        let error = match self.runtime.timeout(timeout, loops).await {
+            Ok((Ok(response), ..)) => return Ok(response),
+            Ok((Err(error), ..)) => error,
+            Err(_) => call.get_timeout_error(timeout),
+        };
+        Err(error.with_outcome(call.get_outcome()))
+    }
+}
+
+impl Call<'_> {
+    async fn run_loop(&self, rank: usize) -> Result<Response, ClientError> {
+        let Client { runtime, config, preferred_index } = self.client;
+        if rank > 0 {
+            let delay = config.hedge_delay.saturating_mul(rank as u32);
+            if runtime.timeout(delay, self.start_signals[rank].notified()).await.is_err() {
+                record_coverage("client_hedged_request");
+            }
+        }
+        let index = (self.first_index + rank) % config.coordinator_urls.len();
+        let url = &config.coordinator_urls[index];
+        let mut attempt_timeout = match self.latency {
+            Latency::Consensus => config.attempt_timeout,
+            Latency::Transfer => config.attempt_timeout.saturating_mul(TRANSFER_ATTEMPT_FACTOR),
+        };
+        let mut backoff = create_backoff();
+        loop {
+            self.progress.lock().loops[rank] = LoopState::AttemptOpen;
+            let result = self.request.send(runtime, url, &config.api_token, attempt_timeout).await;
+            let AttemptError { error, retry_after } =
+                match result.and_then(|response| Ok(require_success(response)?)) {
+                    Ok(response) => {
+                        preferred_index.store(index, Ordering::Relaxed);
+                        return Ok(response);
+                    }
+                    Err(failure) => failure,
+                };
+            let is_refused_everywhere = self.record_failure(rank, &error);
+            if !error.is_transient() {
+                preferred_index.store(index, Ordering::Relaxed);
+                return Err(error);
+            }
+            if is_refused_everywhere && runtime.now() - self.start_time >= config.timeout {
+                return Err(error);
+            }
+            if matches!(error.cause, Cause::Timeout(_)) {
+                attempt_timeout = attempt_timeout.saturating_mul(2);
+            }
+            if let Some(signal) = self.start_signals.get(rank + 1) {
+                signal.notify_one();
+            }
+            runtime.sleep(retry_after).await;
+            backoff.wait(runtime).await;
+        }
+    }
+
+    /// Returns whether every loop is now in the state `Refused`.
+    fn record_failure(&self, rank: usize, error: &ClientError) -> bool {
+        let mut progress = self.progress.lock();
+        let is_refused = error.is_not_sent() || error.code() == Some(ErrorCode::NoCapacity);
+        progress.loops[rank] = if is_refused { LoopState::Refused } else { LoopState::Failed };
+        progress.outcome = progress.outcome.max(error.outcome);
+        // A server's explanation is more useful than another replica's connection error.
+        if error.code().is_some()
+            || progress.last_error.as_ref().and_then(ClientError::code).is_none()
+        {
+            progress.last_error = Some(error.clone());
+        }
+        progress.loops.iter().all(|&state| state == LoopState::Refused)
+    }
+
+    fn get_timeout_error(&self, timeout: Duration) -> ClientError {
+        let last_error = self.progress.lock().last_error.take();
+        last_error
+            .filter(|error| !matches!(error.cause, Cause::Timeout(_)))
+            .unwrap_or_else(|| Cause::Timeout(timeout).into())
+    }
+
+    fn get_outcome(&self) -> Outcome {
+        let progress = self.progress.lock();
+        if self.request.method.is_safe() {
+            Outcome::NotApplied
+        } else if progress.loops.contains(&LoopState::AttemptOpen) {
+            Outcome::Unknown
+        } else {
+            progress.outcome
+        }
+    }
+}

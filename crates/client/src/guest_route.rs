@@ -1,0 +1,175 @@
+//! Where a guest request is sent, and when it may be repeated (rule R7).
+
+use std::sync::atomic::Ordering;
+
+use parking_lot::Mutex;
+use sandplane_lifecycle::SessionId;
+use sandplane_protocol::ErrorCode;
+use sandplane_protocol::api::{Binding, ResumeSession, Session};
+use sandplane_testpoint::{is_bug_planted, record_coverage};
+
+use crate::exchange::{AttemptError, Request, Response, create_backoff};
+use crate::{Cause, Client, ClientError, Outcome};
+
+pub(crate) enum Route {
+    Binding(Binding),
+    Coordinator(SessionId),
+    Session(SessionRoute),
+}
+
+impl Route {
+    pub(crate) async fn send(
+        &self,
+        client: &Client,
+        request: &Request,
+    ) -> Result<Response, ClientError> {
+        let Client { runtime, config, .. } = client;
+        let mut first_failure_time = None;
+        let mut backoff = create_backoff();
+        loop {
+            let result = match self {
+                Self::Binding(binding) => {
+                    return send_to_host(client, binding, request).await.map_err(|it| it.error);
+                }
+                Self::Coordinator(id) => send_to_coordinator(client, id, request).await,
+                Self::Session(route) => {
+                    // A failed resume has not sent the guest request, whatever else it did.
+                    let binding = route.resolve_binding(client).await;
+                    let binding = binding.map_err(|it| it.with_outcome(Outcome::NotApplied))?;
+                    let result = send_to_host(client, &binding, request).await;
+                    result.inspect_err(|failure| route.record_failure(&binding, &failure.error))
+                }
+            };
+            let AttemptError { error, retry_after } = match result {
+                Ok(response) => return Ok(response),
+                Err(failure) => failure,
+            };
+            let now = runtime.now();
+            let is_first_failure = first_failure_time.is_none();
+            let deadline = *first_failure_time.get_or_insert(now) + config.timeout;
+            if !is_retryable(&error) || now + retry_after >= deadline {
+                return Err(error);
+            }
+            record_coverage("client_retried_guest_request");
+            runtime.sleep(retry_after).await;
+            if !is_first_failure {
+                backoff.wait(runtime).await;
+            }
+        }
+    }
+}
+
+fn is_retryable(error: &ClientError) -> bool {
+    match error.outcome {
+        Outcome::Unknown => is_bug_planted("r7_retry_unknown_guest_request"),
+        Outcome::NotApplied => error.is_transient() || is_binding_rejected(error),
+    }
+}
+
+fn is_binding_rejected(error: &ClientError) -> bool {
+    matches!(error.code(), Some(ErrorCode::StaleEpoch | ErrorCode::NotServing))
+}
+
+async fn send_to_host(
+    client: &Client,
+    binding: &Binding,
+    request: &Request,
+) -> Result<Response, AttemptError> {
+    request.send(&client.runtime, &binding.url, &binding.token, client.config.guest_timeout).await
+}
+
+async fn send_to_coordinator(
+    client: &Client,
+    id: &SessionId,
+    request: &Request,
+) -> Result<Response, AttemptError> {
+    let Client { runtime, config, preferred_index } = client;
+    let index = preferred_index.load(Ordering::Relaxed);
+    let base_url = format!("{}/v1/sessions/{id}/guest", config.coordinator_urls[index]);
+    let result = request.send(runtime, &base_url, &config.api_token, config.guest_timeout).await;
+    if result.as_ref().is_err_and(|failure| failure.error.is_transient()) {
+        preferred_index.store((index + 1) % config.coordinator_urls.len(), Ordering::Relaxed);
+    }
+    result
+}
+
+#[derive(Clone, Copy)]
+enum BindingStatus {
+    Working,
+    /// The host did not answer. The binding may still be the current one.
+    Suspect,
+    /// The host refused the binding.
+    Rejected,
+}
+
+#[derive(Clone)]
+struct CachedBinding {
+    session: Session,
+    binding: Binding,
+    status: BindingStatus,
+}
+
+/// The cached binding of one session.
+pub(crate) struct SessionRoute {
+    id: SessionId,
+    cache: Mutex<Option<Box<CachedBinding>>>,
+}
+
+impl SessionRoute {
+    pub(crate) fn new(id: SessionId) -> Self {
+        Self { id, cache: Mutex::new(None) }
+    }
+
+    pub(crate) fn get_cached_session(&self) -> Option<Session> {
+        self.cache.lock().as_ref().map(|cached| cached.session.clone())
+    }
+
+    async fn resolve_binding(&self, client: &Client) -> Result<Binding, ClientError> {
+        let cached = self.cache.lock().as_ref().map(|it| (it.binding.clone(), it.status));
+        match cached {
+            Some((binding, BindingStatus::Working)) => Ok(binding),
+            // The host keeps serving while the coordinators are unreachable, so a resume that does
+            // not answer must not block the request.
+            Some((binding, BindingStatus::Suspect)) => {
+                let resume = self.resume_session(client);
+                match client.runtime.timeout(client.config.attempt_timeout, resume).await {
+                    Ok(Err(error)) if !error.is_transient() => Err(error),
+                    Ok(Ok(current_binding)) => Ok(current_binding),
+                    Ok(Err(_)) | Err(_) => {
+                        self.set_status(&binding, BindingStatus::Working);
+                        Ok(binding)
+                    }
+                }
+            }
+            Some((_, BindingStatus::Rejected)) | None => self.resume_session(client).await,
+        }
+    }
+
+    async fn resume_session(&self, client: &Client) -> Result<Binding, ClientError> {
+        let session = client.resume_session(&self.id, &ResumeSession::default()).await?;
+        let binding = session.binding.clone().ok_or_else(|| {
+            Cause::InvalidResponse(format!("resumed session {} has no binding", self.id))
+        })?;
+        let mut cache = self.cache.lock();
+        // Responses to concurrent resumes can arrive out of order.
+        if cache.as_ref().is_none_or(|cached| cached.session.epoch <= session.epoch) {
+            let status = BindingStatus::Working;
+            *cache = Some(Box::new(CachedBinding { session, binding: binding.clone(), status }));
+        }
+        Ok(binding)
+    }
+
+    fn record_failure(&self, binding: &Binding, error: &ClientError) {
+        if is_binding_rejected(error) {
+            self.set_status(binding, BindingStatus::Rejected);
+        } else if error.is_not_sent() || error.outcome == Outcome::Unknown {
+            self.set_status(binding, BindingStatus::Suspect);
+        }
+    }
+
+    fn set_status(&self, binding: &Binding, status: BindingStatus) {
+        if let Some(cached) = self.cache.lock().as_mut().filter(|it| it.binding == *binding) {
+            cached.status = status;
+        }
+    }
+}
