@@ -1,0 +1,159 @@
+//! Control operations. Each is one synchronous step.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::MutexGuard;
+use sandplane_lifecycle::{LeasePeriod, SnapshotId, VmSize};
+use sandplane_testpoint::record_coverage;
+use sandplane_vm::{CaptureInfo, Device, RoaringBitmap, VmError};
+use serde::{Deserialize, Serialize};
+
+use crate::device_state::DeviceState;
+use crate::dirty::DirtyTracker;
+use crate::guest::{Phase, Run, State};
+use crate::{CaptureNumber, Guest, Lease, Platform};
+
+/// Orders the driver instances of one machine: a later instance compares greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DriverInstance(pub u64);
+
+/// Exclusive access to a guest for the latest driver instance. The methods implement those of
+/// [`sandplane_vm::Vm`] that have the same names.
+pub struct Control<'a, P: Platform> {
+    guest: &'a Guest<P>,
+    state: MutexGuard<'a, State<P::Storage>>,
+}
+
+impl<P: Platform> Guest<P> {
+    /// Starts a control operation of `instance`, and refuses all earlier instances from now on.
+    pub fn lock_control(&self, instance: DriverInstance) -> Result<Control<'_, P>, VmError> {
+        let mut state = self.state.lock();
+        if state.phase == Phase::Exited {
+            return Err(VmError::Exited);
+        }
+        if instance < state.latest_instance {
+            record_coverage("control_from_replaced_driver");
+            return Err(VmError::Failed("a later driver instance controls the VM".into()));
+        }
+        state.latest_instance = instance;
+        Ok(Control { guest: self, state })
+    }
+
+    /// Returns the captured contents of `pages`. Fails if capture `number` has ended.
+    pub fn read_capture(
+        &self,
+        number: CaptureNumber,
+        device: Device,
+        pages: &RoaringBitmap,
+    ) -> Result<Bytes, VmError> {
+        let data = self.state.lock().pages.read_capture(number, device, pages);
+        data.map(Bytes::from).map_err(describe_failure("read captured pages"))
+    }
+
+    /// Ends capture `number` if it is still open.
+    pub fn release_capture(&self, number: CaptureNumber) {
+        let mut state = self.state.lock();
+        if state.pages.get_open_capture() == Some(number) {
+            state.pages.end_capture();
+        }
+    }
+}
+
+impl<P: Platform> Control<'_, P> {
+    /// Makes a VM that has never run all zeros again, for a repeated `create_vm`.
+    pub fn reset(mut self, size: VmSize) -> Result<(), VmError> {
+        let existing_size = self.guest.geometry.size;
+        if size != existing_size {
+            return Err(VmError::Failed(format!("the VM already exists with {existing_size:?}")));
+        }
+        self.continue_restore()?;
+        self.state.pages.clear().map_err(describe_failure("clear the VM"))
+    }
+
+    /// Writes restored pages. Fails once the VM has run.
+    pub fn write_pages(
+        mut self,
+        device: Device,
+        pages: &RoaringBitmap,
+        data: &[u8],
+    ) -> Result<(), VmError> {
+        self.continue_restore()?;
+        self.state.pages.restore(device, pages, data).map_err(describe_failure("write pages"))
+    }
+
+    /// Loads the device state and starts dirty tracking. Fails once the VM has run.
+    pub fn finish_restore(
+        mut self,
+        device_state: &[u8],
+        base: Option<SnapshotId>,
+    ) -> Result<(), VmError> {
+        self.continue_restore()?;
+        self.state.device_state = DeviceState::decode(device_state, self.guest.geometry)?;
+        self.state.pages.dirty = DirtyTracker::new(base);
+        self.state.phase = Phase::Restored;
+        Ok(())
+    }
+
+    /// Runs the VM while `lease` has an unexpired deadline for `period`.
+    pub fn run(mut self, lease: Arc<dyn Lease>, period: LeasePeriod) -> Result<(), VmError> {
+        self.require_restored()?;
+        let instance = self.state.latest_instance;
+        if self.state.run.as_ref().is_some_and(|it| (it.instance, it.period) == (instance, period))
+        {
+            return Ok(());
+        }
+        self.guest.end_run(&mut self.state);
+        self.state.run = Some(Run { lease, instance, period });
+        self.state.phase = Phase::Started;
+        self.state.background_clock = self.guest.platform.now();
+        Ok(())
+    }
+
+    /// Freezes the VM.
+    pub fn freeze(mut self) {
+        self.guest.catch_up_between_requests(&mut self.state);
+        self.guest.end_run(&mut self.state);
+    }
+
+    /// Returns whether the last of `run` and `freeze` was not `run`.
+    pub fn is_frozen(self) -> bool {
+        self.state.run.is_none()
+    }
+
+    /// Ends any earlier capture and starts a new one, without copying any page.
+    pub fn capture(
+        mut self,
+        id: SnapshotId,
+        parent: Option<SnapshotId>,
+        force_full: bool,
+    ) -> Result<(CaptureNumber, CaptureInfo), VmError> {
+        self.require_restored()?;
+        self.guest.catch_up_between_requests(&mut self.state);
+        let started = self.state.pages.start_capture(id, parent, force_full);
+        let (number, pages, is_incremental) =
+            started.map_err(describe_failure("capture the VM"))?;
+        let (geometry, device_state) = (self.guest.geometry, self.state.device_state.encode());
+        Ok((number, CaptureInfo { geometry, device_state, pages, is_incremental }))
+    }
+
+    fn continue_restore(&mut self) -> Result<(), VmError> {
+        if self.state.phase == Phase::Started {
+            return Err(VmError::Failed("the VM already exists and has run".into()));
+        }
+        self.state.phase = Phase::Restoring;
+        Ok(())
+    }
+
+    fn require_restored(&self) -> Result<(), VmError> {
+        if self.state.phase == Phase::Restoring {
+            return Err(VmError::Failed("the VM's restore has not finished".into()));
+        }
+        Ok(())
+    }
+}
+
+fn describe_failure(action: &str) -> impl FnOnce(io::Error) -> VmError {
+    move |error| VmError::Failed(format!("cannot {action}: {error}"))
+}

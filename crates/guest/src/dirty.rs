@@ -1,0 +1,67 @@
+//! Which pages differ from which snapshot.
+
+use std::ops::Range;
+
+use sandplane_lifecycle::SnapshotId;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
+use sandplane_vm::{Device, PageSets};
+
+/// Contents that a capture may name as its parent.
+struct Baseline {
+    /// `None` stands for the template, or for zeros, in a session that has no snapshot.
+    id: Option<SnapshotId>,
+    is_restored_base: bool,
+    /// Pages written between this baseline and the latest capture.
+    written: PageSets,
+}
+
+/// Tracks writes relative to the restored base, the latest capture and that capture's parent.
+#[derive(Default)]
+pub(crate) struct DirtyTracker {
+    baselines: Vec<Baseline>,
+    /// Pages written since the latest capture, or since the restore.
+    recently_written: PageSets,
+}
+
+impl DirtyTracker {
+    /// Starts tracking relative to the restored contents.
+    pub(crate) fn new(base: Option<SnapshotId>) -> Self {
+        let baseline = Baseline { id: base, is_restored_base: true, written: PageSets::default() };
+        Self { baselines: vec![baseline], recently_written: PageSets::default() }
+    }
+
+    pub(crate) fn mark_written(&mut self, device: Device, pages: Range<u32>) {
+        self.recently_written[device as usize].insert_range(pages);
+    }
+
+    /// Records capture `id`, and returns the pages written since `parent` if they are known.
+    pub(crate) fn record_capture(
+        &mut self,
+        id: SnapshotId,
+        parent: Option<SnapshotId>,
+    ) -> Option<PageSets> {
+        let recently_written = std::mem::take(&mut self.recently_written);
+        self.baselines.retain(|it| it.is_restored_base || it.id == parent || it.id == Some(id));
+        for baseline in &mut self.baselines {
+            if is_bug_planted("r8_capture_cleans_pages") {
+                baseline.written = PageSets::default();
+            }
+            for (written, recent) in baseline.written.iter_mut().zip(&recently_written) {
+                *written |= recent;
+            }
+        }
+        let written = self.baselines.iter().find(|it| it.id == parent).map(|it| it.written.clone());
+        // A repeated `id` keeps its older baseline, which covers both of its captures.
+        if self.baselines.iter().all(|it| it.id != Some(id)) {
+            let written = PageSets::default();
+            self.baselines.push(Baseline { id: Some(id), is_restored_base: false, written });
+        }
+        if written.is_none() {
+            record_coverage("capture_with_untracked_parent");
+            if is_bug_planted("r12_trust_unverified_dirty_tracking") {
+                return Some(recently_written);
+            }
+        }
+        written
+    }
+}

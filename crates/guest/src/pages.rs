@@ -1,0 +1,270 @@
+//! A VM's contents: atomic writes, dirty tracking and copy-on-write captures.
+
+use std::io;
+use std::ops::Range;
+
+use sandplane_lifecycle::SnapshotId;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
+use sandplane_vm::{Device, Geometry, PageSets, RoaringBitmap};
+use serde::{Deserialize, Serialize};
+
+use crate::dirty::DirtyTracker;
+use crate::{Area, Storage};
+
+/// Identifies one capture of one VM, even if its snapshot id is used again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CaptureNumber(u64);
+
+struct OpenCapture {
+    pages: PageSets,
+    /// The subset of `pages` whose captured contents are in [`Area::Preserved`].
+    preserved: PageSets,
+}
+
+/// Old contents of the bytes that a failed write overwrote.
+struct Undo {
+    device: Device,
+    offset: u64,
+    data: Vec<u8>,
+}
+
+struct WriteFailure {
+    written_bytes: usize,
+    error: io::Error,
+}
+
+pub(crate) struct Pages<S> {
+    pub(crate) storage: S,
+    pub(crate) dirty: DirtyTracker,
+    geometry: Geometry,
+    /// Pages that may be non-zero.
+    resident: PageSets,
+    latest_capture: CaptureNumber,
+    open_capture: Option<Box<OpenCapture>>,
+    /// While this is set, nothing reads, writes or captures the live contents.
+    pending_undo: Option<Undo>,
+}
+
+impl<S: Storage> Pages<S> {
+    pub(crate) fn new(storage: S, geometry: Geometry) -> Self {
+        Self {
+            storage,
+            dirty: DirtyTracker::default(),
+            geometry,
+            resident: PageSets::default(),
+            latest_capture: CaptureNumber::default(),
+            open_capture: None,
+            pending_undo: None,
+        }
+    }
+
+    /// Sets every page to zeros.
+    pub(crate) fn clear(&mut self) -> io::Result<()> {
+        self.end_capture();
+        Device::ALL.into_iter().try_for_each(|device| self.storage.clear(Area::Live(device)))?;
+        self.resident = PageSets::default();
+        Ok(())
+    }
+
+    /// Writes the pages of a restore, which dirty tracking ignores.
+    pub(crate) fn restore(
+        &mut self,
+        device: Device,
+        pages: &RoaringBitmap,
+        data: &[u8],
+    ) -> io::Result<()> {
+        let page_count = self.geometry.page_count(device);
+        if let Some(page) = pages.max().filter(|&page| u64::from(page) >= page_count) {
+            let message = format!("page {page} is outside the device's {page_count} pages");
+            return Err(io::Error::other(message));
+        }
+        let expected_bytes = pages.len() * u64::from(self.geometry.page_bytes);
+        if data.len() as u64 != expected_bytes {
+            let message = format!("data has {} bytes, expected {expected_bytes}", data.len());
+            return Err(io::Error::other(message));
+        }
+        self.end_capture();
+        self.resident[device as usize] |= pages;
+        for (offset, span) in iterate_page_runs(pages, self.geometry.page_bytes) {
+            write_all(&mut self.storage, Area::Live(device), offset, &data[span])
+                .map_err(|failure| failure.error)?;
+        }
+        Ok(())
+    }
+
+    /// Reads the live contents into `buffer`, which must be zeroed.
+    pub(crate) fn read(
+        &mut self,
+        device: Device,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> io::Result<()> {
+        self.apply_pending_undo()?;
+        // Reading a hole would fill the page cache with zeros.
+        let pages = self.get_page_range(offset, buffer.len());
+        if self.resident[device as usize].range_cardinality(pages) == 0 {
+            return Ok(());
+        }
+        self.storage.read_at(Area::Live(device), offset, buffer)
+    }
+
+    /// Writes all of `data`, or nothing.
+    pub(crate) fn write(&mut self, device: Device, offset: u64, data: &[u8]) -> io::Result<()> {
+        let mut old_data = vec![0; data.len()];
+        self.read(device, offset, &mut old_data)?;
+        let pages = self.get_page_range(offset, data.len());
+        self.preserve_captured_pages(device, pages.clone())?;
+        if let Err(failure) = write_all(&mut self.storage, Area::Live(device), offset, data) {
+            record_coverage("guest_write_failed");
+            old_data.truncate(failure.written_bytes);
+            self.pending_undo = Some(Undo { device, offset, data: old_data });
+            self.apply_pending_undo()?;
+            return Err(failure.error);
+        }
+        self.resident[device as usize].insert_range(pages.clone());
+        if !(self.open_capture.is_some() && is_bug_planted("r8_write_during_upload_is_clean")) {
+            self.dirty.mark_written(device, pages);
+        }
+        Ok(())
+    }
+
+    fn apply_pending_undo(&mut self) -> io::Result<()> {
+        if let Some(undo) = &self.pending_undo {
+            write_all(&mut self.storage, Area::Live(undo.device), undo.offset, &undo.data)
+                .map_err(|failure| failure.error)?;
+            self.pending_undo = None;
+        }
+        Ok(())
+    }
+
+    /// Returns the pages that overlap `length` bytes at `offset`.
+    fn get_page_range(&self, offset: u64, length: usize) -> Range<u32> {
+        if length == 0 {
+            return 0..0;
+        }
+        let page_bytes = u64::from(self.geometry.page_bytes);
+        // `validate_geometry` has checked that page counts fit in 32 bits.
+        (offset / page_bytes) as u32..(offset + length as u64).div_ceil(page_bytes) as u32
+    }
+
+    fn preserve_captured_pages(&mut self, device: Device, pages: Range<u32>) -> io::Result<()> {
+        let Some(capture) = &mut self.open_capture else { return Ok(()) };
+        let preserved = &mut capture.preserved[device as usize];
+        let captured = capture.pages[device as usize].range(pages);
+        let pages: RoaringBitmap = captured.filter(|&page| !preserved.contains(page)).collect();
+        for (offset, span) in iterate_page_runs(&pages, self.geometry.page_bytes) {
+            record_coverage("captured_page_overwritten");
+            let mut data = vec![0; span.len()];
+            self.storage.read_at(Area::Live(device), offset, &mut data)?;
+            write_all(&mut self.storage, Area::Preserved(device), offset, &data)
+                .map_err(|failure| failure.error)?;
+        }
+        *preserved |= pages;
+        Ok(())
+    }
+
+    /// Starts a capture without copying any page. Returns its number, its pages and whether it is
+    /// incremental.
+    pub(crate) fn start_capture(
+        &mut self,
+        id: SnapshotId,
+        parent: Option<SnapshotId>,
+        force_full: bool,
+    ) -> io::Result<(CaptureNumber, PageSets, bool)> {
+        self.apply_pending_undo()?;
+        self.end_capture();
+        let written = self.dirty.record_capture(id, parent).filter(|_| !force_full);
+        let is_incremental = written.is_some();
+        let pages = written.unwrap_or_else(|| self.resident.clone());
+        self.latest_capture.0 += 1;
+        let capture = OpenCapture { pages: pages.clone(), preserved: PageSets::default() };
+        self.open_capture = Some(Box::new(capture));
+        Ok((self.latest_capture, pages, is_incremental))
+    }
+
+    pub(crate) fn get_open_capture(&self) -> Option<CaptureNumber> {
+        self.open_capture.is_some().then_some(self.latest_capture)
+    }
+
+    pub(crate) fn end_capture(&mut self) {
+        let Some(capture) = self.open_capture.take() else { return };
+        for device in Device::ALL {
+            if !capture.preserved[device as usize].is_empty() {
+                // A failure only wastes space: the next capture rewrites each page that it reads.
+                self.storage.clear(Area::Preserved(device)).ok();
+            }
+        }
+    }
+
+    pub(crate) fn read_capture(
+        &self,
+        number: CaptureNumber,
+        device: Device,
+        pages: &RoaringBitmap,
+    ) -> io::Result<Vec<u8>> {
+        let capture = self.open_capture.as_ref().filter(|_| number == self.latest_capture);
+        let capture = capture.ok_or_else(|| io::Error::other("the capture has ended"))?;
+        let page_bytes = self.geometry.page_bytes;
+        let captured = &capture.pages[device as usize];
+        let mut data = read_page_runs(captured, pages, page_bytes, |offset, buffer| {
+            self.storage.read_at(Area::Live(device), offset, buffer)
+        })?;
+        let preserved = pages & &capture.preserved[device as usize];
+        for (offset, span) in iterate_page_runs(&preserved, page_bytes) {
+            let first_page = (offset / u64::from(page_bytes)) as u32;
+            let start = (pages.rank(first_page) - 1) as usize * page_bytes as usize;
+            let buffer = &mut data[start..][..span.len()];
+            self.storage.read_at(Area::Preserved(device), offset, buffer)?;
+        }
+        Ok(data)
+    }
+}
+
+/// Concatenates `pages`, which must be a subset of `captured`, with one call of
+/// `read_at(offset, buffer)` for each run of consecutive pages.
+pub fn read_page_runs(
+    captured: &RoaringBitmap,
+    pages: &RoaringBitmap,
+    page_bytes: u32,
+    mut read_at: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
+) -> io::Result<Vec<u8>> {
+    if let Some(page) = pages.iter().find(|&page| !captured.contains(page)) {
+        return Err(io::Error::other(format!("page {page} is not in the capture")));
+    }
+    let mut data = vec![0; pages.len() as usize * page_bytes as usize];
+    for (offset, span) in iterate_page_runs(pages, page_bytes) {
+        read_at(offset, &mut data[span])?;
+    }
+    Ok(data)
+}
+
+/// Yields each run of consecutive pages as its offset in the device and its bytes in the
+/// concatenation of `pages`.
+fn iterate_page_runs(
+    pages: &RoaringBitmap,
+    page_bytes: u32,
+) -> impl Iterator<Item = (u64, Range<usize>)> {
+    let mut pages = pages.iter();
+    let mut end = 0;
+    std::iter::from_fn(move || {
+        let run = pages.next_range()?;
+        let start = end;
+        end += ((run.end() - run.start()) as usize + 1) * page_bytes as usize;
+        Some((u64::from(*run.start()) * u64::from(page_bytes), start..end))
+    })
+}
+
+fn write_all(
+    storage: &mut impl Storage,
+    area: Area,
+    offset: u64,
+    data: &[u8],
+) -> Result<(), WriteFailure> {
+    let mut written_bytes = 0;
+    while written_bytes < data.len() {
+        written_bytes += storage
+            .write_at(area, offset + written_bytes as u64, &data[written_bytes..])
+            .map_err(|error| WriteFailure { written_bytes, error })?;
+    }
+    Ok(())
+}

@@ -1,0 +1,283 @@
+//! Serving guest requests: admission, buffering, and execution one at a time.
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::HttpBody;
+use axum::response::IntoResponse;
+use bytes::Bytes;
+use futures::future::{self, Either};
+use http::request::Parts;
+use http_body_util::BodyExt;
+use parking_lot::MutexGuard;
+use sandplane_protocol::guest::{
+    BackgroundWrites, ByteRange, Digest, DigestRequest, GuestStatus, MAX_TRANSFER_BYTES,
+    WRITE_SEQUENCE_HEADER,
+};
+use sandplane_protocol::json::parse_json;
+use sandplane_protocol::{ApiError, ErrorCode};
+use sandplane_runtime::{Body, Request, Response};
+use sandplane_testpoint::{is_bug_planted, record_coverage};
+use sandplane_vm::VmError;
+use sha2::{Digest as _, Sha256};
+use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore};
+
+use crate::guest::State;
+use crate::request::{
+    Route, check_limit, parse_route, validate_background_writes, validate_digest, validate_range,
+};
+use crate::{AppliedWrite, Guest, Platform};
+
+/// Maximum number of requests in one guest. Further requests get `overloaded`.
+pub const MAX_OPEN_REQUESTS: usize = 1024;
+/// Total size of the request and response bodies that are larger than [`SMALL_BODY_BYTES`].
+const BUFFER_BUDGET_BYTES: usize = 256 << 20;
+/// Bodies up to this size need no reservation, so that slow large transfers do not delay them.
+const SMALL_BODY_BYTES: u64 = 64 << 10;
+/// Maximum length of a JSON body, which is enough for the largest digest request.
+const MAX_JSON_BYTES: u64 = 8 << 20;
+/// A digest lets control operations run after hashing this many bytes.
+const DIGEST_STEP_BYTES: u64 = 1 << 20;
+
+pub(crate) struct Admission {
+    request_slots: Semaphore,
+    buffer_budget: Arc<Semaphore>,
+    /// Held by the one request that is executing.
+    pub(crate) execution: Mutex<()>,
+    pub(crate) run_ended: Notify,
+}
+
+/// A body and its share of the buffer budget.
+struct Buffer {
+    data: Vec<u8>,
+    reservation: Option<OwnedSemaphorePermit>,
+}
+
+impl AsRef<[u8]> for Buffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
+}
+
+/// A valid request whose whole body has arrived.
+enum Operation {
+    Write(ByteRange, Buffer),
+    Read(ByteRange, Option<OwnedSemaphorePermit>),
+    Digest { request: DigestRequest, _reservation: Option<OwnedSemaphorePermit> },
+    Status,
+    SetBackgroundWrites(BackgroundWrites),
+}
+
+/// Why a request was not applied.
+enum Refusal {
+    Frozen,
+    Error(ApiError),
+}
+
+impl From<io::Error> for Refusal {
+    fn from(error: io::Error) -> Self {
+        let code = match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => ErrorCode::NoCapacity,
+            _ => ErrorCode::Unavailable,
+        };
+        Self::Error(code.with_message(format_args!("the VM's storage failed: {error}")))
+    }
+}
+
+impl Admission {
+    pub(crate) fn new() -> Self {
+        Self {
+            request_slots: Semaphore::new(MAX_OPEN_REQUESTS),
+            buffer_budget: Arc::new(Semaphore::new(BUFFER_BUDGET_BYTES)),
+            execution: Mutex::new(()),
+            run_ended: Notify::new(),
+        }
+    }
+
+    /// Waits until a body of `length`, at most [`MAX_TRANSFER_BYTES`], may be buffered.
+    async fn reserve_buffer(&self, length: u64) -> Option<OwnedSemaphorePermit> {
+        if length <= SMALL_BODY_BYTES {
+            return None;
+        }
+        let reservation = self.buffer_budget.clone().acquire_many_owned(length as u32).await;
+        Some(reservation.expect("the semaphore is never closed"))
+    }
+
+    async fn receive_body(
+        &self,
+        head: &Parts,
+        mut body: Body,
+        max_bytes: u64,
+    ) -> Result<Buffer, ApiError> {
+        let header = head.headers.get(http::header::CONTENT_LENGTH);
+        let declared_bytes =
+            header.and_then(|it| it.to_str().ok()?.parse().ok()).or(body.size_hint().exact());
+        let expected_bytes = declared_bytes.unwrap_or(max_bytes);
+        check_limit("body length", expected_bytes, max_bytes)?;
+        let mut buffer = Buffer { data: Vec::new(), reservation: None };
+        while let Some(frame) = body.frame().await {
+            let frame = frame.map_err(|error| {
+                ErrorCode::InvalidRequest.with_message(format_args!("incomplete body: {error}"))
+            })?;
+            let Ok(chunk) = frame.into_data() else { continue };
+            let length = (buffer.data.len() + chunk.len()) as u64;
+            check_limit("body length", length, expected_bytes)?;
+            if length > SMALL_BODY_BYTES && buffer.reservation.is_none() {
+                // One reservation for the whole body: partial reservations could deadlock.
+                buffer.reservation = self.reserve_buffer(expected_bytes).await;
+            }
+            buffer.data.extend_from_slice(&chunk);
+        }
+        let length = buffer.data.len() as u64;
+        if declared_bytes.is_some_and(|declared_bytes| declared_bytes != length) {
+            return Err(ErrorCode::InvalidRequest.with_message(format_args!(
+                "incomplete body: received {length} of {expected_bytes} bytes"
+            )));
+        }
+        Ok(buffer)
+    }
+}
+
+impl<P: Platform> Guest<P> {
+    /// Serves one request of the guest API.
+    ///
+    /// The only error is [`VmError::Frozen`]: the request was not applied and never will be. If the
+    /// guest stops between applying a request and answering it, the response is a 503.
+    pub async fn serve_request(&self, request: Request) -> Result<Response, VmError> {
+        let run_ended = pin!(self.admission.run_ended.notified());
+        let run_number = self.state.lock().ended_run_count;
+        drop(self.lock_running(run_number).map_err(|_| VmError::Frozen)?);
+        let Ok(_slot) = self.admission.request_slots.try_acquire() else {
+            let message = format!("the guest has {MAX_OPEN_REQUESTS} open requests");
+            return Ok(ErrorCode::Overloaded.with_message(message).into_response());
+        };
+        let operation = match future::select(run_ended, pin!(self.receive(request))).await {
+            Either::Left(_) => {
+                record_coverage("freeze_during_request_body");
+                return Err(VmError::Frozen);
+            }
+            Either::Right((Err(error), _)) => return Ok(error.into_response()),
+            Either::Right((Ok(operation), _)) => operation,
+        };
+        let response = match self.execute(run_number, operation).await {
+            Ok(response) => response,
+            Err(Refusal::Frozen) => return Err(VmError::Frozen),
+            Err(Refusal::Error(error)) => return Ok(error.into_response()),
+        };
+        if self.lock_running(run_number).is_err() && !is_bug_planted("r11_no_check_before_response")
+        {
+            record_coverage("guest_stopped_before_response");
+            let message = "the VM was frozen or its lease expired during the request";
+            return Ok(ErrorCode::Unavailable.with_message(message).into_response());
+        }
+        Ok(response)
+    }
+
+    /// Returns the number of requests that have been admitted and not answered.
+    pub fn get_open_request_count(&self) -> usize {
+        MAX_OPEN_REQUESTS - self.admission.request_slots.available_permits()
+    }
+
+    fn lock_running(&self, run_number: u64) -> Result<MutexGuard<'_, State<P::Storage>>, Refusal> {
+        let state = self.state.lock();
+        let is_running = state.ended_run_count == run_number && state.can_run(self.platform.now());
+        is_running.then_some(state).ok_or(Refusal::Frozen)
+    }
+
+    async fn receive(&self, request: Request) -> Result<Operation, ApiError> {
+        let (head, body) = request.into_parts();
+        Ok(match parse_route(&head, self.geometry)? {
+            Route::Write { device, offset } => {
+                let body = self.admission.receive_body(&head, body, MAX_TRANSFER_BYTES).await?;
+                let range = ByteRange { device, offset, length: body.data.len() as u64 };
+                validate_range(range, self.geometry)?;
+                Operation::Write(range, body)
+            }
+            Route::Read(range) => {
+                Operation::Read(range, self.admission.reserve_buffer(range.length).await)
+            }
+            Route::Digest => {
+                let body = self.admission.receive_body(&head, body, MAX_JSON_BYTES).await?;
+                let request = parse_json(&body.data)?;
+                validate_digest(&request, self.geometry)?;
+                Operation::Digest { request, _reservation: body.reservation }
+            }
+            Route::Status => Operation::Status,
+            Route::SetBackgroundWrites => {
+                let body = self.admission.receive_body(&head, body, MAX_JSON_BYTES).await?;
+                let setting = parse_json(&body.data)?;
+                validate_background_writes(setting, self.geometry)?;
+                Operation::SetBackgroundWrites(setting)
+            }
+        })
+    }
+
+    async fn execute(&self, run_number: u64, operation: Operation) -> Result<Response, Refusal> {
+        let _execution = self.admission.execution.lock().await;
+        let write_sequence = {
+            let mut state = self.lock_running(run_number)?;
+            self.catch_up(&mut state);
+            state.device_state.write_sequence
+        };
+        match operation {
+            Operation::Write(range, body) => {
+                let write_sequence = write_sequence.saturating_add(1);
+                {
+                    let mut state = self.lock_running(run_number)?;
+                    state.pages.write(range.device, range.offset, &body.data)?;
+                    state.device_state.write_sequence = write_sequence;
+                }
+                self.platform.observe_write(AppliedWrite { range, write_sequence }, &body.data);
+                self.platform.yield_after_io(range.length).await;
+                Ok(Json(GuestStatus { write_sequence }).into_response())
+            }
+            Operation::Read(range, reservation) => {
+                let mut data = vec![0; range.length as usize];
+                self.lock_running(run_number)?.pages.read(range.device, range.offset, &mut data)?;
+                self.platform.yield_after_io(range.length).await;
+                let body = Bytes::from_owner(Buffer { data, reservation });
+                Ok(([(WRITE_SEQUENCE_HEADER, write_sequence)], body).into_response())
+            }
+            Operation::Digest { request, _reservation } => {
+                let sha256 = self.compute_digest(run_number, &request).await?;
+                Ok(Json(Digest { sha256, write_sequence }).into_response())
+            }
+            Operation::Status => Ok(Json(GuestStatus { write_sequence }).into_response()),
+            Operation::SetBackgroundWrites(setting) => {
+                let mut state = self.lock_running(run_number)?;
+                state.device_state.background_writes =
+                    Some(setting).filter(|it| it.bytes_per_minute > 0);
+                state.background_clock = self.platform.now();
+                Ok(Json(GuestStatus { write_sequence }).into_response())
+            }
+        }
+    }
+
+    async fn compute_digest(
+        &self,
+        run_number: u64,
+        request: &DigestRequest,
+    ) -> Result<String, Refusal> {
+        let mut hasher = Sha256::new_with_prefix(&request.nonce);
+        let mut data = Vec::new();
+        let mut step_bytes = 0;
+        for range in &request.ranges {
+            let end = range.offset + range.length;
+            for offset in (range.offset..end).step_by(DIGEST_STEP_BYTES as usize) {
+                let length = DIGEST_STEP_BYTES.min(end - offset);
+                data.clear();
+                data.resize(length as usize, 0);
+                self.lock_running(run_number)?.pages.read(range.device, offset, &mut data)?;
+                hasher.update(&data);
+                step_bytes += length;
+                if step_bytes >= DIGEST_STEP_BYTES {
+                    self.platform.yield_after_io(std::mem::take(&mut step_bytes)).await;
+                }
+            }
+        }
+        self.platform.yield_after_io(step_bytes).await;
+        Ok(hex::encode(hasher.finalize()))
+    }
+}

@@ -1,0 +1,73 @@
+//! Settings and faults of a simulated machine.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use sandplane_vm::PAGE_BYTES;
+
+/// Given a byte count, returns a future that completes once the disk has transferred it.
+pub type ChargeDisk = Arc<dyn Fn(u64) -> BoxFuture<'static, ()> + Send + Sync>;
+
+/// Settings of a [`VmMachine`](crate::VmMachine).
+#[derive(Clone)]
+pub struct MachineConfig {
+    /// Page size of every VM.
+    pub page_bytes: u32,
+    /// Fixed costs of operations.
+    pub latencies: Latencies,
+    /// Charges time for the bytes of restored and captured pages. `None` charges no time.
+    pub charge_disk: Option<ChargeDisk>,
+    /// Time for which a guest request is busy for each MiB that it reads, writes or hashes.
+    pub guest_time_per_mib: Duration,
+}
+
+impl Default for MachineConfig {
+    fn default() -> Self {
+        Self {
+            page_bytes: PAGE_BYTES,
+            latencies: Latencies::default(),
+            charge_disk: None,
+            guest_time_per_mib: Duration::from_micros(700),
+        }
+    }
+}
+
+/// Ranges from which the latency of each operation is drawn uniformly.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Latencies {
+    /// `create_vm`.
+    pub create: RangeInclusive<Duration>,
+    /// `destroy_vm`.
+    pub destroy: RangeInclusive<Duration>,
+    /// Every other control operation, lookup and page transfer.
+    pub control: RangeInclusive<Duration>,
+    /// Delivery of a guest request.
+    pub request: RangeInclusive<Duration>,
+}
+
+impl Default for Latencies {
+    fn default() -> Self {
+        let micros = |min, max| Duration::from_micros(min)..=Duration::from_micros(max);
+        Self {
+            create: micros(2_000, 6_000),
+            destroy: micros(1_000, 10_000),
+            control: micros(50, 300),
+            request: micros(100, 400),
+        }
+    }
+}
+
+/// Faults that last until they are replaced. The default has none.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Faults {
+    /// Writes that need new space fail, and so does `create_vm`.
+    pub is_disk_full: bool,
+    /// Probability that a driver or control operation fails, before or after it took effect.
+    pub failure_probability: f64,
+    /// Probability that a driver or control operation stalls.
+    pub stall_probability: f64,
+    /// Upper limit of a stall.
+    pub max_stall: Duration,
+}
