@@ -1,17 +1,44 @@
 //! Identifiers and the two pure state machines. No I/O, async or clock.
+//!
+//! - [`ClusterState`] is replicated by the coordinators. It holds every [`Session`] and [`Host`],
+//!   and checks each [`Command`] against them when the command is applied.
+//! - [`VmMachine`] runs on a host, once per VM. It follows the VM's [`Assignment`] and produces
+//!   [`VmEvent`]s.
+//!
+//! [`LeaseTimers`] and [`HostLease`] are the two sides of a host's lease. `docs/architecture.md`
+//! argues from these types why each promise holds.
 
+mod assignment;
+mod cluster;
 mod counters;
+mod event;
+mod host_lease;
+mod lease_timers;
 mod names;
-mod permit;
 mod snapshot;
 mod spec;
 mod states;
 mod time;
+mod timeouts;
+mod vm;
 
+pub use assignment::{Assignment, AssignmentUpdate, Intent};
+pub use cluster::{
+    Accepted, ClusterState, Command, Effect, Host, Lease, LeaseId, LeaseState, NewSession, Outcome,
+    Refusal, Registration, ResumeOptions, Retention, SavedSnapshot, Session, SessionSpec,
+    StartFailure, Template,
+};
 pub use counters::{Attempt, Epoch, Generation, Incarnation, LeasePeriod, LogIndex, Term, VmId};
+pub use event::{RestoreFailure, SnapshotPurpose, StoredSnapshot, VmEvent, VmReport};
+pub use host_lease::HostLease;
+pub use lease_timers::{GrantDecision, LeaseTimers};
 pub use names::{ClusterId, HostId, InvalidName, SessionId, TemplateName, VmKey};
-pub use permit::DestroyPermit;
 pub use snapshot::{ManifestDigest, SnapshotId, SnapshotOrigin, SnapshotRef};
 pub use spec::{Capacity, VmSize};
 pub use states::{DeadReason, HostState, SessionState};
 pub use time::Instant;
+pub use timeouts::{InvalidTimeout, MAX_CLOCK_DRIFT_PPM, Timeouts};
+pub use vm::{
+    Action, AdmissionError, DestroyPermit, HostView, Observation, RequestTicket, UploadPlan,
+    VmMachine,
+};

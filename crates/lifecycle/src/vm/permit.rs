@@ -4,16 +4,16 @@ use crate::VmKey;
 
 /// Authorizes the destruction of one VM.
 ///
-/// Only the host's VM state machine constructs this, and only when a committed assignment retires
-/// the VM, no upload is in flight and no request is admitted.
+/// Only [`VmMachine`](super::VmMachine) constructs this, and only when a committed assignment
+/// retires the VM, no upload is in flight and no request is admitted. Retirement is permanent, so
+/// a permit cannot become outdated.
 #[derive(Debug, PartialEq, Eq)]
 pub struct DestroyPermit {
     key: VmKey,
 }
 
 impl DestroyPermit {
-    /// Temporary constructor for driver tests, until the VM state machine exists.
-    pub fn for_retired_vm(key: VmKey) -> Self {
+    pub(super) fn new(key: VmKey) -> Self {
         Self { key }
     }
 

@@ -1,0 +1,92 @@
+//! What the coordinator tells a host about its VMs.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Attempt, Epoch, Incarnation, LogIndex, SessionId, SnapshotId, SnapshotRef, VmId, VmSize,
+};
+
+/// The state toward which a host drives a VM.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Intent {
+    /// Create the VM from the saved snapshot or the template, and keep it frozen.
+    Restore,
+    /// Run the VM and admit guest requests.
+    Serve {
+        /// Whether the coordinator has recorded that the host serves this epoch.
+        is_confirmed: bool,
+    },
+    /// Freeze the VM and upload its final snapshot.
+    Evict {
+        /// The eviction that a completion or refusal must name.
+        attempt: Attempt,
+        /// `false`: the host refuses if the VM was used within the idle timeout.
+        is_forced: bool,
+    },
+    /// Keep the VM frozen, and report that it exists.
+    Hold,
+    /// Stop any upload and destroy the VM. This never changes back.
+    Retire,
+}
+
+/// The committed state of one VM. A VM without an assignment is frozen and kept.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The VM's session.
+    pub session: SessionId,
+    /// The VM.
+    pub vm: VmId,
+    /// The session's epoch.
+    pub epoch: Epoch,
+    /// The host incarnation under whose lease the VM may run.
+    pub incarnation: Incarnation,
+    /// What the host must do.
+    pub intent: Intent,
+    /// The VM's size.
+    pub size: VmSize,
+    /// The session's saved snapshot.
+    pub saved: Option<SnapshotRef>,
+    /// The session's base image.
+    pub template: Option<SnapshotRef>,
+    /// Whether `saved` is corrupt, so that the next snapshot must not depend on it.
+    pub is_rewrite_required: bool,
+    /// Log index of the latest checkpoint request that no saved snapshot covers.
+    pub pending_checkpoint: Option<LogIndex>,
+    /// Log index of the latest resume, which counts as activity.
+    pub resume_index: LogIndex,
+}
+
+impl Assignment {
+    /// Returns the id of the saved snapshot.
+    pub fn saved_id(&self) -> Option<SnapshotId> {
+        self.saved.as_ref().and_then(SnapshotRef::snapshot_id)
+    }
+
+    /// Returns what a restore reads and what the next snapshot builds on.
+    pub fn parent(&self) -> Option<&SnapshotRef> {
+        self.saved.as_ref().or(self.template.as_ref())
+    }
+}
+
+/// The assignments of one host that changed after `since_index`, as of `index`.
+///
+/// The absence of a VM means nothing. A host applies updates only in ascending order of `index`,
+/// so a delayed `Restore` cannot follow that VM's retirement and no tombstone is needed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AssignmentUpdate {
+    /// The index that the host must have applied.
+    pub since_index: LogIndex,
+    /// Log index of the host's latest assignment change.
+    pub index: LogIndex,
+    /// The changed assignments.
+    pub assignments: Vec<Arc<Assignment>>,
+}
+
+impl AssignmentUpdate {
+    /// Returns whether a host that has applied `applied_index` must apply this update.
+    pub fn follows(&self, applied_index: LogIndex) -> bool {
+        self.since_index <= applied_index && applied_index < self.index
+    }
+}

@@ -1,0 +1,220 @@
+//! The commands of the replicated log, and their outcomes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Capacity, ClusterId, DeadReason, Epoch, Generation, HostId, Incarnation, LeaseId, LeaseState,
+    LogIndex, SessionId, SessionState, SnapshotId, Template, TemplateName, Term, VmReport,
+};
+
+/// A request to change the cluster's state. Each names the version that it expects and is checked
+/// when it is applied, so any replica may propose it, at any time and any number of times.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Sets the cluster's id, unless it has one.
+    Initialize(ClusterId),
+    /// Registers an uploaded base image.
+    AddTemplate(Template),
+    /// Creates a session and starts its first VM.
+    CreateSession(NewSession),
+    /// Makes a session active.
+    Resume(SessionId, ResumeOptions),
+    /// Starts a forced eviction.
+    Evict(SessionId, Epoch),
+    /// Requests a snapshot of a running VM.
+    Checkpoint(SessionId, Epoch),
+    /// Ends a session for good.
+    Delete(SessionId, Option<Epoch>),
+    /// Approves the deletion of the objects that are unreachable from the examined state.
+    ApproveCollection {
+        /// The examined session.
+        session: SessionId,
+        /// Its epoch when it was examined.
+        epoch: Epoch,
+        /// Its saved snapshot when it was examined.
+        saved: Option<SnapshotId>,
+    },
+    /// Commits a start of a host agent.
+    RegisterHost(Registration),
+    /// Applies what a host observed.
+    Report {
+        /// The reporting host.
+        host: HostId,
+        /// The reporting incarnation.
+        incarnation: Incarnation,
+        /// Wall time of the proposing replica in milliseconds since 1970, for display.
+        unix_millis: i64,
+        /// One event for each of some VMs.
+        reports: Vec<VmReport>,
+    },
+    /// Drains or undrains a host.
+    SetDraining {
+        /// The host.
+        host: HostId,
+        /// The host's expected generation.
+        generation: Generation,
+        /// The new setting.
+        is_draining: bool,
+    },
+    /// Records an operator's statement that a silent incarnation's machine is off.
+    ConfirmLost(HostId, Incarnation),
+    /// Records that a lease was silent for long enough to enter `state`.
+    DegradeLease {
+        /// The silent lease.
+        lease: LeaseId,
+        /// The term whose leader observed the silence. The command is void in any other.
+        term: Term,
+        /// The lease's new state.
+        state: LeaseState,
+    },
+    /// Records that a host was heard again, and voids earlier `DegradeLease` commands.
+    RenewLease(LeaseId),
+}
+
+/// Parameters of [`Command::CreateSession`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewSession {
+    /// The session's id.
+    pub id: SessionId,
+    /// Its base image.
+    pub template: Option<TemplateName>,
+    /// Its memory size, if not the template's or the default.
+    pub memory_bytes: Option<u64>,
+    /// Its disk size, if not the template's or the default.
+    pub disk_bytes: Option<u64>,
+    /// The client's labels.
+    pub metadata: BTreeMap<String, String>,
+}
+
+/// Parameters of [`Command::Resume`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResumeOptions {
+    /// Accepts the loss of unsaved writes, if `epoch` is the current one.
+    pub allow_rollback: bool,
+    /// The expected epoch.
+    pub epoch: Option<Epoch>,
+    /// The only host on which a new VM may start.
+    pub host: Option<HostId>,
+}
+
+/// Parameters of [`Command::RegisterHost`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registration {
+    /// The host.
+    pub host: HostId,
+    /// The incarnation that this start replaces, so that a late duplicate replaces nothing.
+    pub previous_incarnation: Incarnation,
+    /// Random number that identifies the agent's process.
+    pub start_nonce: u64,
+    /// The agent's base URL.
+    pub url: String,
+    /// Limits on the host's VMs.
+    pub capacity: Capacity,
+    /// Duration of each grant to this incarnation.
+    pub lease_duration: Duration,
+}
+
+/// The result of a command.
+pub type Outcome = Result<Accepted, Refusal>;
+
+/// A command was applied, or its effect already held.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Accepted {
+    /// The command's log index.
+    pub index: LogIndex,
+    /// `false`: a create found that the same session or template exists.
+    pub is_new: bool,
+    /// The session's rollback count at `index`, or 0 if the command names no session.
+    pub rollback_count: u64,
+}
+
+/// A command changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// No such session.
+    #[error("session {0} does not exist")]
+    UnknownSession(SessionId),
+    /// No such host.
+    #[error("host {0} does not exist")]
+    UnknownHost(HostId),
+    /// No such template.
+    #[error("template {0} does not exist")]
+    UnknownTemplate(TemplateName),
+    /// The session id is taken.
+    #[error("session {0} already exists with different parameters")]
+    SessionExists(SessionId),
+    /// The template name is taken.
+    #[error("template {0} already exists with different contents")]
+    TemplateExists(TemplateName),
+    /// A size is out of range or does not match the template.
+    #[error("{0}")]
+    InvalidSize(String),
+    /// The expected epoch is not the current one.
+    #[error("epoch {expected} is not the session's current epoch {current}")]
+    StaleEpoch {
+        /// The command's epoch.
+        expected: Epoch,
+        /// The session's epoch.
+        current: Epoch,
+    },
+    /// The expected generation is not the current one.
+    #[error("generation {expected} is not the current generation {current}")]
+    StaleGeneration {
+        /// The command's generation.
+        expected: Generation,
+        /// The host's or lease's generation.
+        current: Generation,
+    },
+    /// The expected incarnation is not the current one.
+    #[error("incarnation {expected} is not the host's current incarnation {current}")]
+    StaleIncarnation {
+        /// The command's incarnation.
+        expected: Incarnation,
+        /// The host's incarnation.
+        current: Incarnation,
+    },
+    /// What the proposer observed is outdated.
+    #[error("the state changed after it was examined")]
+    StaleObservation,
+    /// A resume could lose acknowledged writes.
+    #[error(
+        "writes since the saved snapshot may be lost; wait for the host to return, or resume with \
+         allow_rollback and epoch {0}"
+    )]
+    RollbackRequired(Epoch),
+    /// A rollback has no snapshot to start from.
+    #[error("the session has no saved snapshot to roll back to; wait for its host or delete it")]
+    NothingSaved,
+    /// The operation does not apply to the session's state.
+    #[error("the session is {0}")]
+    InvalidState(SessionState),
+    /// The session's eviction must finish first, so that its host's drain ends.
+    #[error("the session is being evicted from a draining host")]
+    AwaitingDrain,
+    /// A host reported an epoch that the coordinator never issued.
+    #[error("a host reported a newer epoch of this session than the coordinator has")]
+    EpochAlarm,
+    /// The session is dead.
+    #[error("the session is dead: {0}")]
+    Dead(DeadReason),
+    /// No eligible host has room for the VM.
+    #[error("no eligible host is ready and has capacity for the session")]
+    NoCapacity,
+    /// The host is not silent.
+    #[error("host {0} is sending heartbeats")]
+    HostAlive(HostId),
+}
+
+/// What a command changed, for the replica that applied it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Effect {
+    /// The changed sessions.
+    pub sessions: Vec<SessionId>,
+    /// The sessions that may have gained unreachable objects.
+    pub collectable_sessions: Vec<SessionId>,
+    /// The hosts whose assignments changed, except a host whose own request gets them in reply.
+    pub outdated_hosts: Vec<HostId>,
+}

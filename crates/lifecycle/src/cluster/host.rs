@@ -1,0 +1,213 @@
+//! The record of one host.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Assignment, AssignmentUpdate, Capacity, Generation, HostId, HostState, Incarnation, LogIndex,
+    Refusal, SessionId, VmId, VmSize,
+};
+
+/// How long a lease has been silent, in ascending order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LeaseState {
+    /// Heartbeats arrive.
+    Live,
+    /// Silent for `suspect_timeout`. The VMs may be running.
+    Suspect,
+    /// Silent for longer than the lease. The VMs are frozen.
+    Expired,
+    /// Silent for `host_lost_timeout`, or confirmed off.
+    Lost,
+}
+
+/// The lease of one host incarnation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    /// How long it has been silent.
+    pub state: LeaseState,
+    /// Rises with each renewal after a silence.
+    pub generation: Generation,
+    /// Duration of each grant. It is replicated, so that a leader with a shorter setting cannot
+    /// expire a predecessor's grant early.
+    pub duration: Duration,
+}
+
+/// Names one generation of a lease.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseId {
+    /// The host.
+    pub host: HostId,
+    /// The incarnation that holds the lease.
+    pub incarnation: Incarnation,
+    /// The lease's generation.
+    pub generation: Generation,
+}
+
+impl LeaseId {
+    pub(crate) fn new(host: &Host, incarnation: Incarnation, lease: &Lease) -> Self {
+        Self { host: host.id.clone(), incarnation, generation: lease.generation }
+    }
+}
+
+/// The replicated record of one host.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Host {
+    pub(super) id: HostId,
+    pub(super) url: Arc<str>,
+    pub(super) capacity: Capacity,
+    pub(super) incarnation: Incarnation,
+    pub(super) start_nonce: u64,
+    pub(super) generation: Generation,
+    pub(super) is_draining: bool,
+    /// The current incarnation's lease, and each earlier one that a VM still follows.
+    pub(super) leases: BTreeMap<Incarnation, Lease>,
+    /// Each VM's assignment, with the log index of its latest change.
+    pub(super) assignments: OrdMap<(SessionId, VmId), (LogIndex, Arc<Assignment>)>,
+    pub(super) assignment_index: LogIndex,
+    pub(super) used: VmSize,
+}
+
+impl Host {
+    /// Returns the host's id.
+    pub fn id(&self) -> &HostId {
+        &self.id
+    }
+
+    /// Returns its agent's base URL.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// Returns the number of its agent's latest start.
+    pub fn incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+
+    /// Returns the random number of its agent's latest start.
+    pub fn start_nonce(&self) -> u64 {
+        self.start_nonce
+    }
+
+    /// Returns the version of its drain setting.
+    pub fn generation(&self) -> Generation {
+        self.generation
+    }
+
+    /// Returns whether it is set to drain.
+    pub fn is_draining(&self) -> bool {
+        self.is_draining
+    }
+
+    /// Returns the number of VMs that are assigned to it and not yet destroyed.
+    pub fn vm_count(&self) -> u64 {
+        self.assignments.len() as u64
+    }
+
+    /// Returns the current incarnation's lease.
+    pub fn lease(&self) -> &Lease {
+        &self.leases[&self.incarnation]
+    }
+
+    /// Returns the lease of `incarnation`, if it is current or a VM follows it.
+    pub fn get_lease(&self, incarnation: Incarnation) -> Option<&Lease> {
+        self.leases.get(&incarnation)
+    }
+
+    /// Returns all of its leases.
+    pub fn leases(&self) -> impl Iterator<Item = (Incarnation, &Lease)> {
+        self.leases.iter().map(|(incarnation, lease)| (*incarnation, lease))
+    }
+
+    /// Returns its state.
+    pub fn state(&self) -> HostState {
+        match self.lease().state {
+            LeaseState::Live if !self.is_draining => HostState::Ready,
+            LeaseState::Live if self.assignments.is_empty() => HostState::Drained,
+            LeaseState::Live => HostState::Draining,
+            LeaseState::Suspect => HostState::Suspect,
+            LeaseState::Expired => HostState::Expired,
+            LeaseState::Lost => HostState::Lost,
+        }
+    }
+
+    /// Returns the assignments that changed after `since_index`.
+    pub fn get_assignment_update(&self, since_index: LogIndex) -> AssignmentUpdate {
+        let mut assignments = Vec::new();
+        if since_index < self.assignment_index {
+            let changed = self.assignments.values().filter(|(index, _)| *index > since_index);
+            assignments.extend(changed.map(|(_, assignment)| assignment.clone()));
+        }
+        AssignmentUpdate { since_index, index: self.assignment_index, assignments }
+    }
+
+    /// Fails unless `expected` is the current incarnation.
+    pub fn check_incarnation(&self, expected: Incarnation) -> Result<(), Refusal> {
+        if expected == self.incarnation {
+            return Ok(());
+        }
+        Err(Refusal::StaleIncarnation { expected, current: self.incarnation })
+    }
+
+    /// Returns the sessions after `cursor` that have a VM here, in ascending order.
+    pub(super) fn list_session_ids(&self, cursor: Option<&SessionId>) -> Vec<SessionId> {
+        let start =
+            cursor.map_or(Bound::Unbounded, |id| Bound::Excluded((id.clone(), VmId(u64::MAX))));
+        let keys = self.assignments.range((start, Bound::Unbounded));
+        let mut ids: Vec<_> = keys.map(|((id, _), _)| id.clone()).collect();
+        ids.dedup();
+        ids
+    }
+
+    pub(super) fn has_capacity_for(&self, size: VmSize) -> bool {
+        self.state() == HostState::Ready
+            && self.vm_count() < u64::from(self.capacity.max_vms)
+            && self.used.memory_bytes + size.memory_bytes <= self.capacity.memory_bytes
+            && self.used.disk_bytes + size.disk_bytes <= self.capacity.disk_bytes
+    }
+
+    /// Returns its key in the placement order, or `None` if it accepts no VM. Hosts with the
+    /// smallest share of their VM slots in use come first.
+    pub(super) fn placement_key(&self) -> Option<(u64, HostId)> {
+        self.has_capacity_for(VmSize { memory_bytes: 1, disk_bytes: 1 })
+            .then(|| ((self.vm_count() << 32) / u64::from(self.capacity.max_vms), self.id.clone()))
+    }
+
+    /// Inserts or replaces an assignment. Returns whether it changed.
+    pub(super) fn set_assignment(&mut self, assignment: Assignment, index: LogIndex) -> bool {
+        let key = (assignment.session.clone(), assignment.vm);
+        match self.assignments.get(&key) {
+            Some((_, previous)) if **previous == assignment => return false,
+            Some(_) => {}
+            None => {
+                self.used.memory_bytes += assignment.size.memory_bytes;
+                self.used.disk_bytes += assignment.size.disk_bytes;
+            }
+        }
+        self.assignments.insert(key, (index, Arc::new(assignment)));
+        self.assignment_index = index;
+        true
+    }
+
+    pub(super) fn remove_assignment(&mut self, session: &SessionId, vm: VmId) {
+        if let Some((_, assignment)) = self.assignments.remove(&(session.clone(), vm)) {
+            self.used.memory_bytes -= assignment.size.memory_bytes;
+            self.used.disk_bytes -= assignment.size.disk_bytes;
+        }
+    }
+
+    pub(super) fn remove_unused_leases(&mut self) {
+        self.leases.retain(|&incarnation, _| {
+            incarnation == self.incarnation
+                || self
+                    .assignments
+                    .values()
+                    .any(|(_, assignment)| assignment.incarnation == incarnation)
+        });
+    }
+}

@@ -1,0 +1,174 @@
+//! Commands on hosts: registration, drains and leases.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use imbl::OrdMap;
+
+use super::session::{Contact, Eviction};
+use super::transaction::Transaction;
+use super::{Host, Lease, LeaseId, LeaseState, Refusal, Registration, Session};
+use crate::{Generation, HostId, Incarnation, VmSize};
+
+impl Transaction<'_> {
+    /// Commits a new incarnation. Activated VMs stay under the previous incarnation's lease until
+    /// the new one reports them.
+    pub(super) fn register_host(&mut self, registration: Registration) -> Result<(), Refusal> {
+        let Registration {
+            host: id,
+            previous_incarnation,
+            start_nonce,
+            url,
+            capacity,
+            lease_duration,
+        } = registration;
+        let previous = self.state.get_host(&id);
+        if previous.is_some_and(|host| host.start_nonce == start_nonce) {
+            return Ok(());
+        }
+        let current = previous.map(Host::incarnation).unwrap_or_default();
+        if previous_incarnation != current {
+            return Err(Refusal::StaleIncarnation { expected: previous_incarnation, current });
+        }
+        let incarnation = current.next();
+        let lease = Lease {
+            state: LeaseState::Live,
+            generation: Generation::default(),
+            duration: lease_duration,
+        };
+        let mut host = Host {
+            id: id.clone(),
+            url: url.into(),
+            capacity,
+            incarnation,
+            start_nonce,
+            generation: Generation::default(),
+            is_draining: false,
+            leases: BTreeMap::from([(incarnation, lease)]),
+            assignments: OrdMap::new(),
+            assignment_index: self.index(),
+            used: VmSize { memory_bytes: 0, disk_bytes: 0 },
+        };
+        let Some(previous) = previous else {
+            self.state.placement_order.extend(host.placement_key());
+            self.state.hosts.insert(id, Arc::new(host));
+            return Ok(());
+        };
+        host.leases.extend(&previous.leases);
+        let Host { generation, is_draining, used, assignments, .. } = previous.clone();
+        self.update_host(&id, |stored| {
+            *stored = Host { generation, is_draining, used, assignments, ..host }
+        });
+        self.update_sessions_on_host(&id, |transaction, session| {
+            transaction.move_starting_vm(session, &id, "the host agent restarted");
+        });
+        self.effect.outdated_hosts.retain(|host| *host != id);
+        Ok(())
+    }
+
+    pub(super) fn set_draining(
+        &mut self,
+        id: &HostId,
+        expected: Generation,
+        is_draining: bool,
+    ) -> Result<(), Refusal> {
+        let current = self.state.require_host(id)?.generation;
+        if expected != current {
+            return Err(Refusal::StaleGeneration { expected, current });
+        }
+        self.update_host(id, |host| {
+            host.generation = current.next();
+            host.is_draining = is_draining;
+        });
+        if is_draining {
+            self.update_sessions_on_host(id, |transaction, session| {
+                transaction.move_starting_vm(session, id, "the host is draining");
+                if session.activated.as_ref().is_some_and(|vm| vm.placement.host == *id) {
+                    session.start_eviction(Eviction::Forced);
+                }
+            });
+        }
+        Ok(())
+    }
+
+    pub(super) fn confirm_lost(
+        &mut self,
+        id: &HostId,
+        incarnation: Incarnation,
+    ) -> Result<(), Refusal> {
+        let lease = self.require_lease(id, incarnation)?;
+        if lease.state == LeaseState::Live {
+            return Err(Refusal::HostAlive(id.clone()));
+        }
+        let lease = LeaseId { host: id.clone(), incarnation, generation: lease.generation };
+        self.degrade_lease(&lease, LeaseState::Lost)
+    }
+
+    /// Silence retires no activated VM: it only changes what the coordinator knows about it.
+    pub(super) fn degrade_lease(&mut self, id: &LeaseId, state: LeaseState) -> Result<(), Refusal> {
+        let lease = self.require_lease_generation(id)?;
+        let state = state.max(lease.state);
+        self.update_host(&id.host, |host| {
+            host.leases.insert(id.incarnation, Lease { state, ..lease })
+        });
+        let is_current = self.state.hosts[&id.host].incarnation == id.incarnation;
+        let contact = match state {
+            LeaseState::Live | LeaseState::Suspect => Contact::Leased,
+            LeaseState::Expired => Contact::Expired,
+            LeaseState::Lost => Contact::Lost,
+        };
+        self.update_sessions_on_host(&id.host, |transaction, session| {
+            if is_current {
+                transaction.move_starting_vm(
+                    session,
+                    &id.host,
+                    "the host stopped sending heartbeats",
+                );
+            }
+            if let Some(vm) = session.activated.as_mut().filter(|vm| vm.placement.follows(id)) {
+                vm.contact = vm.contact.max(contact);
+            }
+            if contact != Contact::Leased {
+                // A later incarnation that finds such a VM reports it as unassigned.
+                session.retired.retain(|vm| is_current || !vm.placement.follows(id));
+                for vm in session.retired.iter_mut().filter(|vm| vm.placement.follows(id)) {
+                    vm.may_answer = false;
+                }
+            }
+        });
+        Ok(())
+    }
+
+    /// The host's unreachable VMs stay frozen until it reports each as present.
+    pub(super) fn renew_lease(&mut self, id: &LeaseId) -> Result<(), Refusal> {
+        self.state.require_host(&id.host)?.check_incarnation(id.incarnation)?;
+        let lease = self.require_lease_generation(id)?;
+        let lease = Lease { state: LeaseState::Live, generation: lease.generation.next(), ..lease };
+        self.update_host(&id.host, |host| host.leases.insert(id.incarnation, lease));
+        Ok(())
+    }
+
+    fn require_lease(&self, id: &HostId, expected: Incarnation) -> Result<Lease, Refusal> {
+        let host = self.state.require_host(id)?;
+        host.get_lease(expected)
+            .copied()
+            .ok_or(Refusal::StaleIncarnation { expected, current: host.incarnation })
+    }
+
+    fn require_lease_generation(&self, id: &LeaseId) -> Result<Lease, Refusal> {
+        let lease = self.require_lease(&id.host, id.incarnation)?;
+        if lease.generation != id.generation {
+            return Err(Refusal::StaleGeneration {
+                expected: id.generation,
+                current: lease.generation,
+            });
+        }
+        Ok(lease)
+    }
+
+    fn move_starting_vm(&self, session: &mut Session, host: &HostId, cause: &str) {
+        if session.starting.as_ref().is_some_and(|vm| vm.placement.host == *host) {
+            self.replace_starting_vm(session, cause);
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! The coordinators' replicated state machine.
+
+mod command;
+mod host;
+mod host_commands;
+mod placement;
+mod reports;
+mod retention;
+mod session;
+mod session_commands;
+mod transaction;
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+
+pub use self::command::{
+    Accepted, Command, Effect, NewSession, Outcome, Refusal, Registration, ResumeOptions,
+};
+pub use self::host::{Host, Lease, LeaseId, LeaseState};
+pub use self::retention::Retention;
+pub use self::session::{SavedSnapshot, Session, SessionSpec, StartFailure, Template};
+use self::transaction::Transaction;
+use crate::{ClusterId, HostId, LogIndex, SessionId, SessionState, TemplateName, Term};
+
+/// Every session, host and template. The maps are persistent, so a clone takes constant time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterState {
+    id: Option<ClusterId>,
+    sessions: OrdMap<SessionId, Arc<Session>>,
+    hosts: OrdMap<HostId, Arc<Host>>,
+    templates: OrdMap<TemplateName, Arc<Template>>,
+    /// The existing sessions, indexed by `SessionState as usize`.
+    sessions_by_state: [OrdSet<SessionId>; SessionState::ALL.len()],
+    /// The hosts that accept VMs, by [`Host::placement_key`].
+    placement_order: OrdSet<(u64, HostId)>,
+    epoch_alarm_count: u64,
+}
+
+impl ClusterState {
+    /// Applies the log entry at `term` and `index`.
+    pub fn apply(&mut self, term: Term, index: LogIndex, command: Command) -> (Outcome, Effect) {
+        let mut transaction = Transaction::new(self, index);
+        let result = match command {
+            Command::Initialize(id) => {
+                transaction.state.id.get_or_insert(id);
+                Ok(())
+            }
+            Command::AddTemplate(template) => transaction.add_template(template),
+            Command::CreateSession(request) => transaction.create_session(request),
+            Command::Resume(id, options) => transaction.resume(&id, options),
+            Command::Evict(id, epoch) => transaction.evict(&id, epoch),
+            Command::Checkpoint(id, epoch) => transaction.checkpoint(&id, epoch),
+            Command::Delete(id, epoch) => transaction.delete(&id, epoch),
+            Command::ApproveCollection { session, epoch, saved } => {
+                transaction.state.approve_collection(&session, epoch, saved)
+            }
+            Command::RegisterHost(registration) => transaction.register_host(registration),
+            Command::Report { host, incarnation, unix_millis, reports } => {
+                transaction.apply_reports(&host, incarnation, unix_millis, reports)
+            }
+            Command::SetDraining { host, generation, is_draining } => {
+                transaction.set_draining(&host, generation, is_draining)
+            }
+            Command::ConfirmLost(host, incarnation) => transaction.confirm_lost(&host, incarnation),
+            Command::DegradeLease { term: observed_term, .. } if observed_term != term => {
+                Err(Refusal::StaleObservation)
+            }
+            Command::DegradeLease { lease, state, .. } => transaction.degrade_lease(&lease, state),
+            Command::RenewLease(lease) => transaction.renew_lease(&lease),
+        };
+        (result.map(|()| transaction.accepted), transaction.effect)
+    }
+
+    /// Returns the cluster's id, once it is initialized.
+    pub fn id(&self) -> Option<&ClusterId> {
+        self.id.as_ref()
+    }
+
+    /// Returns a session that clients can see.
+    pub fn get_session(&self, id: &SessionId) -> Option<&Session> {
+        self.get_record(id).filter(|session| session.exists())
+    }
+
+    /// Returns a session's record, also if its create failed.
+    pub fn get_record(&self, id: &SessionId) -> Option<&Session> {
+        self.sessions.get(id).map(Arc::as_ref)
+    }
+
+    /// Returns the sessions after `cursor` that are in `state` and on `host`, in ascending order.
+    pub fn list_sessions<'a>(
+        &'a self,
+        state: Option<SessionState>,
+        host: Option<&'a HostId>,
+        cursor: Option<&SessionId>,
+    ) -> impl Iterator<Item = &'a Session> + use<'a> {
+        let range = (cursor.cloned().map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let ids: Box<dyn Iterator<Item = SessionId>> = match (host, state) {
+            (Some(host), _) => {
+                let ids = self.get_host(host).map(|host| host.list_session_ids(cursor));
+                Box::new(ids.into_iter().flatten())
+            }
+            (None, Some(state)) => {
+                Box::new(self.sessions_by_state[state as usize].range(range).cloned())
+            }
+            (None, None) => Box::new(self.sessions.range(range).map(|(id, _)| id.clone())),
+        };
+        ids.filter_map(|id| self.get_session(&id)).filter(move |session| {
+            state.is_none_or(|state| session.state() == state)
+                && host.is_none_or(|host| session.host() == Some(host))
+        })
+    }
+
+    /// Returns the number of sessions in `state`.
+    pub fn count_sessions(&self, state: SessionState) -> usize {
+        self.sessions_by_state[state as usize].len()
+    }
+
+    /// Returns the number of sessions with an epoch alarm.
+    pub fn epoch_alarm_count(&self) -> u64 {
+        self.epoch_alarm_count
+    }
+
+    /// Returns a host.
+    pub fn get_host(&self, id: &HostId) -> Option<&Host> {
+        self.hosts.get(id).map(Arc::as_ref)
+    }
+
+    /// Returns a host, or the refusal that names it.
+    pub fn require_host(&self, id: &HostId) -> Result<&Host, Refusal> {
+        self.get_host(id).ok_or_else(|| Refusal::UnknownHost(id.clone()))
+    }
+
+    /// Returns a session that clients can see, or the refusal that names it.
+    pub fn require_session(&self, id: &SessionId) -> Result<&Session, Refusal> {
+        self.get_session(id).ok_or_else(|| Refusal::UnknownSession(id.clone()))
+    }
+
+    /// Returns all hosts in ascending order.
+    pub fn hosts(&self) -> impl Iterator<Item = &Host> {
+        self.hosts.values().map(Arc::as_ref)
+    }
+
+    /// Returns all templates in ascending order.
+    pub fn templates(&self) -> impl Iterator<Item = &Template> {
+        self.templates.values().map(Arc::as_ref)
+    }
+}

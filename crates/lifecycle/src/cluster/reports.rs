@@ -1,0 +1,207 @@
+//! Events that hosts report. One that is outdated or duplicated changes nothing.
+
+use std::sync::Arc;
+
+use sandplane_testpoint::record_coverage;
+
+use super::session::{ActivatedVm, Contact, Eviction, Placement};
+use super::transaction::Transaction;
+use super::{LeaseState, Refusal, SavedSnapshot, Session};
+use crate::{
+    Epoch, HostId, Incarnation, RestoreFailure, SnapshotOrigin, SnapshotPurpose, SnapshotRef,
+    StoredSnapshot, VmEvent, VmReport,
+};
+
+impl Transaction<'_> {
+    pub(super) fn apply_reports(
+        &mut self,
+        host: &HostId,
+        incarnation: Incarnation,
+        unix_millis: i64,
+        reports: Vec<VmReport>,
+    ) -> Result<(), Refusal> {
+        self.state.require_host(host)?.check_incarnation(incarnation)?;
+        for report in reports {
+            let Some(mut session) = self.state.get_record(&report.session).cloned() else {
+                continue;
+            };
+            let reporter = Placement { vm: report.vm, host: host.clone(), incarnation };
+            if report.epoch > session.epoch {
+                session.has_epoch_alarm = true;
+            } else {
+                self.apply_event(&mut session, reporter, report, unix_millis);
+            }
+            self.store_session(session);
+        }
+        self.effect.outdated_hosts.retain(|outdated| outdated != host);
+        Ok(())
+    }
+
+    fn apply_event(
+        &self,
+        session: &mut Session,
+        reporter: Placement,
+        report: VmReport,
+        unix_millis: i64,
+    ) {
+        let is_starting = session.starting.as_ref().is_some_and(|vm| vm.placement == reporter);
+        let is_activated =
+            session.activated.as_ref().is_some_and(|vm| vm.placement.is_same_vm(&reporter));
+        let is_current = report.epoch == session.epoch;
+        match report.event {
+            VmEvent::Restored if is_starting => self.activate(session),
+            VmEvent::RestoreFailed(failure) if is_starting => {
+                self.handle_restore_failure(session, &failure)
+            }
+            VmEvent::Present if is_activated && is_current => self.adopt(session, reporter),
+            VmEvent::Exited if is_activated => {
+                session.retire_activated_vm();
+                session.has_lost_vm = true;
+            }
+            VmEvent::Unassigned => {
+                // A VM id is never reused, and leaves the record only after its retirement.
+                let is_known =
+                    session.unretired_placements().any(|placement| placement.vm == reporter.vm)
+                        || session.placements().any(|placement| placement.is_same_vm(&reporter));
+                if !is_known && !session.has_epoch_alarm {
+                    record_coverage("forgotten_vm_retired");
+                    session.retire(reporter, false);
+                }
+            }
+            VmEvent::Destroyed { was_found } => session.retired.retain(|vm| {
+                let may_run_elsewhere = vm.may_answer && !was_found && vm.placement != reporter;
+                !vm.placement.is_same_vm(&reporter) || may_run_elsewhere
+            }),
+            event if is_current => self.apply_binding_event(session, &reporter, event, unix_millis),
+            _ => record_coverage("stale_report_rejected"),
+        }
+    }
+
+    /// Applies an event that counts only from the leased VM of the current binding.
+    fn apply_binding_event(
+        &self,
+        session: &mut Session,
+        reporter: &Placement,
+        event: VmEvent,
+        unix_millis: i64,
+    ) {
+        let leased_vm = session
+            .activated
+            .as_mut()
+            .filter(|vm| vm.placement == *reporter && vm.contact == Contact::Leased);
+        let Some(vm) = leased_vm else { return };
+        match event {
+            VmEvent::Serving => vm.confirmed_epoch = session.epoch,
+            VmEvent::Idle { resume_index } if resume_index == vm.resume_index => {
+                session.start_eviction(Eviction::Idle);
+            }
+            VmEvent::EvictionRefused(attempt)
+                if attempt == session.attempt && vm.eviction == Some(Eviction::Idle) =>
+            {
+                record_coverage("idle_eviction_refused");
+                vm.eviction = None;
+            }
+            VmEvent::SnapshotStored(stored) => self.record_snapshot(session, stored, unix_millis),
+            _ => {}
+        }
+    }
+
+    fn activate(&self, session: &mut Session) {
+        let Some(starting) = session.starting.take() else { return };
+        if starting.rollback_epoch.is_some() {
+            record_coverage("rollback_completed");
+            session.retire_activated_vm();
+            session.rollback_count += 1;
+        }
+        session.activated = Some(Box::new(ActivatedVm {
+            placement: starting.placement,
+            base: session.saved().map(|saved| saved.snapshot.clone()),
+            contact: Contact::Leased,
+            eviction: None,
+            confirmed_epoch: Epoch::default(),
+            resume_index: self.index(),
+            pending_checkpoint: None,
+            rollback_epoch: starting.rollback_epoch,
+        }));
+        session.was_activated = true;
+        session.has_lost_vm = false;
+        session.start_failure = None;
+    }
+
+    fn handle_restore_failure(&self, session: &mut Session, failure: &RestoreFailure) {
+        if !failure.is_corrupt {
+            if let Some(vm) = &mut session.starting {
+                vm.refusing_hosts.push(vm.placement.host.clone());
+            }
+            return self.replace_starting_vm(session, &failure.message);
+        }
+        self.abandon_starting_vm(session, &failure.message);
+        if let Some(saved) = &mut session.saved {
+            Arc::make_mut(saved).is_corrupt = true;
+        }
+        // An unreachable VM that returns rewrites the snapshot.
+        if let Some(vm) = &mut session.activated {
+            vm.pending_checkpoint = Some(self.index());
+        }
+    }
+
+    /// Puts the activated VM under the reporting incarnation's lease.
+    fn adopt(&self, session: &mut Session, reporter: Placement) {
+        let is_leased = self.state.hosts[&reporter.host].lease().state < LeaseState::Expired;
+        // While a rollback is in progress the VM stays frozen, in case the rollback fails.
+        let Some(vm) =
+            session.activated.as_mut().filter(|_| is_leased && session.starting.is_none())
+        else {
+            return;
+        };
+        vm.placement = reporter;
+        if vm.contact != Contact::Leased {
+            record_coverage("unreachable_vm_returned");
+            vm.contact = Contact::Leased;
+            session.epoch = session.epoch.next();
+            if vm.eviction.is_some() {
+                session.attempt = session.attempt.next();
+            }
+        }
+    }
+
+    /// Records a snapshot on top of the saved one. A final snapshot retires its VM.
+    fn record_snapshot(&self, session: &mut Session, stored: StoredSnapshot, unix_millis: i64) {
+        let Some(vm) = &mut session.activated else { return };
+        let saved = session.saved.as_deref();
+        let saved_id = saved.map(|saved| saved.id);
+        let is_final = match stored.purpose {
+            SnapshotPurpose::Checkpoint => false,
+            SnapshotPurpose::Eviction(attempt)
+                if attempt == session.attempt && vm.eviction.is_some() =>
+            {
+                true
+            }
+            SnapshotPurpose::Eviction(_) => {
+                return record_coverage("stale_eviction_completion_rejected");
+            }
+            SnapshotPurpose::Exit => true,
+        };
+        let builds_on_saved = stored.parent == saved_id
+            && (stored.is_full || saved.is_none_or(|saved| !saved.is_corrupt));
+        if !builds_on_saved || Some(stored.id) <= saved_id || (is_final && session.has_epoch_alarm)
+        {
+            return;
+        }
+        let covered_index = if is_final { Some(self.index()) } else { stored.checkpoint };
+        vm.pending_checkpoint = vm.pending_checkpoint.filter(|&index| Some(index) > covered_index);
+        let origin = SnapshotOrigin::Session { session: session.id.clone(), id: stored.id };
+        session.saved = Some(Arc::new(SavedSnapshot {
+            id: stored.id,
+            snapshot: SnapshotRef { origin, manifest: stored.manifest },
+            unix_millis,
+            covered_index: covered_index
+                .max(saved.map(|saved| saved.covered_index))
+                .unwrap_or_default(),
+            is_corrupt: false,
+        }));
+        if is_final {
+            session.retire_activated_vm();
+        }
+    }
+}

@@ -1,0 +1,363 @@
+//! The record of one session. Its state is derived from facts about its VMs, so that no
+//! combination of events can leave the two in disagreement.
+//!
+//! ```text
+//!   create ──▶ resuming ──restored──▶ active ◀──resume, refusal──▶ evicting
+//!                ▲  ▲                  │  ▲                          │  │
+//!                │  │            lease │  │ host                     │  │ final snapshot
+//!                │  │          expired ▼  │ returns                  │  │ recorded
+//!                │  └───rollback──── unreachable ◀──lease expired────┘  │
+//!                │                       │ VM gone or host lost         │
+//!                │                       ▼                              │
+//!                └───────resume──────── idle ◀──────────────────────────┘
+//! ```
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Assignment, Attempt, DeadReason, Epoch, HostId, Incarnation, Intent, LeaseId, LogIndex,
+    Refusal, SessionId, SessionState, SnapshotId, SnapshotRef, TemplateName, VmId, VmSize,
+};
+
+/// An immutable base image.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Template {
+    /// The template's name.
+    pub name: TemplateName,
+    /// The size of the VMs that start from it.
+    pub size: VmSize,
+    /// Its contents.
+    pub snapshot: SnapshotRef,
+}
+
+/// The parameters of a session, fixed at its creation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionSpec {
+    /// The size of its VMs.
+    pub size: VmSize,
+    /// Its base image.
+    pub template: Option<Arc<Template>>,
+    /// The client's labels.
+    pub metadata: BTreeMap<String, String>,
+}
+
+/// A snapshot that is stored and recorded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedSnapshot {
+    /// The snapshot's id.
+    pub id: SnapshotId,
+    /// Where it is stored.
+    pub snapshot: SnapshotRef,
+    /// When it was recorded, in milliseconds since 1970.
+    pub unix_millis: i64,
+    /// It holds every write that was acknowledged before the entry at this index was proposed,
+    /// except those that a rollback discarded.
+    pub covered_index: LogIndex,
+    /// Whether a restore verified that it is corrupt.
+    pub is_corrupt: bool,
+}
+
+/// The latest create or resume that no host completed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StartFailure {
+    /// The log index at which it was given up.
+    pub index: LogIndex,
+    /// The cause, for people.
+    pub message: String,
+}
+
+/// Where a VM is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Placement {
+    pub(super) vm: VmId,
+    pub(super) host: HostId,
+    /// The incarnation that last reported the VM. The VM follows that incarnation's lease.
+    pub(super) incarnation: Incarnation,
+}
+
+impl Placement {
+    /// Compares everything but the incarnation.
+    pub(super) fn is_same_vm(&self, other: &Self) -> bool {
+        self.vm == other.vm && self.host == other.host
+    }
+
+    pub(super) fn follows(&self, lease: &LeaseId) -> bool {
+        self.host == lease.host && self.incarnation == lease.incarnation
+    }
+}
+
+/// A VM that is being restored. It has never run, so it can be abandoned at any time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct StartingVm {
+    pub(super) placement: Placement,
+    pub(super) pinned_host: Option<HostId>,
+    pub(super) refusing_hosts: Vec<HostId>,
+    pub(super) placement_count: u32,
+    /// The epoch at which a client accepted the rollback that this VM carries out.
+    pub(super) rollback_epoch: Option<Epoch>,
+}
+
+/// Whether the coordinator is in contact with an activated VM.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Contact {
+    /// The VM may be running.
+    Leased,
+    /// Its lease has expired, so it is frozen.
+    Expired,
+    /// Its host was given up, but may return with it.
+    Lost,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Eviction {
+    Idle,
+    Forced,
+}
+
+/// The VM that holds the session's latest acknowledged writes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ActivatedVm {
+    pub(super) placement: Placement,
+    /// The session's own snapshot from which it was restored.
+    pub(super) base: Option<SnapshotRef>,
+    pub(super) contact: Contact,
+    pub(super) eviction: Option<Eviction>,
+    /// The latest epoch under which its host reported that it serves.
+    pub(super) confirmed_epoch: Epoch,
+    pub(super) resume_index: LogIndex,
+    pub(super) pending_checkpoint: Option<LogIndex>,
+    pub(super) rollback_epoch: Option<Epoch>,
+}
+
+/// A VM whose destruction is approved and not yet reported.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RetiredVm {
+    pub(super) placement: Placement,
+    /// Whether it was deleted under a lease that is still valid.
+    pub(super) may_answer: bool,
+}
+
+/// The replicated record of one session.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Session {
+    pub(super) id: SessionId,
+    pub(super) spec: Arc<SessionSpec>,
+    pub(super) epoch: Epoch,
+    pub(super) attempt: Attempt,
+    pub(super) saved: Option<Arc<SavedSnapshot>>,
+    pub(super) starting: Option<Box<StartingVm>>,
+    pub(super) activated: Option<Box<ActivatedVm>>,
+    pub(super) retired: Vec<RetiredVm>,
+    /// Whether any VM was activated. A failed create leaves a record only to keep its epoch.
+    pub(super) was_activated: bool,
+    /// Whether the last activated VM exited with writes that may be unsaved.
+    pub(super) has_lost_vm: bool,
+    /// The last epoch before the session was deleted.
+    pub(super) deleted_at_epoch: Option<Epoch>,
+    pub(super) rollback_count: u64,
+    pub(super) start_failure: Option<Box<StartFailure>>,
+    pub(super) has_epoch_alarm: bool,
+}
+
+impl Session {
+    pub(super) fn new(id: SessionId, spec: SessionSpec) -> Self {
+        Self {
+            id,
+            spec: Arc::new(spec),
+            epoch: Epoch::default(),
+            attempt: Attempt::default(),
+            saved: None,
+            starting: None,
+            activated: None,
+            retired: Vec::new(),
+            was_activated: false,
+            has_lost_vm: false,
+            deleted_at_epoch: None,
+            rollback_count: 0,
+            start_failure: None,
+            has_epoch_alarm: false,
+        }
+    }
+
+    /// Returns the session's id.
+    pub fn id(&self) -> &SessionId {
+        &self.id
+    }
+
+    /// Returns the parameters of its creation.
+    pub fn spec(&self) -> &SessionSpec {
+        &self.spec
+    }
+
+    /// Returns the version of its binding.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Returns its newest saved snapshot.
+    pub fn saved(&self) -> Option<&SavedSnapshot> {
+        self.saved.as_deref()
+    }
+
+    /// Returns the id of its newest saved snapshot.
+    pub fn saved_id(&self) -> Option<SnapshotId> {
+        self.saved().map(|saved| saved.id)
+    }
+
+    /// Returns the number of completed rollbacks.
+    pub fn rollback_count(&self) -> u64 {
+        self.rollback_count
+    }
+
+    /// Returns the latest failed create or resume, until a later one succeeds.
+    pub fn start_failure(&self) -> Option<&StartFailure> {
+        self.start_failure.as_deref()
+    }
+
+    /// Returns whether a host reported an epoch that the coordinator never issued.
+    pub fn has_epoch_alarm(&self) -> bool {
+        self.has_epoch_alarm
+    }
+
+    /// Returns whether clients can see the session: `false` after a failed create.
+    pub fn exists(&self) -> bool {
+        self.was_activated || self.starting.is_some() || self.deleted_at_epoch.is_some()
+    }
+
+    /// Returns whether its first VM is being started.
+    pub fn is_being_created(&self) -> bool {
+        !self.was_activated && self.starting.is_some()
+    }
+
+    /// Returns its state.
+    pub fn state(&self) -> SessionState {
+        if self.dead_reason().is_some() {
+            return SessionState::Dead;
+        }
+        if self.starting.is_some() {
+            return SessionState::Resuming;
+        }
+        match self.activated.as_ref().map(|vm| (vm.contact, vm.eviction)) {
+            Some((Contact::Leased, None)) => SessionState::Active,
+            Some((Contact::Leased, Some(_))) => SessionState::Evicting,
+            Some((Contact::Expired, _)) => SessionState::Unreachable,
+            Some((Contact::Lost, _)) | None => SessionState::Idle,
+        }
+    }
+
+    /// Returns why it is dead. A session without a reachable VM is idle only if it has an intact
+    /// saved snapshot.
+    pub fn dead_reason(&self) -> Option<DeadReason> {
+        if self.deleted_at_epoch.is_some() {
+            return Some(DeadReason::Deleted);
+        }
+        if self.starting.is_some() || self.saved().is_some_and(|saved| !saved.is_corrupt) {
+            return None;
+        }
+        match self.activated.as_ref().map(|vm| vm.contact) {
+            Some(Contact::Leased | Contact::Expired) => None,
+            Some(Contact::Lost) => Some(DeadReason::HostLost),
+            None if self.saved.is_some() => Some(DeadReason::SnapshotCorrupt),
+            None => Some(DeadReason::VmExited),
+        }
+    }
+
+    /// Returns whether a resume from the saved snapshot could lose acknowledged writes.
+    pub fn is_rollback_required(&self) -> bool {
+        matches!(self.state(), SessionState::Idle | SessionState::Unreachable)
+            && (self.activated.is_some() || self.has_lost_vm)
+    }
+
+    /// Returns whether it is active and its host has applied the current epoch.
+    pub fn is_binding_confirmed(&self) -> bool {
+        self.state() == SessionState::Active
+            && self.activated.as_ref().is_some_and(|vm| vm.confirmed_epoch == self.epoch)
+    }
+
+    /// Returns whether a deleted VM of the session may still answer guest requests.
+    pub fn has_answering_retired_vm(&self) -> bool {
+        self.retired.iter().any(|vm| vm.may_answer)
+    }
+
+    /// Returns the host that restores or holds its VM.
+    pub fn host(&self) -> Option<&HostId> {
+        self.unretired_placements().next().map(|placement| &placement.host)
+    }
+
+    pub(super) fn unretired_placements(&self) -> impl Iterator<Item = &Placement> {
+        let starting = self.starting.iter().map(|vm| &vm.placement);
+        starting.chain(self.activated.iter().map(|vm| &vm.placement))
+    }
+
+    pub(super) fn placements(&self) -> impl Iterator<Item = &Placement> {
+        self.unretired_placements().chain(self.retired.iter().map(|vm| &vm.placement))
+    }
+
+    /// Returns the assignment of each of its VMs, with the VM's host.
+    pub(super) fn assignments(&self) -> impl Iterator<Item = (&HostId, Assignment)> {
+        self.placements().map(|placement| {
+            let activated = self.activated.as_deref().filter(|vm| vm.placement == *placement);
+            let is_starting = self.starting.as_ref().is_some_and(|vm| vm.placement == *placement);
+            let intent = match activated {
+                Some(vm) if vm.contact != Contact::Leased => Intent::Hold,
+                Some(ActivatedVm { eviction: Some(eviction), .. }) => Intent::Evict {
+                    attempt: self.attempt,
+                    is_forced: *eviction == Eviction::Forced,
+                },
+                Some(vm) => Intent::Serve { is_confirmed: vm.confirmed_epoch == self.epoch },
+                None if is_starting => Intent::Restore,
+                None => Intent::Retire,
+            };
+            let assignment = Assignment {
+                session: self.id.clone(),
+                vm: placement.vm,
+                epoch: self.epoch,
+                incarnation: placement.incarnation,
+                intent,
+                size: self.spec.size,
+                saved: self.saved().map(|saved| saved.snapshot.clone()),
+                template: self.spec.template.as_ref().map(|template| template.snapshot.clone()),
+                is_rewrite_required: self.saved().is_some_and(|saved| saved.is_corrupt),
+                pending_checkpoint: activated.and_then(|vm| vm.pending_checkpoint),
+                resume_index: activated.map(|vm| vm.resume_index).unwrap_or_default(),
+            };
+            (&placement.host, assignment)
+        })
+    }
+
+    pub(super) fn check_epoch(&self, expected: Epoch) -> Result<(), Refusal> {
+        if expected == self.epoch {
+            return Ok(());
+        }
+        Err(Refusal::StaleEpoch { expected, current: self.epoch })
+    }
+
+    pub(super) fn check_not_dead(&self) -> Result<(), Refusal> {
+        self.dead_reason().map_or(Ok(()), |reason| Err(Refusal::Dead(reason)))
+    }
+
+    /// Starts a new eviction attempt of the activated VM, unless an equal or forced one is running.
+    pub(super) fn start_eviction(&mut self, eviction: Eviction) {
+        if let Some(vm) = &mut self.activated
+            && vm.eviction != Some(eviction)
+            && vm.eviction != Some(Eviction::Forced)
+        {
+            vm.eviction = Some(eviction);
+            self.attempt = self.attempt.next();
+        }
+    }
+
+    /// Approves the destruction of the activated VM, which has stopped answering for good.
+    pub(super) fn retire_activated_vm(&mut self) {
+        if let Some(vm) = self.activated.take() {
+            self.retire(vm.placement, false);
+        }
+    }
+
+    pub(super) fn retire(&mut self, placement: Placement, may_answer: bool) {
+        self.retired.push(RetiredVm { placement, may_answer });
+    }
+}

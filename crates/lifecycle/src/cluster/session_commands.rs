@@ -1,0 +1,181 @@
+//! Clients' commands on sessions and templates.
+
+use std::sync::Arc;
+
+use super::session::{Contact, Eviction};
+use super::transaction::Transaction;
+use super::{NewSession, Refusal, ResumeOptions, Session, SessionSpec, Template};
+use crate::{Epoch, SessionId, SessionState, VmSize};
+
+impl Transaction<'_> {
+    pub(super) fn add_template(&mut self, template: Template) -> Result<(), Refusal> {
+        validate_size(template.size)?;
+        match self.state.templates.get(&template.name) {
+            Some(existing) if **existing != template => {
+                return Err(Refusal::TemplateExists(template.name));
+            }
+            Some(_) => self.accepted.is_new = false,
+            None => drop(self.state.templates.insert(template.name.clone(), Arc::new(template))),
+        }
+        Ok(())
+    }
+
+    pub(super) fn create_session(&mut self, request: NewSession) -> Result<(), Refusal> {
+        let id = request.id.clone();
+        let record = self.state.get_record(&id);
+        if let Some(deleted) = record.filter(|session| session.deleted_at_epoch.is_some()) {
+            return deleted.check_not_dead();
+        }
+        let spec = self.resolve_spec(request)?;
+        let mut session = match record {
+            Some(existing) if existing.exists() => {
+                if *existing.spec != spec {
+                    return Err(Refusal::SessionExists(id));
+                }
+                self.accepted.is_new = false;
+                return Ok(());
+            }
+            Some(failed) => Session { spec: Arc::new(spec), ..failed.clone() },
+            None => Session::new(id, spec),
+        };
+        self.start_vm(&mut session, None, None)?;
+        self.store_session(session);
+        Ok(())
+    }
+
+    fn resolve_spec(&self, request: NewSession) -> Result<SessionSpec, Refusal> {
+        let find_template =
+            |name| self.state.templates.get(&name).cloned().ok_or(Refusal::UnknownTemplate(name));
+        let template = request.template.map(find_template).transpose()?;
+        let default_size = template.as_ref().map_or(VmSize::DEFAULT, |template| template.size);
+        let size = VmSize {
+            memory_bytes: request.memory_bytes.unwrap_or(default_size.memory_bytes),
+            disk_bytes: request.disk_bytes.unwrap_or(default_size.disk_bytes),
+        };
+        validate_size(size)?;
+        if let Some(template) = template.as_ref().filter(|template| template.size != size) {
+            return Err(Refusal::InvalidSize(format!(
+                "template {} requires memory_bytes {} and disk_bytes {}",
+                template.name, template.size.memory_bytes, template.size.disk_bytes
+            )));
+        }
+        Ok(SessionSpec { size, template, metadata: request.metadata })
+    }
+
+    pub(super) fn resume(&mut self, id: &SessionId, options: ResumeOptions) -> Result<(), Refusal> {
+        self.update_session(id, |transaction, session| {
+            session.check_not_dead()?;
+            if session.is_rollback_required() {
+                return transaction.roll_back(session, options);
+            }
+            let accepted_rollback_epoch = match &session.starting {
+                Some(vm) => vm.rollback_epoch,
+                None => session.activated.as_ref().and_then(|vm| vm.rollback_epoch),
+            };
+            let repeats_rollback =
+                options.allow_rollback && options.epoch == accepted_rollback_epoch;
+            if let Some(epoch) = options.epoch.filter(|_| !repeats_rollback) {
+                session.check_epoch(epoch)?;
+            }
+            if session.starting.is_some() {
+                return Ok(());
+            }
+            let Some(vm) = &mut session.activated else {
+                return transaction.start_vm(session, options.host, None);
+            };
+            if vm.eviction.is_some() {
+                if transaction.state.hosts[&vm.placement.host].is_draining {
+                    return Err(Refusal::AwaitingDrain);
+                }
+                // The new epoch voids the eviction's completion, which may be in flight.
+                vm.eviction = None;
+                session.epoch = session.epoch.next();
+            }
+            vm.resume_index = transaction.index();
+            Ok(())
+        })
+    }
+
+    /// Starts a replacement VM. The old one is kept until the replacement is active.
+    fn roll_back(&self, session: &mut Session, options: ResumeOptions) -> Result<(), Refusal> {
+        if !options.allow_rollback || options.epoch != Some(session.epoch) {
+            return Err(Refusal::RollbackRequired(session.epoch));
+        }
+        if session.saved().is_none_or(|saved| saved.is_corrupt) {
+            return Err(Refusal::NothingSaved);
+        }
+        self.start_vm(session, options.host, options.epoch)
+    }
+
+    pub(super) fn evict(&mut self, id: &SessionId, epoch: Epoch) -> Result<(), Refusal> {
+        self.update_session(id, |_, session| {
+            if has_leased_vm(session, epoch)? {
+                session.start_eviction(Eviction::Forced);
+            }
+            Ok(())
+        })
+    }
+
+    pub(super) fn checkpoint(&mut self, id: &SessionId, epoch: Epoch) -> Result<(), Refusal> {
+        self.update_session(id, |transaction, session| {
+            if has_leased_vm(session, epoch)?
+                && let Some(vm) = &mut session.activated
+            {
+                vm.pending_checkpoint = Some(transaction.index());
+            } else if session.is_rollback_required() {
+                return Err(Refusal::RollbackRequired(session.epoch));
+            } else if let Some(saved) = &mut session.saved {
+                Arc::make_mut(saved).covered_index = transaction.index();
+            }
+            Ok(())
+        })
+    }
+
+    pub(super) fn delete(&mut self, id: &SessionId, epoch: Option<Epoch>) -> Result<(), Refusal> {
+        self.update_session(id, |_, session| {
+            if let Some(epoch) = epoch.filter(|&epoch| Some(epoch) != session.deleted_at_epoch) {
+                session.check_epoch(epoch)?;
+            }
+            if session.deleted_at_epoch.is_some() {
+                return Ok(());
+            }
+            if let Some(vm) = session.starting.take() {
+                session.retire(vm.placement, false);
+            }
+            if let Some(vm) = session.activated.take() {
+                session.retire(vm.placement, vm.contact == Contact::Leased);
+            }
+            session.deleted_at_epoch = Some(session.epoch);
+            session.epoch = session.epoch.next();
+            session.saved = None;
+            session.has_epoch_alarm = false;
+            Ok(())
+        })
+    }
+}
+
+/// Checks a request that applies to an active, evicting or idle session at `epoch`. Returns
+/// `false` if the session is idle.
+fn has_leased_vm(session: &Session, epoch: Epoch) -> Result<bool, Refusal> {
+    session.check_not_dead()?;
+    session.check_epoch(epoch)?;
+    match session.state() {
+        SessionState::Active | SessionState::Evicting => Ok(true),
+        SessionState::Idle => Ok(false),
+        state => Err(Refusal::InvalidState(state)),
+    }
+}
+
+fn validate_size(size: VmSize) -> Result<(), Refusal> {
+    for (name, bytes) in [("memory_bytes", size.memory_bytes), ("disk_bytes", size.disk_bytes)] {
+        if bytes == 0 || bytes > VmSize::MAX_BYTES || !bytes.is_multiple_of(VmSize::ALIGNMENT_BYTES)
+        {
+            return Err(Refusal::InvalidSize(format!(
+                "{name} is {bytes}, but must be a positive multiple of {} and at most {}",
+                VmSize::ALIGNMENT_BYTES,
+                VmSize::MAX_BYTES
+            )));
+        }
+    }
+    Ok(())
+}

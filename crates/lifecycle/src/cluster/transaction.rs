@@ -1,0 +1,117 @@
+//! The application of one command. Every write goes through here, which keeps the hosts'
+//! assignments and the indexes consistent with the session records.
+
+use std::sync::Arc;
+
+use super::{Accepted, ClusterState, Effect, Host, Refusal, Session};
+use crate::{HostId, LogIndex, SessionId};
+
+pub(super) struct Transaction<'a> {
+    pub(super) state: &'a mut ClusterState,
+    pub(super) accepted: Accepted,
+    pub(super) effect: Effect,
+}
+
+impl<'a> Transaction<'a> {
+    pub(super) fn new(state: &'a mut ClusterState, index: LogIndex) -> Self {
+        Self {
+            state,
+            accepted: Accepted { index, is_new: true, rollback_count: 0 },
+            effect: Effect::default(),
+        }
+    }
+
+    pub(super) fn index(&self) -> LogIndex {
+        self.accepted.index
+    }
+
+    /// Runs `change` on a copy of a visible session, and stores the copy unless `change` refuses.
+    pub(super) fn update_session(
+        &mut self,
+        id: &SessionId,
+        change: impl FnOnce(&Self, &mut Session) -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
+        let mut session = self.state.require_session(id)?.clone();
+        change(self, &mut session)?;
+        self.accepted.rollback_count = session.rollback_count;
+        self.store_session(session);
+        Ok(())
+    }
+
+    /// Runs `change` on each session that has a VM on `host`.
+    pub(super) fn update_sessions_on_host(
+        &mut self,
+        host: &HostId,
+        change: impl Fn(&Self, &mut Session),
+    ) {
+        for id in self.state.hosts[host].list_session_ids(None) {
+            let mut session = Session::clone(&self.state.sessions[&id]);
+            change(self, &mut session);
+            self.store_session(session);
+        }
+    }
+
+    pub(super) fn store_session(&mut self, session: Session) {
+        let previous = self.state.sessions.get(&session.id).cloned();
+        if previous.as_deref() == Some(&session) {
+            return;
+        }
+        self.update_indexes(previous.as_deref(), &session);
+        let index = self.index();
+        for (host, assignment) in session.assignments() {
+            if self.update_host(host, |host| host.set_assignment(assignment, index))
+                && !self.effect.outdated_hosts.contains(host)
+            {
+                self.effect.outdated_hosts.push(host.clone());
+            }
+        }
+        if let Some(previous) = previous {
+            for placement in previous.placements() {
+                if !session.placements().any(|kept| kept.is_same_vm(placement)) {
+                    self.update_host(&placement.host, |host| {
+                        host.remove_assignment(&session.id, placement.vm)
+                    });
+                }
+            }
+            let was_vm_removed = session.retired.len() < previous.retired.len();
+            if was_vm_removed || previous.saved_id() != session.saved_id() {
+                self.effect.collectable_sessions.push(session.id.clone());
+            }
+        }
+        self.effect.sessions.push(session.id.clone());
+        self.state.sessions.insert(session.id.clone(), Arc::new(session));
+    }
+
+    fn update_indexes(&mut self, previous: Option<&Session>, session: &Session) {
+        let get_state = |session: &Session| session.exists().then(|| session.state());
+        let (previous_state, state) = (previous.and_then(get_state), get_state(session));
+        if previous_state != state {
+            if let Some(previous_state) = previous_state {
+                self.state.sessions_by_state[previous_state as usize].remove(&session.id);
+            }
+            if let Some(state) = state {
+                self.state.sessions_by_state[state as usize].insert(session.id.clone());
+            }
+        }
+        self.state.epoch_alarm_count += u64::from(session.has_epoch_alarm);
+        self.state.epoch_alarm_count -= u64::from(previous.is_some_and(Session::has_epoch_alarm));
+    }
+
+    /// Runs `change` on a host that exists. Hosts are never removed.
+    pub(super) fn update_host<T>(&mut self, id: &HostId, change: impl FnOnce(&mut Host) -> T) -> T {
+        let host = Arc::make_mut(self.state.hosts.get_mut(id).expect("the host is registered"));
+        let previous_key = host.placement_key();
+        let output = change(host);
+        if host.leases.len() > 1 {
+            host.remove_unused_leases();
+        }
+        let key = host.placement_key();
+        if key != previous_key {
+            if let Some(previous_key) = previous_key {
+                self.state.placement_order.remove(&previous_key);
+            }
+            self.state.placement_order.extend(key);
+        }
+        output
+    }
+}

@@ -1,0 +1,40 @@
+//! The host's side of its lease.
+
+use std::time::Duration;
+
+use crate::{Instant, LeasePeriod};
+
+/// The time until which a host may run VMs. It starts expired.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HostLease {
+    period: LeasePeriod,
+    deadline: Instant,
+}
+
+impl HostLease {
+    /// Applies a grant of `duration` that answered a heartbeat sent at `sent_at`. The caller has
+    /// already applied the assignments that came with the grant.
+    ///
+    /// A grant after a lapse starts a new period. The coordinator may have given up any VM during
+    /// the lapse, so each stays frozen until its assignment starts it under the new period.
+    pub fn extend(&mut self, now: Instant, sent_at: Instant, duration: Duration) {
+        let deadline = sent_at + duration;
+        if deadline <= self.deadline.max(now) {
+            return;
+        }
+        if self.deadline <= now {
+            self.period = self.period.next();
+        }
+        self.deadline = deadline;
+    }
+
+    /// Returns the current period, unless it has expired.
+    pub fn valid_period(&self, now: Instant) -> Option<LeasePeriod> {
+        (now < self.deadline).then_some(self.period)
+    }
+
+    /// Returns the end of the lease.
+    pub fn deadline(&self) -> Instant {
+        self.deadline
+    }
+}

@@ -1,0 +1,92 @@
+//! The cluster's timeouts, and the intervals that follow from them.
+
+use std::time::Duration;
+
+use crate::LeaseState;
+
+/// Largest rate error of any node's clock under which leases are safe, in parts per million.
+pub const MAX_CLOCK_DRIFT_PPM: u32 = 10_000;
+
+/// Time that a VM may take to freeze after its deadline.
+const FREEZE_ALLOWANCE: Duration = Duration::from_millis(250);
+const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(2500);
+const MIN_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// A timeout is outside the supported range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{name} is {value:?}, but must be between {MIN_TIMEOUT:?} and 365 days")]
+pub struct InvalidTimeout {
+    name: &'static str,
+    value: Duration,
+}
+
+/// The cluster's timeouts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timeouts {
+    /// A VM without activity for this long is evicted.
+    pub idle_timeout: Duration,
+    /// A host that is silent for this long gets no new VMs.
+    pub suspect_timeout: Duration,
+    /// A host freezes its VMs this long after it sent its last answered heartbeat. A host agent
+    /// keeps the value that was in force when it started.
+    pub lease_duration: Duration,
+    /// The sessions of a host that is silent for this long settle without it.
+    pub host_lost_timeout: Duration,
+}
+
+impl Default for Timeouts {
+    fn default() -> Self {
+        Self {
+            idle_timeout: Duration::from_secs(300),
+            suspect_timeout: Duration::from_secs(10),
+            lease_duration: Duration::from_secs(120),
+            host_lost_timeout: Duration::from_secs(600),
+        }
+    }
+}
+
+impl Timeouts {
+    /// Checks that every timeout is within the supported range.
+    pub fn validate(&self) -> Result<(), InvalidTimeout> {
+        [
+            ("idle_timeout", self.idle_timeout),
+            ("suspect_timeout", self.suspect_timeout),
+            ("lease_duration", self.lease_duration),
+            ("host_lost_timeout", self.host_lost_timeout),
+        ]
+        .into_iter()
+        .find(|(_, value)| !(MIN_TIMEOUT..=MAX_TIMEOUT).contains(value))
+        .map_or(Ok(()), |(name, value)| Err(InvalidTimeout { name, value }))
+    }
+
+    /// Returns these timeouts with the `lease_duration` of one lease.
+    #[must_use]
+    pub fn with_lease_duration(self, lease_duration: Duration) -> Self {
+        Self { lease_duration, ..self }
+    }
+
+    /// Returns the interval between a host's heartbeats.
+    pub fn heartbeat_interval(&self) -> Duration {
+        (self.silence_before(LeaseState::Suspect) / 4).min(MAX_HEARTBEAT_INTERVAL)
+    }
+
+    /// Returns how long after its last grant the leader moves a lease to `state`.
+    ///
+    /// Expiry waits until the host has certainly frozen its VMs: with clock rate error `r` the
+    /// host's `lease_duration` lasts up to `(1 + r) / (1 - r)` times as long on the leader's clock.
+    pub fn silence_before(&self, state: LeaseState) -> Duration {
+        match state {
+            LeaseState::Live => Duration::ZERO,
+            LeaseState::Suspect => self.suspect_timeout.min(self.lease_duration),
+            LeaseState::Expired => {
+                self.lease_duration * (1_000_000 + MAX_CLOCK_DRIFT_PPM)
+                    / (1_000_000 - MAX_CLOCK_DRIFT_PPM)
+                    + FREEZE_ALLOWANCE
+            }
+            LeaseState::Lost => {
+                self.host_lost_timeout.max(self.silence_before(LeaseState::Expired))
+            }
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Deciding what the agent does next with a VM.
+
+use std::sync::Arc;
+
+use sandplane_testpoint::record_coverage;
+
+use super::{DestroyPermit, Eviction, HostView, Process, RunState, Upload, VmMachine};
+use crate::{Assignment, Instant, Intent, LeasePeriod, SnapshotId};
+
+/// An operation on a VM. The agent reports its result as an `Observation`; if it reports none, the
+/// machine asks for the operation again.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Nothing, until the next input or the given time.
+    Wait(Option<Instant>),
+    /// Connect to the VM, if it exists.
+    Find,
+    /// Create and restore the VM, in the background. The agent must report the result.
+    Restore(Arc<Assignment>),
+    /// Run the VM under this lease period.
+    Run(LeasePeriod),
+    /// Freeze the VM.
+    Freeze,
+    /// Capture the VM before any later action, and upload the capture in the background. The
+    /// agent must report the result.
+    Upload(UploadPlan),
+    /// Stop the restore or upload.
+    StopWork,
+    /// Destroy the VM.
+    Destroy(DestroyPermit),
+}
+
+/// Parameters of [`Action::Upload`].
+#[derive(Debug, PartialEq, Eq)]
+pub struct UploadPlan {
+    /// The new snapshot's id.
+    pub id: SnapshotId,
+    /// Names the saved snapshot and the template.
+    pub assignment: Arc<Assignment>,
+    /// Whether the snapshot must not depend on the saved one.
+    pub is_full: bool,
+    /// Whether an interrupted upload may have stored packs that this one can use.
+    pub reuse_stored_packs: bool,
+}
+
+impl VmMachine {
+    /// Returns the next operation. The agent finishes it before it asks again, except for the
+    /// background parts of `Restore` and `Upload`.
+    pub fn next_action(&mut self, host: &HostView) -> Action {
+        if self.intent() == Some(Intent::Retire) {
+            return self.next_retirement_action();
+        }
+        match self.process {
+            Process::Unchecked => match &self.assignment {
+                // Any other intent means that the VM has run, so a restore would be a rollback.
+                Some(assignment) if assignment.intent == Intent::Restore && !self.was_found => {
+                    self.process = Process::Restoring;
+                    self.was_found = true;
+                    Action::Restore(assignment.clone())
+                }
+                _ => Action::Find,
+            },
+            Process::Alive(run_state) => self.next_live_action(run_state, host),
+            _ => Action::Wait(None),
+        }
+    }
+
+    /// The host's own check before a destroy. Retirement has already aborted the open requests,
+    /// and admits no more.
+    fn next_retirement_action(&mut self) -> Action {
+        if self.upload.is_some() || self.process == Process::Restoring {
+            Action::StopWork
+        } else if self.process == Process::Destroyed {
+            Action::Wait(None)
+        } else {
+            Action::Destroy(DestroyPermit::new(self.key.clone()))
+        }
+    }
+
+    fn next_live_action(&mut self, run_state: RunState, host: &HostView) -> Action {
+        self.decide_eviction(host);
+        let period = host
+            .lease
+            .valid_period(host.now)
+            .filter(|_| self.get_leased_assignment(host).is_some());
+        let expected_run_state = match (period, self.eviction) {
+            (Some(_), Some(Eviction::Accepted { grace_deadline }))
+                if self.open_request_count > 0
+                    && host.now < grace_deadline
+                    && self.is_running(host) =>
+            {
+                return Action::Wait(Some(grace_deadline));
+            }
+            (None, _) | (_, Some(Eviction::Accepted { .. })) => RunState::Frozen,
+            (Some(period), _) => RunState::Running(period),
+        };
+        if run_state == expected_run_state {
+            return self.next_upload_action(host);
+        }
+        self.abort_requests();
+        self.process = Process::Alive(RunState::Unknown);
+        let RunState::Running(period) = expected_run_state else { return Action::Freeze };
+        if let Some(upload) = self.upload.as_mut().filter(|upload| upload.is_latest_state) {
+            record_coverage("return_during_upload");
+            upload.is_latest_state = false;
+        }
+        Action::Run(period)
+    }
+
+    /// Accepts or refuses an assigned eviction. Accepting closes admission in the same step as the
+    /// activity check.
+    fn decide_eviction(&mut self, host: &HostView) {
+        let Some(Intent::Evict { attempt, is_forced }) = self.intent() else { return };
+        if self.is_eviction_accepted() || self.eviction == Some(Eviction::Refused(attempt)) {
+            return;
+        }
+        self.eviction = Some(if is_forced || self.is_idle(host) {
+            Eviction::Accepted { grace_deadline: host.now + host.eviction_grace_period }
+        } else {
+            Eviction::Refused(attempt)
+        });
+    }
+
+    /// A VM has one upload at a time, so each snapshot's parent is the saved snapshot.
+    fn next_upload_action(&mut self, host: &HostView) -> Action {
+        let Some(assignment) =
+            self.assignment.clone().filter(|_| self.get_leased_assignment(host).is_some())
+        else {
+            return Action::Wait(None);
+        };
+        match &self.upload {
+            Some(upload) if assignment.is_rewrite_required && !upload.is_full => {
+                return Action::StopWork;
+            }
+            None if self.is_eviction_accepted() || assignment.pending_checkpoint.is_some() => {}
+            _ => return Action::Wait(None),
+        }
+        self.upload_count += 1;
+        let id = SnapshotId {
+            vm: self.key.vm,
+            incarnation: host.incarnation,
+            sequence: self.upload_count,
+        };
+        let is_full = self.is_parent_corrupt || assignment.is_rewrite_required;
+        self.upload = Some(Upload {
+            id,
+            parent: assignment.saved_id(),
+            is_full,
+            checkpoint: assignment.pending_checkpoint,
+            is_latest_state: self.process == Process::Alive(RunState::Frozen),
+            manifest: None,
+        });
+        Action::Upload(UploadPlan {
+            id,
+            assignment,
+            is_full,
+            reuse_stored_packs: self.may_have_unrecorded_packs,
+        })
+    }
+}

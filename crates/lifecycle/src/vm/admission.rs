@@ -1,0 +1,75 @@
+//! Admitting guest requests and their responses.
+
+use sandplane_testpoint::record_coverage;
+
+use super::{HostView, VmMachine};
+use crate::{Epoch, Instant};
+
+/// Proof that a guest request was admitted.
+#[derive(Debug, PartialEq, Eq)]
+pub struct RequestTicket {
+    abort_count: u64,
+}
+
+/// A guest request was refused before it reached the VM.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AdmissionError {
+    /// The request's token belongs to an earlier binding.
+    #[error(
+        "the token is for epoch {presented}, but the session is at epoch {current}; call resume"
+    )]
+    StaleEpoch {
+        /// The token's epoch.
+        presented: Epoch,
+        /// The assignment's epoch.
+        current: Epoch,
+    },
+    /// The VM is frozen, gone or not yet running under that epoch.
+    #[error("the VM is not serving this binding; call resume")]
+    NotServing,
+}
+
+impl VmMachine {
+    /// Admits a request that carries a token for `epoch`. The request is activity until
+    /// [`finish_request`](Self::finish_request).
+    pub fn admit_request(
+        &mut self,
+        epoch: Epoch,
+        host: &HostView,
+    ) -> Result<RequestTicket, AdmissionError> {
+        let current = self.assignment().ok_or(AdmissionError::NotServing)?.epoch;
+        if epoch < current {
+            return Err(AdmissionError::StaleEpoch { presented: epoch, current });
+        }
+        if epoch > current || self.is_eviction_accepted() || !self.is_running(host) {
+            return Err(AdmissionError::NotServing);
+        }
+        self.open_request_count += 1;
+        self.last_activity = host.now;
+        Ok(RequestTicket { abort_count: self.abort_count })
+    }
+
+    /// Returns whether response data may be sent now. It may not once the lease has expired or a
+    /// freeze has begun, so no write is acknowledged after the final capture.
+    pub fn may_respond(&self, ticket: &RequestTicket, host: &HostView) -> bool {
+        ticket.abort_count == self.abort_count && self.is_running(host)
+    }
+
+    /// Ends an admitted request. Returns whether an eviction was waiting for it.
+    pub fn finish_request(&mut self, ticket: &RequestTicket, now: Instant) -> bool {
+        if ticket.abort_count != self.abort_count {
+            return false;
+        }
+        self.open_request_count -= 1;
+        self.last_activity = now;
+        self.is_eviction_accepted()
+    }
+
+    pub(super) fn abort_requests(&mut self) {
+        if self.open_request_count > 0 {
+            record_coverage("open_request_aborted");
+            self.open_request_count = 0;
+            self.abort_count += 1;
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Deriving what the coordinator has yet to learn about a VM.
+
+use super::{Eviction, HostView, Process, RunState, Upload, VmMachine};
+use crate::{
+    Assignment, Epoch, Instant, Intent, RestoreFailure, SnapshotPurpose, StoredSnapshot, VmEvent,
+    VmReport,
+};
+
+impl VmMachine {
+    /// Returns the report that the assignment does not reflect yet. It is a function of the
+    /// current state, so a lost report is repeated and an outdated one is replaced.
+    pub fn get_pending_report(&self, host: &HostView) -> Option<VmReport> {
+        let (epoch, event) = match self.assignment() {
+            Some(assignment) => (assignment.epoch, self.get_pending_event(assignment, host)?),
+            None => (Epoch(self.key.vm.0), VmEvent::Unassigned),
+        };
+        Some(VmReport { session: self.key.session.clone(), vm: self.key.vm, epoch, event })
+    }
+
+    /// Returns when a serving VM becomes idle if no request arrives.
+    pub fn get_idle_report_time(&self, host: &HostView) -> Option<Instant> {
+        let is_serving = matches!(self.intent(), Some(Intent::Serve { .. }));
+        self.get_idle_deadline(host).filter(|_| is_serving)
+    }
+
+    fn get_pending_event(&self, assignment: &Assignment, host: &HostView) -> Option<VmEvent> {
+        match (assignment.intent, &self.process) {
+            (Intent::Retire, Process::Destroyed) => {
+                Some(VmEvent::Destroyed { was_found: self.was_found })
+            }
+            (Intent::Restore, Process::Alive(_)) => Some(VmEvent::Restored),
+            (Intent::Restore, Process::RestoreFailed(failure)) => {
+                Some(VmEvent::RestoreFailed(failure.clone()))
+            }
+            (Intent::Restore, Process::Exited) => Some(VmEvent::RestoreFailed(RestoreFailure {
+                is_corrupt: false,
+                message: "the VM exited before it was activated".to_owned(),
+            })),
+            (Intent::Retire | Intent::Restore, _) => None,
+            // An upload that outlives its VM is recorded before the exit is.
+            (_, Process::Exited) if self.upload.is_none() => Some(VmEvent::Exited),
+            _ if self.get_leased_assignment(host).is_some() => {
+                self.get_binding_event(assignment, host)
+            }
+            (_, Process::Alive(RunState::Frozen) | Process::Exited) => {
+                host.lease.valid_period(host.now).map(|_| VmEvent::Present)
+            }
+            _ => None,
+        }
+    }
+
+    fn get_binding_event(&self, assignment: &Assignment, host: &HostView) -> Option<VmEvent> {
+        let is_running = self.is_running(host);
+        if is_running && assignment.intent == (Intent::Serve { is_confirmed: false }) {
+            return Some(VmEvent::Serving);
+        }
+        if let Some(stored) = self.upload.as_ref().and_then(|upload| self.describe_upload(upload)) {
+            return Some(VmEvent::SnapshotStored(stored));
+        }
+        match assignment.intent {
+            Intent::Evict { attempt, .. } if self.eviction == Some(Eviction::Refused(attempt)) => {
+                Some(VmEvent::EvictionRefused(attempt))
+            }
+            Intent::Serve { .. } if is_running && self.is_idle(host) => {
+                Some(VmEvent::Idle { resume_index: assignment.resume_index })
+            }
+            _ => None,
+        }
+    }
+
+    fn describe_upload(&self, upload: &Upload) -> Option<StoredSnapshot> {
+        let purpose = match self.intent() {
+            _ if !upload.is_latest_state => SnapshotPurpose::Checkpoint,
+            _ if self.process == Process::Exited => SnapshotPurpose::Exit,
+            Some(Intent::Evict { attempt, .. }) if self.is_eviction_accepted() => {
+                SnapshotPurpose::Eviction(attempt)
+            }
+            _ => SnapshotPurpose::Checkpoint,
+        };
+        Some(StoredSnapshot {
+            id: upload.id,
+            manifest: upload.manifest?,
+            parent: upload.parent,
+            is_full: upload.is_full,
+            checkpoint: upload.checkpoint,
+            purpose,
+        })
+    }
+}

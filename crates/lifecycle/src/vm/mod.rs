@@ -1,0 +1,278 @@
+//! The host's state machine for one VM.
+//!
+//! The agent feeds it assignments and observations, and asks it for the next [`Action`] and the
+//! pending event. Every call happens under one lock, so a decision to freeze or destroy is atomic
+//! with the admission of guest requests.
+//!
+//! ```text
+//!  unchecked ──Restore──▶ restoring ──▶ alive: frozen ◀──Run, Freeze──▶ running
+//!      │ Find                                │ evict: close admission, wait for open requests,
+//!      ▼                                     │ Freeze, Upload, report, wait for the record
+//!  alive, exited or absent                   ▼
+//!                             retired: StopWork, then Destroy ──▶ destroyed
+//! ```
+
+mod actions;
+mod admission;
+mod events;
+mod permit;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use self::actions::{Action, UploadPlan};
+pub use self::admission::{AdmissionError, RequestTicket};
+pub use self::permit::DestroyPermit;
+use crate::{
+    Assignment, Attempt, HostLease, Incarnation, Instant, Intent, LeasePeriod, LogIndex,
+    ManifestDigest, RestoreFailure, SnapshotId, VmKey,
+};
+
+/// The state of the host that a VM's decisions depend on.
+#[derive(Clone, Copy, Debug)]
+pub struct HostView {
+    /// The current time.
+    pub now: Instant,
+    /// The agent's incarnation.
+    pub incarnation: Incarnation,
+    /// The agent's lease.
+    pub lease: HostLease,
+    /// A VM without activity for this long is idle.
+    pub idle_timeout: Duration,
+    /// How long a forced eviction waits for open requests.
+    pub eviction_grace_period: Duration,
+}
+
+/// The result of an [`Action`], or a VM's exit.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Observation {
+    /// `Find` connected to the VM.
+    Found {
+        /// Whether an earlier agent left it frozen.
+        is_frozen: bool,
+    },
+    /// `Find` learned nothing.
+    NotFound,
+    /// `Restore` succeeded.
+    Restored,
+    /// `Restore` failed.
+    RestoreFailed(RestoreFailure),
+    /// `Run` succeeded.
+    Running(LeasePeriod),
+    /// `Freeze` succeeded.
+    Frozen,
+    /// `Upload` stored the whole snapshot.
+    Uploaded(ManifestDigest),
+    /// `Upload` ended without a snapshot.
+    UploadFailed {
+        /// Whether the saved snapshot cannot be built on.
+        is_parent_corrupt: bool,
+    },
+    /// `StopWork` succeeded: no restore or upload is in flight.
+    WorkStopped,
+    /// The VM's process has verifiably ended.
+    Exited,
+    /// `Destroy` succeeded.
+    Destroyed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Process {
+    Unchecked,
+    /// Not found, which is not evidence that it has stopped.
+    Absent,
+    Restoring,
+    RestoreFailed(RestoreFailure),
+    Alive(RunState),
+    Exited,
+    Destroyed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum RunState {
+    /// A `Run` or `Freeze` has no known result.
+    Unknown,
+    Running(LeasePeriod),
+    Frozen,
+}
+
+/// The host's side of an eviction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Eviction {
+    /// The VM was in use, and keeps serving.
+    Refused(Attempt),
+    /// No request is admitted. Only a later `Serve` assignment ends this, and that assignment
+    /// proves that no completion of the eviction can be recorded any more.
+    Accepted { grace_deadline: Instant },
+}
+
+/// An upload, from its capture until it is recorded or stopped.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Upload {
+    id: SnapshotId,
+    parent: Option<SnapshotId>,
+    is_full: bool,
+    checkpoint: Option<LogIndex>,
+    /// Whether the VM was frozen at the capture and has not been started since.
+    is_latest_state: bool,
+    /// Set once the snapshot is completely stored.
+    manifest: Option<ManifestDigest>,
+}
+
+/// The host's state machine for one VM.
+#[derive(Debug)]
+pub struct VmMachine {
+    key: VmKey,
+    assignment: Option<Arc<Assignment>>,
+    process: Process,
+    /// Whether this agent has seen the VM or its files, or has tried to create it.
+    was_found: bool,
+    eviction: Option<Eviction>,
+    upload: Option<Upload>,
+    upload_count: u64,
+    /// Whether an earlier agent may have stored packs that no snapshot refers to yet.
+    may_have_unrecorded_packs: bool,
+    is_parent_corrupt: bool,
+    open_request_count: u32,
+    /// Rises whenever the open requests are aborted, which voids their tickets.
+    abort_count: u64,
+    last_activity: Instant,
+}
+
+impl VmMachine {
+    /// Creates the machine of a VM that the driver listed (`was_found`) or an assignment names.
+    pub fn new(key: VmKey, was_found: bool, now: Instant) -> Self {
+        Self {
+            key,
+            assignment: None,
+            process: Process::Unchecked,
+            was_found,
+            eviction: None,
+            upload: None,
+            upload_count: 0,
+            may_have_unrecorded_packs: false,
+            is_parent_corrupt: false,
+            open_request_count: 0,
+            abort_count: 0,
+            last_activity: now,
+        }
+    }
+
+    /// Returns the VM's key.
+    pub fn key(&self) -> &VmKey {
+        &self.key
+    }
+
+    /// Returns the latest assignment.
+    pub fn assignment(&self) -> Option<&Assignment> {
+        self.assignment.as_deref()
+    }
+
+    /// Returns whether an upload is between its capture and its record.
+    pub fn has_upload_in_flight(&self) -> bool {
+        self.upload.is_some()
+    }
+
+    /// Returns whether the VM is gone from the host.
+    pub fn is_destroyed(&self) -> bool {
+        self.process == Process::Destroyed
+    }
+
+    fn intent(&self) -> Option<Intent> {
+        self.assignment().map(|assignment| assignment.intent)
+    }
+
+    /// Applies an assignment that is newer than all earlier ones.
+    pub fn assign(&mut self, assignment: Arc<Assignment>, now: Instant) {
+        if self.assignment().is_none_or(|previous| previous.resume_index != assignment.resume_index)
+        {
+            self.last_activity = now;
+        }
+        if self.upload.take_if(|upload| Some(upload.id) == assignment.saved_id()).is_some() {
+            self.may_have_unrecorded_packs = false;
+            self.is_parent_corrupt = false;
+        }
+        match assignment.intent {
+            Intent::Serve { .. } => self.eviction = None,
+            Intent::Hold | Intent::Retire => self.abort_requests(),
+            Intent::Restore | Intent::Evict { .. } => {}
+        }
+        self.assignment = Some(assignment);
+    }
+
+    /// Applies the result of an action, or the VM's exit.
+    pub fn observe(&mut self, observation: Observation, now: Instant) {
+        match observation {
+            Observation::Found { is_frozen } => {
+                self.was_found = true;
+                self.may_have_unrecorded_packs = true;
+                // An earlier agent's `Freeze` or `Run` may have been cut off, so freeze it again.
+                self.process = Process::Alive(RunState::Unknown);
+                if is_frozen && matches!(self.intent(), Some(Intent::Evict { .. })) {
+                    self.eviction = Some(Eviction::Accepted { grace_deadline: now });
+                }
+            }
+            Observation::NotFound => self.process = Process::Absent,
+            Observation::Restored => self.process = Process::Alive(RunState::Frozen),
+            Observation::RestoreFailed(failure) => self.process = Process::RestoreFailed(failure),
+            Observation::Running(period) => self.set_run_state(RunState::Running(period)),
+            Observation::Frozen => self.set_run_state(RunState::Frozen),
+            Observation::Uploaded(manifest) => {
+                if let Some(upload) = &mut self.upload {
+                    upload.manifest = Some(manifest);
+                }
+            }
+            Observation::UploadFailed { is_parent_corrupt } => {
+                self.upload = None;
+                self.is_parent_corrupt |= is_parent_corrupt;
+            }
+            Observation::WorkStopped => {
+                self.upload = None;
+                if self.process == Process::Restoring {
+                    self.process = Process::Absent;
+                }
+            }
+            Observation::Exited => {
+                self.was_found = true;
+                self.process = Process::Exited;
+                self.abort_requests();
+            }
+            Observation::Destroyed => self.process = Process::Destroyed,
+        }
+    }
+
+    fn set_run_state(&mut self, run_state: RunState) {
+        if let Process::Alive(current) = &mut self.process {
+            *current = run_state;
+        }
+    }
+
+    fn is_eviction_accepted(&self) -> bool {
+        matches!(self.eviction, Some(Eviction::Accepted { .. }))
+    }
+
+    /// Returns the assignment if it puts the VM under this incarnation's lease.
+    fn get_leased_assignment(&self, host: &HostView) -> Option<&Assignment> {
+        self.assignment().filter(|assignment| {
+            assignment.incarnation == host.incarnation
+                && matches!(assignment.intent, Intent::Serve { .. } | Intent::Evict { .. })
+        })
+    }
+
+    /// Returns whether the VM runs under a leased assignment and a valid lease.
+    fn is_running(&self, host: &HostView) -> bool {
+        let period = host.lease.valid_period(host.now);
+        self.get_leased_assignment(host).is_some()
+            && period
+                .is_some_and(|period| self.process == Process::Alive(RunState::Running(period)))
+    }
+
+    /// Returns when the VM becomes idle, or `None` while a request is open.
+    fn get_idle_deadline(&self, host: &HostView) -> Option<Instant> {
+        (self.open_request_count == 0).then(|| self.last_activity + host.idle_timeout)
+    }
+
+    fn is_idle(&self, host: &HostView) -> bool {
+        self.get_idle_deadline(host).is_some_and(|deadline| deadline <= host.now)
+    }
+}
