@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::LeaseState;
 
 /// Largest rate error of any node's clock under which leases are safe, in parts per million.
@@ -22,7 +24,7 @@ pub struct InvalidTimeout {
 }
 
 /// The cluster's timeouts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timeouts {
     /// A VM without activity for this long is evicted.
     pub idle_timeout: Duration,

@@ -29,6 +29,7 @@ use crate::{ClusterId, HostId, LogIndex, SessionId, SessionState, TemplateName, 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterState {
     id: Option<ClusterId>,
+    store_location: String,
     sessions: OrdMap<SessionId, Arc<Session>>,
     hosts: OrdMap<HostId, Arc<Host>>,
     templates: OrdMap<TemplateName, Arc<Template>>,
@@ -44,8 +45,11 @@ impl ClusterState {
     pub fn apply(&mut self, term: Term, index: LogIndex, command: Command) -> (Outcome, Effect) {
         let mut transaction = Transaction::new(self, index);
         let result = match command {
-            Command::Initialize(id) => {
-                transaction.state.id.get_or_insert(id);
+            Command::Initialize { id, store_location } => {
+                if transaction.state.id.is_none() {
+                    transaction.state.id = Some(id);
+                    transaction.state.store_location = store_location;
+                }
                 Ok(())
             }
             Command::AddTemplate(template) => transaction.add_template(template),
@@ -77,6 +81,11 @@ impl ClusterState {
     /// Returns the cluster's id, once it is initialized.
     pub fn id(&self) -> Option<&ClusterId> {
         self.id.as_ref()
+    }
+
+    /// Returns the object store with which the cluster was initialized.
+    pub fn store_location(&self) -> &str {
+        &self.store_location
     }
 
     /// Returns a session that clients can see.

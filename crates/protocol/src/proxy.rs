@@ -1,0 +1,54 @@
+//! Rewriting guest requests and responses for the next hop.
+
+use http::{HeaderMap, HeaderName, Uri, header};
+use sandplane_runtime::{Request, Response};
+
+use crate::{ApiError, ErrorCode};
+
+/// Headers that describe one connection, and are not forwarded (RFC 9110, section 7.6.1).
+const HOP_BY_HOP_HEADERS: [HeaderName; 6] = [
+    header::CONNECTION,
+    HeaderName::from_static("keep-alive"),
+    header::PROXY_AUTHORIZATION,
+    header::TE,
+    header::TRANSFER_ENCODING,
+    header::UPGRADE,
+];
+
+fn remove_hop_by_hop_headers(headers: &mut HeaderMap) {
+    for name in HOP_BY_HOP_HEADERS {
+        headers.remove(name);
+    }
+}
+
+/// Replaces the first `segment_count` segments of the request's path with `base_url`, and removes
+/// the caller's credentials. The rest of the path and the query stay encoded as they were sent.
+pub fn rewrite_request(
+    request: Request,
+    segment_count: usize,
+    base_url: &str,
+) -> Result<Request, ApiError> {
+    let (mut parts, body) = request.into_parts();
+    let path =
+        parts.uri.path().splitn(segment_count + 2, '/').nth(segment_count + 1).unwrap_or_default();
+    let uri = match parts.uri.query() {
+        Some(query) => format!("{base_url}/{path}?{query}"),
+        None => format!("{base_url}/{path}"),
+    };
+    parts.uri = Uri::try_from(uri).map_err(|error| {
+        ErrorCode::InvalidRequest.with_message(format_args!("invalid guest path: {error}"))
+    })?;
+    parts.extensions.clear();
+    parts.version = http::Version::HTTP_11;
+    remove_hop_by_hop_headers(&mut parts.headers);
+    for name in [header::AUTHORIZATION, header::EXPECT, header::HOST] {
+        parts.headers.remove(name);
+    }
+    Ok(Request::from_parts(parts, body))
+}
+
+/// Prepares the next hop's response for the caller.
+pub fn rewrite_response(mut response: Response) -> Response {
+    remove_hop_by_hop_headers(response.headers_mut());
+    response
+}
