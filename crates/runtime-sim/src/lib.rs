@@ -1,0 +1,37 @@
+//! Deterministic implementations of the `sandplane-runtime` traits.
+//!
+//! One [`Simulation`] runs machines, their processes and disks, a network and object stores on the
+//! calling thread. The seed decides every latency, fault and choice among ready tasks, so a run
+//! can be replayed exactly. Simulations share no state, and may run in parallel on other threads.
+//!
+//! ```
+//! use sandplane_runtime::Body;
+//! use sandplane_runtime_sim::Simulation;
+//!
+//! let simulation = Simulation::new(7);
+//! let server = simulation.start_process("server");
+//! let router = axum::Router::new().route("/", axum::routing::get(async || "hello"));
+//! server.serve("http://server", router);
+//!
+//! let client = simulation.start_process("client").runtime();
+//! let request = http::Request::get("http://server/").body(Body::empty()).unwrap();
+//! let response = simulation.block_on(client.send(request)).unwrap();
+//! assert!(response.status().is_success());
+//! ```
+
+mod body;
+mod disk;
+mod executor;
+mod inode;
+mod machine;
+mod network;
+mod panics;
+mod process;
+mod simulation;
+mod transport;
+
+pub use disk::{DiskConfig, DiskImage, SimDisk};
+pub use machine::{CpuConfig, Machine, MachineConfig};
+pub use network::{Message, MessageAction, Network, NetworkConfig};
+pub use process::Process;
+pub use simulation::{Failure, Simulation, World};

@@ -1,0 +1,270 @@
+//! Addresses, partitions and the fate of each message.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use parking_lot::Mutex;
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+
+use crate::executor::Executor;
+use crate::{Machine, Process};
+
+const FIRST_RETRANSMISSION_DELAY: Duration = Duration::from_millis(200);
+const MAX_RETRANSMISSION_DELAY: Duration = Duration::from_secs(60);
+
+/// Behavior of the network. Probabilities apply to each request and each response separately.
+#[derive(Clone, Debug, PartialEq)]
+pub struct NetworkConfig {
+    /// Lower bound of the one-way latency.
+    pub min_latency: Duration,
+    /// Upper bound of the one-way latency. Latencies are independent, which reorders messages.
+    pub max_latency: Duration,
+    /// Probability that a message is lost.
+    pub loss_probability: f64,
+    /// Probability that a request arrives a second time, up to `max_late_delay` later. Guest
+    /// requests, whose paths contain `/guest/`, are never duplicated.
+    pub duplicate_probability: f64,
+    /// Probability that a message is delayed by up to `max_late_delay`.
+    pub late_probability: f64,
+    /// Upper bound of the delay of late messages and duplicates.
+    pub max_late_delay: Duration,
+    /// Probability that a message stopped by a partition is retransmitted with exponential
+    /// backoff, as TCP does, instead of being lost.
+    pub retransmit_probability: f64,
+    /// Probability that a handler is cancelled after its caller has dropped the request.
+    pub cancel_probability: f64,
+}
+
+impl Default for NetworkConfig {
+    fn default() -> Self {
+        Self {
+            min_latency: Duration::from_micros(200),
+            max_latency: Duration::from_micros(300),
+            loss_probability: 0.0,
+            duplicate_probability: 0.0,
+            late_probability: 0.0,
+            max_late_delay: Duration::from_secs(10),
+            retransmit_probability: 0.0,
+            cancel_probability: 0.5,
+        }
+    }
+}
+
+/// A request or a response that is about to be sent.
+pub struct Message<'a> {
+    /// The sending machine.
+    pub source: &'a Machine,
+    /// The receiving machine.
+    pub destination: &'a Machine,
+    /// The path of the request, also for its response.
+    pub path: &'a str,
+    /// Whether the message is a response.
+    pub is_response: bool,
+    /// The body, or nothing if it is streamed.
+    pub body: &'a [u8],
+}
+
+/// What happens to one message, in addition to its latency and to partitions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MessageAction {
+    /// The message arrives once.
+    Deliver,
+    /// The message is lost.
+    Drop,
+    /// The message arrives this much later.
+    Delay(Duration),
+    /// The message arrives, and a copy arrives this much later. Responses, guest requests and
+    /// streamed requests arrive only once.
+    Duplicate(Duration),
+}
+
+type MessageFilter = Box<dyn FnMut(&Message<'_>) -> Option<MessageAction> + Send>;
+
+/// Cheaply cloned handle to the network.
+#[derive(Clone)]
+pub struct Network(Arc<NetworkCore>);
+
+struct NetworkCore {
+    executor: Arc<Executor>,
+    state: Mutex<NetworkState>,
+    filter: Mutex<Option<MessageFilter>>,
+}
+
+struct NetworkState {
+    config: NetworkConfig,
+    rng: ChaCha8Rng,
+    /// Keyed by URL authority.
+    servers: BTreeMap<String, (Process, Router)>,
+    /// Pairs of source and destination machine indexes.
+    blocked: BTreeSet<(usize, usize)>,
+    isolated: BTreeSet<usize>,
+}
+
+impl Network {
+    pub(crate) fn new(executor: Arc<Executor>, rng: ChaCha8Rng) -> Self {
+        let state = Mutex::new(NetworkState {
+            config: NetworkConfig::default(),
+            rng,
+            servers: BTreeMap::new(),
+            blocked: BTreeSet::new(),
+            isolated: BTreeSet::new(),
+        });
+        Self(Arc::new(NetworkCore { executor, state, filter: Mutex::default() }))
+    }
+
+    /// Changes the behavior for messages sent from now on.
+    pub fn configure(&self, change: impl FnOnce(&mut NetworkConfig)) {
+        change(&mut self.0.state.lock().config);
+    }
+
+    /// Lets `filter` decide the fate of messages. For `None` the configured probabilities apply.
+    pub fn set_filter(
+        &self,
+        filter: impl FnMut(&Message<'_>) -> Option<MessageAction> + Send + 'static,
+    ) {
+        *self.0.filter.lock() = Some(Box::new(filter));
+    }
+
+    /// Blocks or unblocks the requests and responses from `source` to `destination`.
+    pub fn set_blocked(&self, source: &Machine, destination: &Machine, is_blocked: bool) {
+        let pair = (source.0.index, destination.0.index);
+        set_membership(&mut self.0.state.lock().blocked, pair, is_blocked);
+    }
+
+    /// Blocks both directions between two machines.
+    pub fn partition(&self, first: &Machine, second: &Machine) {
+        self.set_blocked(first, second, true);
+        self.set_blocked(second, first, true);
+    }
+
+    /// Blocks or unblocks both directions between `machine` and all other machines. Object stores
+    /// are unaffected.
+    pub fn set_isolated(&self, machine: &Machine, is_isolated: bool) {
+        set_membership(&mut self.0.state.lock().isolated, machine.0.index, is_isolated);
+    }
+
+    /// Ends all partitions and isolations.
+    pub fn heal(&self) {
+        let mut state = self.0.state.lock();
+        state.blocked.clear();
+        state.isolated.clear();
+    }
+
+    pub(crate) fn bind(&self, base_url: &str, process: Process, router: Router) {
+        let uri = base_url.parse::<http::Uri>().ok();
+        let Some(authority) = uri.as_ref().and_then(http::Uri::authority) else {
+            panic!("base_url {base_url:?} is not an absolute URL");
+        };
+        // `with_state` builds the routes once instead of on every request.
+        let server = (process, router.with_state(()));
+        let previous = self.0.state.lock().servers.insert(authority.to_string(), server);
+        drop(previous);
+    }
+
+    pub(crate) fn find_server(&self, authority: &str) -> Option<(Process, Router)> {
+        self.0.state.lock().servers.get(authority).cloned()
+    }
+
+    pub(crate) fn clear(&self) {
+        let servers = mem::take(&mut self.0.state.lock().servers);
+        let filter = self.0.filter.lock().take();
+        drop((servers, filter));
+    }
+
+    pub(crate) fn choose_action(&self, message: &Message<'_>) -> MessageAction {
+        self.0.executor.trace_bytes(message.body);
+        if let Some(action) = self.0.filter.lock().as_mut().and_then(|filter| filter(message)) {
+            return action;
+        }
+        let NetworkState { config, rng, .. } = &mut *self.0.state.lock();
+        // Cubing spreads delays over several orders of magnitude.
+        let draw_delay = |rng: &mut ChaCha8Rng| {
+            let fraction: f64 = rng.random();
+            config.max_late_delay.mul_f64(fraction * fraction * fraction)
+        };
+        if rng.random_bool(config.loss_probability) {
+            MessageAction::Drop
+        } else if rng.random_bool(config.late_probability) {
+            MessageAction::Delay(draw_delay(rng))
+        } else if rng.random_bool(config.duplicate_probability) {
+            MessageAction::Duplicate(draw_delay(rng))
+        } else {
+            MessageAction::Deliver
+        }
+    }
+
+    pub(crate) fn choose_cancellation(&self) -> bool {
+        let NetworkState { config, rng, .. } = &mut *self.0.state.lock();
+        rng.random_bool(config.cancel_probability)
+    }
+
+    /// Calls `deliver` after `delay`, the latency and the transmission time of `byte_count`, unless
+    /// `source` is off now, or `destination` is off or partitioned then.
+    pub(crate) fn transmit(
+        &self,
+        (source, destination): (&Machine, &Machine),
+        byte_count: usize,
+        delay: Duration,
+        deliver: impl FnOnce() + Send + 'static,
+    ) {
+        if !source.is_powered() {
+            return;
+        }
+        let bandwidth =
+            source.0.config.network_bandwidth.min(destination.0.config.network_bandwidth);
+        let transmission_time = Duration::from_secs_f64(byte_count as f64 / bandwidth as f64);
+        let (latency, is_retransmitted) = {
+            let NetworkState { config, rng, .. } = &mut *self.0.state.lock();
+            let latency = rng.random_range(config.min_latency..=config.max_latency);
+            (latency, rng.random_bool(config.retransmit_probability))
+        };
+        let packet = Packet {
+            source_index: source.0.index,
+            destination: destination.clone(),
+            retransmission_delay: is_retransmitted.then_some(FIRST_RETRANSMISSION_DELAY),
+            deliver,
+        };
+        self.0.executor.call_after(delay + latency + transmission_time, || packet.arrive());
+    }
+
+    fn is_blocked(&self, source: usize, destination: usize) -> bool {
+        let state = self.0.state.lock();
+        let is_isolated = state.isolated.contains(&source) || state.isolated.contains(&destination);
+        source != destination && (is_isolated || state.blocked.contains(&(source, destination)))
+    }
+}
+
+struct Packet<F> {
+    source_index: usize,
+    destination: Machine,
+    retransmission_delay: Option<Duration>,
+    deliver: F,
+}
+
+impl<F: FnOnce() + Send + 'static> Packet<F> {
+    fn arrive(mut self) {
+        if !self.destination.is_powered() {
+            return;
+        }
+        let network = self.destination.0.network.clone();
+        if !network.is_blocked(self.source_index, self.destination.0.index) {
+            (self.deliver)();
+        } else if let Some(delay) = self.retransmission_delay {
+            self.retransmission_delay =
+                Some(delay * 2).filter(|&it| it <= MAX_RETRANSMISSION_DELAY);
+            network.0.executor.call_after(delay, || self.arrive());
+        }
+    }
+}
+
+pub(crate) fn set_membership<T: Ord>(set: &mut BTreeSet<T>, value: T, is_member: bool) {
+    if is_member {
+        set.insert(value);
+    } else {
+        set.remove(&value);
+    }
+}
