@@ -28,6 +28,8 @@ mod network;
 mod panics;
 mod process;
 mod simulation;
+mod store;
+mod store_client;
 mod transport;
 
 pub use disk::{DiskConfig, DiskImage, SimDisk};
@@ -35,3 +37,4 @@ pub use machine::{CpuConfig, Machine, MachineConfig};
 pub use network::{Message, MessageAction, Network, NetworkConfig};
 pub use process::Process;
 pub use simulation::{Failure, Simulation, World};
+pub use store::{SimStore, StoreConfig, StoreEvent, StoreFaults};

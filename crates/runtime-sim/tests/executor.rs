@@ -91,7 +91,10 @@ fn dropping_the_simulation_frees_tasks_and_routers() {
     let process = simulation.start_process("node");
     let captured = (resource.clone(), process.runtime());
     process.serve("http://node", axum::Router::new().layer(axum::Extension(captured.clone())));
-    process.runtime().spawn_detached(async move { captured.1.sleep(9 * SECOND).await });
+    process.runtime().spawn_detached(async move {
+        captured.1.sleep(9 * SECOND).await;
+        drop(captured);
+    });
     simulation.run_for(SECOND);
     drop(simulation);
     assert_eq!(Arc::strong_count(&resource), 1);

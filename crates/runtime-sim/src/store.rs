@@ -1,0 +1,244 @@
+//! An in-memory bucket with the timing of a [`StoreModel`], faults and direct inspection.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Bound, Range};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand_chacha::ChaCha8Rng;
+use sandplane_runtime::{ObjectInfo, ObjectPage, ObjectStore, Runtime, StoreError};
+use sandplane_throttle::{InvalidProfile, Link, LinkLimits, StoreModel, StoreProfile};
+
+use crate::executor::Executor;
+use crate::network::set_membership;
+use crate::store_client::StoreClient;
+use crate::{Machine, World};
+
+/// Fixed properties of a store.
+#[derive(Clone, Debug, PartialEq)]
+pub struct StoreConfig {
+    /// Latency, bandwidth, rate limits and errors without effect. Default: unlimited.
+    pub profile: StoreProfile,
+    /// Maximum number of objects in one page of a listing.
+    pub list_page_size: usize,
+    /// Each transferred byte is charged as this many, for runs with scaled-down data.
+    pub byte_scale: u64,
+    /// Time after which a request to an unreachable store fails.
+    pub stall_timeout: Duration,
+}
+
+impl Default for StoreConfig {
+    fn default() -> Self {
+        Self {
+            profile: StoreProfile::default(),
+            list_page_size: 1000,
+            byte_scale: 1,
+            stall_timeout: Duration::from_secs(10),
+        }
+    }
+}
+
+/// Faults beyond those of the profile. The default has none.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct StoreFaults {
+    /// Probability that an accepted request fails with [`StoreError::Failed`].
+    pub failure_probability: f64,
+    /// Probability that a failed or cancelled PUT, or each key of such a DELETE, is still applied.
+    pub late_probability: f64,
+    /// Upper bound of the delay of such a late effect.
+    pub max_late_delay: Duration,
+    /// Probability that a read has one flipped bit. The object is unchanged.
+    pub corrupt_probability: f64,
+    /// Probability that a read is truncated. The object is unchanged.
+    pub truncate_probability: f64,
+}
+
+/// Something that a client did to the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoreEvent {
+    /// A client began a PUT.
+    PutStarted,
+    /// The client's PUT returned or was cancelled.
+    PutEnded,
+    /// A PUT was applied, and the object is new or has the same bytes.
+    Stored {
+        /// Whether the request had already failed or been cancelled.
+        is_late: bool,
+    },
+    /// A PUT replaced an object with different bytes.
+    Overwritten,
+    /// An existing object was deleted.
+    Deleted {
+        /// Whether the request had already failed or been cancelled.
+        is_late: bool,
+    },
+}
+
+type Listener = Box<dyn FnMut(&Machine, &str, StoreEvent) + Send>;
+
+/// Cheaply cloned handle to a store. Its own [`ObjectStore`] implementation is for inspection and
+/// test setup: it is instant, has no faults and is not reported to the listener.
+#[derive(Clone)]
+pub struct SimStore(pub(crate) Arc<StoreCore>);
+
+pub(crate) struct StoreCore {
+    pub(crate) config: StoreConfig,
+    pub(crate) model: StoreModel,
+    pub(crate) executor: Arc<Executor>,
+    pub(crate) state: Mutex<StoreState>,
+    runtime: Runtime,
+    objects: Mutex<BTreeMap<String, Bytes>>,
+    listener: Mutex<Option<Listener>>,
+}
+
+pub(crate) struct StoreState {
+    pub(crate) faults: StoreFaults,
+    pub(crate) rng: ChaCha8Rng,
+    is_available: bool,
+    /// Indexes of the machines that are partitioned from the store.
+    blocked: BTreeSet<usize>,
+    /// Outbound and inbound link of each machine.
+    interfaces: BTreeMap<usize, [Link; 2]>,
+}
+
+impl SimStore {
+    /// Creates an empty store on a new machine `store`.
+    pub fn new(world: &World, config: StoreConfig) -> Result<Self, InvalidProfile> {
+        let runtime = world.start_process("store").runtime();
+        let state = StoreState {
+            faults: StoreFaults::default(),
+            rng: world.create_rng("store"),
+            is_available: true,
+            blocked: BTreeSet::new(),
+            interfaces: BTreeMap::new(),
+        };
+        Ok(Self(Arc::new(StoreCore {
+            model: StoreModel::new(runtime.clone(), config.profile.clone())?,
+            config,
+            executor: world.executor.clone(),
+            state: Mutex::new(state),
+            runtime,
+            objects: Mutex::default(),
+            listener: Mutex::default(),
+        })))
+    }
+
+    /// Returns a client on `machine`. All clients of a machine share its network bandwidth.
+    pub fn connect(&self, machine: &Machine) -> Arc<dyn ObjectStore> {
+        let bandwidth = Some(machine.0.config.network_bandwidth);
+        let create_link =
+            || Link::new(self.0.runtime.clone(), LinkLimits { bandwidth, ..LinkLimits::default() });
+        let mut state = self.0.state.lock();
+        let interface = state.interfaces.entry(machine.0.index);
+        let [outbound, inbound] =
+            interface.or_insert_with(|| [create_link(), create_link()]).clone();
+        Arc::new(StoreClient { store: self.clone(), machine: machine.clone(), outbound, inbound })
+    }
+
+    /// Returns the timing model, whose profile can be changed.
+    pub fn model(&self) -> &StoreModel {
+        &self.0.model
+    }
+
+    /// Changes the faults.
+    pub fn configure_faults(&self, change: impl FnOnce(&mut StoreFaults)) {
+        change(&mut self.0.state.lock().faults);
+    }
+
+    /// During an outage, every request stalls and then fails.
+    pub fn set_available(&self, is_available: bool) {
+        self.0.state.lock().is_available = is_available;
+    }
+
+    /// Starts or ends an outage for the clients on `machine` only.
+    pub fn set_blocked(&self, machine: &Machine, is_blocked: bool) {
+        set_membership(&mut self.0.state.lock().blocked, machine.0.index, is_blocked);
+    }
+
+    /// Calls `listener` with the client's machine and the key after each event. It must not own a
+    /// handle to this store, which would never be freed.
+    pub fn set_listener(&self, listener: impl FnMut(&Machine, &str, StoreEvent) + Send + 'static) {
+        *self.0.listener.lock() = Some(Box::new(listener));
+    }
+
+    /// Returns the object `key`.
+    pub fn get_object(&self, key: &str) -> Option<Bytes> {
+        self.0.objects.lock().get(key).cloned()
+    }
+
+    /// Returns all keys in ascending order.
+    pub fn list_keys(&self) -> Vec<String> {
+        self.0.objects.lock().keys().cloned().collect()
+    }
+
+    /// Stores an object, and returns the one that it replaces.
+    pub fn insert_object(&self, key: &str, data: Bytes) -> Option<Bytes> {
+        self.0.objects.lock().insert(key.to_owned(), data)
+    }
+
+    /// Removes and returns an object.
+    pub fn remove_object(&self, key: &str) -> Option<Bytes> {
+        self.0.objects.lock().remove(key)
+    }
+
+    pub(crate) fn is_reachable(&self, machine: &Machine) -> bool {
+        let state = self.0.state.lock();
+        state.is_available && !state.blocked.contains(&machine.0.index)
+    }
+
+    pub(crate) fn notify_listener(&self, machine: &Machine, key: &str, event: StoreEvent) {
+        if let Some(listener) = self.0.listener.lock().as_mut() {
+            listener(machine, key, event);
+        }
+    }
+
+    pub(crate) fn read_range(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Bytes, StoreError> {
+        let object = self.get_object(key).ok_or(StoreError::NotFound)?;
+        let Some(Range { start, end }) = range else { return Ok(object) };
+        let end = end.min(object.len() as u64);
+        if start >= end {
+            return Err(StoreError::InvalidRange);
+        }
+        Ok(object.slice(start as usize..end as usize))
+    }
+
+    pub(crate) fn list_page(&self, prefix: &str, token: Option<String>) -> ObjectPage {
+        let objects = self.0.objects.lock();
+        let start = token.as_deref().map_or(Bound::Included(prefix), Bound::Excluded);
+        let mut matches = objects
+            .range::<str, _>((start, Bound::Unbounded))
+            .take_while(|(key, _)| key.starts_with(prefix))
+            .map(|(key, data)| ObjectInfo { key: key.clone(), length: data.len() as u64 });
+        let objects: Vec<_> = matches.by_ref().take(self.0.config.list_page_size.max(1)).collect();
+        let next_token = matches.next().and(objects.last()).map(|last| last.key.clone());
+        ObjectPage { objects, next_token }
+    }
+}
+
+#[async_trait]
+impl ObjectStore for SimStore {
+    async fn put(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
+        self.insert_object(key, data);
+        Ok(())
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        self.read_range(key, range)
+    }
+
+    async fn list(&self, prefix: &str, token: Option<String>) -> Result<ObjectPage, StoreError> {
+        Ok(self.list_page(prefix, token))
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        keys.iter().for_each(|key| drop(self.remove_object(key)));
+        Ok(())
+    }
+}

@@ -1,0 +1,169 @@
+//! Requests from one machine to a [`SimStore`].
+
+use std::mem;
+use std::ops::Range;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future;
+use rand::RngExt;
+use sandplane_runtime::{ObjectPage, ObjectStore, StoreError};
+use sandplane_throttle::{Link, Rejection, RequestKind};
+
+use crate::store::StoreState;
+use crate::{Machine, SimStore, StoreEvent};
+
+/// Charged to every request, so that a caller that retries at once does not stop the clock.
+const ROUND_TRIP_TIME: Duration = Duration::from_micros(500);
+
+pub(crate) struct StoreClient {
+    pub(crate) store: SimStore,
+    pub(crate) machine: Machine,
+    pub(crate) outbound: Link,
+    pub(crate) inbound: Link,
+}
+
+impl StoreClient {
+    async fn check_reachable(&self) -> Result<(), StoreError> {
+        if self.store.is_reachable(&self.machine) {
+            return Ok(());
+        }
+        let stall_timeout = self.store.0.config.stall_timeout;
+        self.store.0.executor.sleep(stall_timeout).await;
+        Err(StoreError::Failed(format!("no data transferred for {stall_timeout:?}")))
+    }
+
+    /// Waits until the store has accepted or rejected a request.
+    async fn admit(&self, kind: RequestKind, key: &str) -> Result<(), StoreError> {
+        self.store.0.executor.trace_bytes(key.as_bytes());
+        self.store.0.executor.sleep(ROUND_TRIP_TIME).await;
+        self.check_reachable().await?;
+        self.store.0.model.admit(kind, key).await.map_err(|rejection| match rejection {
+            Rejection::Throttled => StoreError::Throttled,
+            Rejection::InjectedError => StoreError::Failed(rejection.to_string()),
+        })
+    }
+
+    /// Moves `byte_count` bytes through both links, and decides whether the request succeeds.
+    async fn transfer(&self, links: [&Link; 2], byte_count: usize) -> Result<(), StoreError> {
+        let charged_bytes = byte_count as u64 * self.store.0.config.byte_scale;
+        future::join(links[0].transfer(charged_bytes), links[1].transfer(charged_bytes)).await;
+        self.check_reachable().await?;
+        let StoreState { faults, rng, .. } = &mut *self.store.0.state.lock();
+        if rng.random_bool(faults.failure_probability) {
+            return Err(StoreError::Failed("connection reset".to_owned()));
+        }
+        Ok(())
+    }
+
+    async fn write(&self, writes: Vec<Write>, byte_count: usize) -> Result<(), StoreError> {
+        let Some(key) = writes.first().map(|write| write.key.clone()) else { return Ok(()) };
+        let mut request = WriteRequest { client: self, writes };
+        let admission = self.admit(RequestKind::Write, &key).await;
+        if admission == Err(StoreError::Throttled) {
+            request.writes.clear();
+        }
+        admission?;
+        self.transfer([&self.outbound, self.store.0.model.upload_link()], byte_count).await?;
+        for write in mem::take(&mut request.writes) {
+            write.apply(&self.store, &self.machine, false);
+        }
+        Ok(())
+    }
+
+    fn damage_read(&self, mut data: Bytes) -> Bytes {
+        let StoreState { faults, rng, .. } = &mut *self.store.0.state.lock();
+        if !data.is_empty() && rng.random_bool(faults.corrupt_probability) {
+            let mut copy = data.to_vec();
+            copy[rng.random_range(0..data.len())] ^= 1 << rng.random_range(0..8);
+            data = copy.into();
+        }
+        if !data.is_empty() && rng.random_bool(faults.truncate_probability) {
+            data.truncate(rng.random_range(0..data.len()));
+        }
+        data
+    }
+}
+
+/// A PUT, or without `data` the deletion of one key.
+struct Write {
+    key: String,
+    data: Option<Bytes>,
+}
+
+impl Write {
+    fn apply(self, store: &SimStore, machine: &Machine, is_late: bool) {
+        let event = match self.data {
+            Some(data) => match store.insert_object(&self.key, data.clone()) {
+                Some(previous) if previous != data => StoreEvent::Overwritten,
+                _ => StoreEvent::Stored { is_late },
+            },
+            None if store.remove_object(&self.key).is_some() => StoreEvent::Deleted { is_late },
+            None => return,
+        };
+        store.notify_listener(machine, &self.key, event);
+    }
+}
+
+/// Writes that have not been applied. When their request fails or is cancelled, they may be later.
+struct WriteRequest<'a> {
+    client: &'a StoreClient,
+    writes: Vec<Write>,
+}
+
+impl Drop for WriteRequest<'_> {
+    fn drop(&mut self) {
+        let StoreClient { store, machine, .. } = self.client;
+        let StoreState { faults, rng, .. } = &mut *store.0.state.lock();
+        for write in self.writes.drain(..) {
+            if rng.random_bool(faults.late_probability) {
+                let fraction: f64 = rng.random();
+                let delay = faults.max_late_delay.mul_f64(fraction * fraction * fraction);
+                let (late_store, machine) = (store.clone(), machine.clone());
+                store
+                    .0
+                    .executor
+                    .call_after(delay, move || write.apply(&late_store, &machine, true));
+            }
+        }
+    }
+}
+
+/// Reports the end of a PUT, also of a cancelled one.
+struct PutGuard<'a>(&'a StoreClient, &'a str);
+
+impl Drop for PutGuard<'_> {
+    fn drop(&mut self) {
+        self.0.store.notify_listener(&self.0.machine, self.1, StoreEvent::PutEnded);
+    }
+}
+
+#[async_trait]
+impl ObjectStore for StoreClient {
+    async fn put(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
+        self.store.notify_listener(&self.machine, key, StoreEvent::PutStarted);
+        let _guard = PutGuard(self, key);
+        self.store.0.executor.trace_bytes(&data);
+        let byte_count = data.len();
+        self.write(vec![Write { key: key.to_owned(), data: Some(data) }], byte_count).await
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        self.admit(RequestKind::Read, key).await?;
+        let data = self.store.read_range(key, range)?;
+        self.transfer([&self.inbound, self.store.0.model.download_link()], data.len()).await?;
+        Ok(self.damage_read(data))
+    }
+
+    async fn list(&self, prefix: &str, token: Option<String>) -> Result<ObjectPage, StoreError> {
+        self.admit(RequestKind::Read, prefix).await?;
+        let page = self.store.list_page(prefix, token);
+        self.transfer([&self.inbound, self.store.0.model.download_link()], 0).await?;
+        Ok(page)
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.write(keys.iter().map(|key| Write { key: key.clone(), data: None }).collect(), 0).await
+    }
+}

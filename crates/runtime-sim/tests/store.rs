@@ -1,0 +1,66 @@
+//! Bandwidth and faults of the object store.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future;
+use sandplane_runtime::StoreError;
+use sandplane_runtime_sim::{MachineConfig, SimStore, Simulation, StoreConfig};
+use sandplane_throttle::{ByteSize, StoreProfile};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn uploads_share_the_tighter_of_store_and_machine_bandwidth() {
+    for (network_bandwidth, expected_seconds) in [(1_000_000, 4), (500, 8)] {
+        let simulation = Simulation::new(0);
+        let profile = StoreProfile { upload_bandwidth: Some(ByteSize(1000)), ..Default::default() };
+        let config = StoreConfig { profile, byte_scale: 10, ..StoreConfig::default() };
+        let store = SimStore::new(&simulation, config).unwrap();
+        let machine = MachineConfig { network_bandwidth, ..MachineConfig::default() };
+        let client = store.connect(&simulation.add_machine("host", machine));
+        let puts = ["a", "b", "c", "d"].map(|key| client.put(key, vec![0; 100].into()));
+        simulation.block_on(future::try_join_all(puts)).unwrap();
+        assert_eq!(simulation.now().as_secs(), expected_seconds);
+    }
+}
+
+#[test]
+fn failed_put_and_delete_can_be_applied_later() {
+    let simulation = Simulation::new(0);
+    let store = SimStore::new(&simulation, StoreConfig::default()).unwrap();
+    let machine = simulation.add_machine("host", MachineConfig::default());
+    let client = store.connect(&machine);
+    store.insert_object("old", "data".into());
+    store.configure_faults(|it| (it.late_probability, it.max_late_delay) = (1.0, 60 * SECOND));
+    store.set_blocked(&machine, true);
+    let keys = ["old".to_owned()];
+    let results =
+        simulation.block_on(future::join(client.put("new", "data".into()), client.delete(&keys)));
+    assert!(matches!(results, (Err(StoreError::Failed(_)), Err(StoreError::Failed(_)))));
+    assert_eq!(store.list_keys(), ["old"]);
+    simulation.run_for(60 * SECOND);
+    assert_eq!(store.list_keys(), ["new"]);
+}
+
+#[test]
+fn reads_are_damaged_transiently_and_listings_are_paged() {
+    let simulation = Simulation::new(0);
+    let config = StoreConfig { list_page_size: 2, ..StoreConfig::default() };
+    let store = SimStore::new(&simulation, config).unwrap();
+    let client = store.connect(&simulation.add_machine("host", MachineConfig::default()));
+    for key in ["a/1", "a/2", "a/3", "b/1"] {
+        store.insert_object(key, Bytes::from("data"));
+    }
+    simulation.block_on(async {
+        store.configure_faults(|faults| faults.corrupt_probability = 1.0);
+        assert_ne!(client.get("a/1", None).await.unwrap(), "data");
+        store.configure_faults(|faults| faults.corrupt_probability = 0.0);
+        assert_eq!(client.get("a/1", Some(1..9)).await.unwrap(), "ata");
+        assert_eq!(client.get("a/1", Some(4..9)).await, Err(StoreError::InvalidRange));
+
+        let first = client.list("a/", None).await.unwrap();
+        let second = client.list("a/", first.next_token).await.unwrap();
+        assert_eq!((first.objects.len(), second.objects.len(), second.next_token), (2, 1, None));
+    });
+}
