@@ -4,6 +4,8 @@ pub(crate) mod address;
 pub(crate) mod keys;
 pub(crate) mod manifest;
 pub(crate) mod pack;
+#[cfg(test)]
+mod tests;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -1,5 +1,6 @@
 //! The stored data to which a new snapshot may refer instead of storing a page again.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use roaring::RoaringBitmap;
@@ -12,7 +13,8 @@ use super::{AttemptError, Upload};
 use crate::RestoreError;
 use crate::corruption::ReadTarget;
 use crate::format::Hash;
-use crate::format::pack::{Pack, verify_pack};
+use crate::format::address::find_index;
+use crate::format::pack::verify_pack;
 use crate::reader::PackPages;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,27 +25,22 @@ enum Role {
     Unrecorded,
 }
 
-/// A pack's page hashes, kept from the first batch that needs them until the last.
-struct HashCache {
-    hashes: Option<Arc<[Hash]>>,
-    /// Captured pages of the pack whose batch has not yet taken the hashes.
-    remaining_pages: u64,
-}
+/// The hashes that a pack's index gives for captured pages, by address. A batch removes its own.
+type PendingHashes = BTreeMap<u32, Hash>;
 
 /// A pack whose pages are compared with the captured pages at the same addresses.
 struct Candidate {
     role: Role,
     source: PackPages,
-    cache: tokio::sync::Mutex<HashCache>,
+    /// `None` until a batch has read the pack's index.
+    hashes: tokio::sync::Mutex<Option<PendingHashes>>,
 }
 
 /// The part of a candidate that overlaps one batch.
 pub(super) struct Overlap {
     pub(super) candidate_index: usize,
-    pub(super) pages: RoaringBitmap,
-    pub(super) pack: Arc<Pack>,
-    /// Hashes of all pages of `pack`.
-    pub(super) hashes: Arc<[Hash]>,
+    /// The candidate's page hashes, by ascending address.
+    pub(super) hashes: Vec<(u32, Hash)>,
 }
 
 /// The default is a base to which nothing can refer.
@@ -81,11 +78,8 @@ impl Upload<'_> {
             (Role::Unrecorded, self.find_unrecorded_packs().await?),
         ];
         for (role, sources) in groups {
-            base.candidates.extend(sources.into_iter().map(|source| {
-                let remaining_pages = source.pages.intersection_len(&self.pages);
-                let cache = HashCache { hashes: None, remaining_pages }.into();
-                Candidate { role, source, cache }
-            }));
+            let create_candidate = |source| Candidate { role, source, hashes: None.into() };
+            base.candidates.extend(sources.into_iter().map(create_candidate));
         }
         Ok(base)
     }
@@ -143,22 +137,10 @@ impl Upload<'_> {
         batch: &RoaringBitmap,
     ) -> Result<Vec<Overlap>, RestoreError> {
         let read_overlap = |candidate_index: usize| {
-            let Candidate { source, cache, .. } = &base.candidates[candidate_index];
-            (!source.pages.is_disjoint(batch)).then_some(async move {
-                let pages = &source.pages & batch;
-                let mut cache = cache.lock().await;
-                let hashes = match cache.hashes.take() {
-                    Some(hashes) => hashes,
-                    None => self.operation.read_page_hashes(source).await?.into(),
-                };
-                cache.remaining_pages -= pages.len();
-                cache.hashes = (cache.remaining_pages > 0).then(|| hashes.clone());
-                Ok::<_, RestoreError>(Overlap {
-                    candidate_index,
-                    pages,
-                    pack: source.pack.clone(),
-                    hashes,
-                })
+            let candidate = &base.candidates[candidate_index];
+            (!candidate.source.pages.is_disjoint(batch)).then_some(async move {
+                let hashes = self.take_hashes(candidate, batch).await?;
+                Ok::<_, RestoreError>(Overlap { candidate_index, hashes })
             })
         };
         let indexes = 0..base.candidates.len();
@@ -166,6 +148,27 @@ impl Upload<'_> {
         let mut overlaps = jobs.await?;
         overlaps.sort_by_key(|overlap| overlap.candidate_index);
         Ok(overlaps)
+    }
+
+    /// Reads each index once, and keeps only the hashes that later batches need: scattered writes
+    /// overlap every pack of a session, and whole indexes would take megabytes for each upload.
+    async fn take_hashes(
+        &self,
+        candidate: &Candidate,
+        batch: &RoaringBitmap,
+    ) -> Result<Vec<(u32, Hash)>, RestoreError> {
+        let source = &candidate.source;
+        let mut slot = candidate.hashes.lock().await;
+        let pending = match &mut *slot {
+            Some(pending) => pending,
+            None => {
+                let hashes = self.operation.read_page_hashes(source).await?;
+                let select_hash =
+                    |address| (address, hashes[find_index(&source.pack.layout.pages, address)]);
+                slot.insert((&source.pages & &self.pages).iter().map(select_hash).collect())
+            }
+        };
+        Ok((&source.pages & batch).iter().filter_map(|it| pending.remove_entry(&it)).collect())
     }
 }
 

@@ -13,7 +13,7 @@ use super::base::{Base, Overlap};
 use super::{AttemptError, Upload};
 use crate::UploadError;
 use crate::budget::Reservation;
-use crate::format::address::{find_index, split_devices};
+use crate::format::address::split_devices;
 use crate::format::hash_bytes;
 use crate::format::pack::encode_pack;
 use crate::reader::PackPages;
@@ -63,19 +63,20 @@ impl Encoder {
                 contents.push((address, hash_bytes(data), data));
             }
         }
+        let mut matched_pages = RoaringBitmap::new();
         for overlap in &self.overlaps {
             let mut equal_pages = RoaringBitmap::new();
-            contents.retain(|&(address, hash, _)| {
-                let is_equal = overlap.pages.contains(address)
-                    && overlap.hashes[find_index(&overlap.pack.layout.pages, address)] == hash;
-                if is_equal {
-                    equal_pages.insert(address);
+            for (address, hash) in &overlap.hashes {
+                let index = contents.binary_search_by_key(address, |(address, ..)| *address);
+                let is_equal = index.is_ok_and(|index| contents[index].1 == *hash);
+                if is_equal && matched_pages.insert(*address) {
+                    equal_pages.insert(*address);
                 }
-                !is_equal
-            });
+            }
             equal_pages.optimize();
             outcome.equal_pages.push((overlap.candidate_index, equal_pages));
         }
+        contents.retain(|(address, ..)| !matched_pages.contains(*address));
         outcome.zero_pages.optimize();
         if contents.is_empty() {
             return (outcome, Bytes::new());

@@ -1,0 +1,253 @@
+//! Round trips, stability and seeded fuzzing of the decoders.
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use roaring::RoaringBitmap;
+use sandplane_lifecycle::{Incarnation, SnapshotId, SnapshotOrigin, VmId, VmSize};
+use sandplane_vm::Geometry;
+
+use super::hash_bytes;
+use super::keys::{KeySpace, SessionKey};
+use super::manifest::{Manifest, PackEntry};
+use super::pack::{Pack, decode_index, encode_pack, verify_pack};
+
+const PAGE_BYTES: u32 = 16;
+const WRITER: SnapshotId = SnapshotId { vm: VmId(3), incarnation: Incarnation(2), sequence: 1 };
+/// What a decoder may allocate for an input of under 2 KiB. Length prefixes are trusted up to
+/// 1 MiB by serde, and up to 65,536 containers by roaring.
+const MAX_DECODER_ALLOCATION: usize = 4 << 20;
+
+thread_local! {
+    static ALLOCATED_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
+struct CountingAllocator;
+
+// SAFETY: both methods forward their arguments to the system allocator.
+unsafe impl GlobalAlloc for CountingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        ALLOCATED_BYTES.set(ALLOCATED_BYTES.get().saturating_add(layout.size()));
+        // SAFETY: the caller upholds the contract of `alloc`.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: `pointer` came from `System.alloc` with `layout`.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator;
+
+fn assert_bounded_allocation<T>(decode: impl FnOnce() -> T) -> T {
+    ALLOCATED_BYTES.set(0);
+    let output = decode();
+    assert!(ALLOCATED_BYTES.get() <= MAX_DECODER_ALLOCATION, "{} bytes", ALLOCATED_BYTES.get());
+    output
+}
+
+fn create_page(address: u32) -> [u8; PAGE_BYTES as usize] {
+    hash_bytes(&address.to_le_bytes())
+}
+
+fn create_pack(addresses: impl IntoIterator<Item = u32>) -> (Pack, Bytes) {
+    let pages: Vec<_> = addresses.into_iter().map(|it| (it, create_page(it))).collect();
+    let contents: Vec<_> = pages.iter().map(|(it, data)| (*it, hash_bytes(data), &data[..])).collect();
+    encode_pack(&contents, PAGE_BYTES, 3, 1)
+}
+
+fn create_sample_pack() -> (Pack, Bytes) {
+    create_pack((0..12).chain([40, 70_000, 1 << 31, (1 << 31) + 5]))
+}
+
+fn create_manifest() -> Manifest {
+    let create_entry = |(pack, _): (Pack, Bytes), obsolete: &[u32]| PackEntry {
+        writer: Some(WRITER),
+        pack: Arc::new(pack),
+        obsolete_pages: obsolete.iter().collect(),
+    };
+    let size = VmSize { memory_bytes: 2 << 20, disk_bytes: 4096 };
+    Manifest {
+        geometry: Geometry { size, page_bytes: PAGE_BYTES },
+        template: None,
+        zero_pages: (100..120).collect(),
+        packs: vec![create_entry(create_sample_pack(), &[3]), create_entry(create_pack([3]), &[])],
+        device_state: Bytes::from_static(b"registers"),
+    }
+}
+
+fn mutate_bytes(rng: &mut ChaCha8Rng, original: &[u8]) -> Vec<u8> {
+    let mut data = original.to_vec();
+    for _ in 0..rng.random_range(1..4) {
+        let index = rng.random_range(0..data.len());
+        match rng.random_range(0..6) {
+            0 => data[index] ^= 1 << rng.random_range(0..8),
+            1 => data[index] = rng.random(),
+            2 => data[index] = 0,
+            3 => data.truncate(index + 1),
+            4 => drop(data.splice(index..=index, [0xff, 0xff, 0xff, 0xff, 0x0f])),
+            _ => data[index..].iter_mut().take(2).for_each(|byte| *byte = 0xff),
+        }
+    }
+    data
+}
+
+fn read_pages(pack: &Pack, data: &[u8], pages: &RoaringBitmap, gap: u64) -> Option<Vec<u8>> {
+    let mut output = Vec::new();
+    for read in pack.plan_reads(pages, gap) {
+        let frames = data.get(read.byte_range.start as usize..read.byte_range.end as usize)?;
+        output.extend(pack.decode_frames(&read, frames).ok()?);
+    }
+    Some(output)
+}
+
+#[test]
+fn any_page_is_read_from_one_frame() {
+    let (pack, data) = create_sample_pack();
+    assert_eq!(verify_pack(pack.id, &data), Ok(pack.clone()));
+    for (index, address) in pack.layout.pages.iter().enumerate() {
+        let pages = RoaringBitmap::from([address]);
+        let [read] = pack.plan_reads(&pages, u64::MAX >> 1).try_into().unwrap();
+        let frame_length = pack.layout.frame_lengths[index / 3];
+        assert_eq!(read.byte_range.end - read.byte_range.start, u64::from(frame_length));
+        assert_eq!(read_pages(&pack, &data, &pages, 0).unwrap(), create_page(address));
+    }
+}
+
+#[test]
+fn reads_are_coalesced_up_to_the_gap() {
+    let (pack, data) = create_sample_pack();
+    let pages = RoaringBitmap::from([1, 7, 8, 9]);
+    let gap = u64::from(pack.layout.frame_lengths[1]);
+    let expected: Vec<u8> = pages.iter().flat_map(create_page).collect();
+    for (max_gap, read_count) in [(gap - 1, 2), (gap, 1)] {
+        assert_eq!(pack.plan_reads(&pages, max_gap).len(), read_count);
+        assert_eq!(read_pages(&pack, &data, &pages, max_gap).unwrap(), expected);
+    }
+}
+
+#[test]
+fn every_flipped_bit_of_a_pack_is_detected() {
+    let (pack, original) = create_sample_pack();
+    for bit in 0..original.len() * 8 {
+        let mut data = original.to_vec();
+        data[bit / 8] ^= 1 << (bit % 8);
+        assert!(verify_pack(pack.id, &data).is_err(), "bit {bit}");
+        if bit / 8 >= pack.index_length as usize {
+            assert_eq!(read_pages(&pack, &data, &pack.layout.pages, 0), None, "bit {bit}");
+        }
+    }
+}
+
+#[test]
+fn intact_frame_from_another_offset_or_pack_is_rejected() {
+    let (pack, data) = create_pack(0..6);
+    let (other_pack, other_data) = create_pack(6..12);
+    let [read] = pack.plan_reads(&RoaringBitmap::from([0]), 0).try_into().unwrap();
+    assert!(pack.decode_frames(&read, &data[read.byte_range.start as usize..]).is_ok());
+    let second_frame = &data[read.byte_range.end as usize..];
+    for frames in [second_frame, &other_data[other_pack.index_length as usize..]] {
+        let error = pack.decode_frames(&read, frames).unwrap_err();
+        assert_eq!(error.0, "frame 0 does not match its checksum");
+    }
+}
+
+#[test]
+fn mutated_packs_never_decode_to_wrong_pages() {
+    let (pack, original) = create_sample_pack();
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..30_000 {
+        let data = mutate_bytes(&mut rng, &original);
+        let result = assert_bounded_allocation(|| verify_pack(pack.id, &data));
+        assert_eq!(result.is_ok(), data == original);
+
+        // An id that matches the mutated index reaches the checks behind the hash.
+        let index = mutate_bytes(&mut rng, &original[..pack.index_length as usize]);
+        let decoded = assert_bounded_allocation(|| decode_index(hash_bytes(&index), &index));
+        if let Ok((mutant, _)) = decoded {
+            let pages = read_pages(&mutant, &original, &mutant.layout.pages, 0);
+            assert_eq!(pages.is_some(), mutant == pack);
+        }
+    }
+}
+
+#[test]
+fn mutated_manifests_are_rejected_or_consistent() {
+    let original = create_manifest().encode();
+    assert_eq!(Manifest::decode(&original), Ok(create_manifest()));
+    let mut rng = ChaCha8Rng::seed_from_u64(2);
+    let mut accepted_count = 0;
+    for _ in 0..100_000 {
+        let data = mutate_bytes(&mut rng, &original);
+        let Ok(manifest) = assert_bounded_allocation(|| Manifest::decode(&data)) else { continue };
+        accepted_count += 1;
+        let mut planned_count = 0;
+        for entry in &manifest.packs {
+            for read in entry.pack.plan_reads(&entry.compute_live_pages(), 0) {
+                assert!(read.byte_range.end <= entry.pack.length());
+                planned_count += read.pages.len();
+            }
+        }
+        assert_eq!(planned_count, manifest.compute_stored_pages().len());
+    }
+    assert!(accepted_count > 1000, "only {accepted_count} mutations passed validation");
+}
+
+#[test]
+fn inconsistent_manifests_are_rejected() {
+    type Change = fn(&mut Manifest);
+    let cases: [(Change, &str); 5] = [
+        (|it| it.packs[0].obsolete_pages.clear(), "pack 1 redefines a page"),
+        (|it| it.zero_pages.extend([0]), "pack 0 redefines a page"),
+        (|it| it.geometry.size.disk_bytes = 80, "beyond the end of its device"),
+        (|it| it.geometry.page_bytes = 32, "another page size"),
+        (|it| it.geometry.page_bytes = 0, "page_bytes is 0"),
+    ];
+    for (apply_change, expected) in cases {
+        let mut manifest = create_manifest();
+        apply_change(&mut manifest);
+        let error = Manifest::decode(&manifest.encode()).unwrap_err();
+        assert!(error.0.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn version_1_objects_stay_readable() {
+    let manifest = Manifest::decode(include_bytes!("testdata/version-1.manifest")).unwrap();
+    let data = include_bytes!("testdata/version-1.pack");
+    let entry = &manifest.packs[0];
+    assert_eq!(verify_pack(entry.pack.id, data).as_ref(), Ok(&*entry.pack));
+    let pages = entry.compute_live_pages();
+    let expected: Vec<u8> = pages.iter().flat_map(create_page).collect();
+    assert_eq!((pages.len(), read_pages(&entry.pack, data, &pages, 0)), (15, Some(expected)));
+    assert_eq!((entry.writer, &manifest.device_state[..]), (Some(WRITER), &b"registers"[..]));
+}
+
+#[test]
+fn keys_use_32_prefixes_and_parse_only_in_their_cluster() {
+    let keys = KeySpace { cluster: "blue".parse().unwrap() };
+    let other_keys = KeySpace { cluster: "green".parse().unwrap() };
+    let mut prefixes = BTreeSet::new();
+    for index in 0..1000 {
+        let session = format!("session-{index}").parse().unwrap();
+        let key = keys.format_pack_key(&SnapshotOrigin::Session { session, id: WRITER }, &[7; 16]);
+        let expected = SessionKey { writer: WRITER, pack_id: Some([7; 16]) };
+        assert_eq!(keys.parse_session_key(&key), Some(expected));
+        assert_eq!(other_keys.parse_session_key(&key), None);
+        prefixes.insert(key[..3].to_owned());
+    }
+    assert_eq!(prefixes.len(), 32);
+}
+
+#[test]
+fn tmp_write() {
+    std::fs::write("src/format/testdata/version-1.manifest", create_manifest().encode()).unwrap();
+    std::fs::write("src/format/testdata/version-1.pack", create_sample_pack().1).unwrap();
+}

@@ -1,0 +1,255 @@
+//! Damaged objects, failed transfers and foreign stores must each get their own result.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use sandplane_lifecycle::{ManifestDigest, SnapshotRef};
+use sandplane_snapshot::{RestoreError, UploadError};
+use sandplane_vm::{Device, Geometry, VmError};
+
+use crate::fixture::{BLOCKED_TIMEOUT, Fixture, Session, create_config, run_test};
+use crate::model::{GEOMETRY, RecordingWriter};
+use crate::store::{Fault, Method};
+
+#[derive(Clone, Copy, Debug)]
+enum Damage {
+    Delete,
+    Empty,
+    Truncate,
+    FlipBit,
+    Zero,
+    Overwrite,
+}
+
+impl Damage {
+    const ALL: [Self; 6] =
+        [Self::Delete, Self::Empty, Self::Truncate, Self::FlipBit, Self::Zero, Self::Overwrite];
+
+    /// Damages the first object that matches, and returns its key.
+    fn apply(self, fixture: &Fixture, directory: &str, extension: &str) -> String {
+        let key = fixture.store.find_keys(directory, extension).remove(0);
+        let mut objects = fixture.store.objects.lock();
+        let mut data = objects.remove(&key).unwrap().to_vec();
+        let length = data.len();
+        match self {
+            Self::Delete => return key,
+            Self::Empty => data.clear(),
+            Self::Truncate => data.truncate(length - 1),
+            Self::FlipBit => data[length - 30] ^= 1,
+            Self::Zero => data.fill(0),
+            Self::Overwrite => data = objects.values().max_by_key(|it| it.len()).unwrap().to_vec(),
+        }
+        objects.insert(key.clone(), data.into());
+        key
+    }
+}
+
+/// Saves generation `1-1-1` over a template, and generation `1-1-2` over a part of that.
+async fn save_two_generations(fixture: &Fixture) -> (Session, SnapshotRef) {
+    let mut session = fixture.create_template_session().await;
+    session.vm.write(Device::Memory, 0..128, 1);
+    fixture.save_session(&mut session, true).await;
+    session.vm.write(Device::Memory, 0..8, 2);
+    session.vm.write(Device::Disk, 0..8, 2);
+    let snapshot = fixture.save_session(&mut session, true).await;
+    (session, snapshot)
+}
+
+#[test]
+fn each_damage_to_each_object_is_corruption_that_names_the_object() {
+    let targets = [
+        ("/1-1-2/", ".manifest", "data of session alice is corrupt"),
+        ("/1-1-2/", ".pack", "data of session alice is corrupt"),
+        ("/1-1-1/", ".pack", "data of session alice is corrupt"),
+        ("/templates/", ".manifest", "template base is corrupt"),
+        ("/templates/", ".pack", "template base is corrupt"),
+    ];
+    for (directory, extension, expected) in targets {
+        for damage in Damage::ALL {
+            run_test(0, async |fixture| {
+                let (session, snapshot) = save_two_generations(&fixture).await;
+                fixture.engine.verify(&snapshot).await.unwrap();
+                let key = damage.apply(&fixture, directory, extension);
+                let result = fixture.check_restore(&snapshot, &session.vm).await;
+                let Err(RestoreError::Corrupt(message)) = &result else {
+                    panic!("{damage:?} of {key} gave {result:?}");
+                };
+                assert!(message.contains(&key) && message.contains(expected), "{message}");
+                assert_eq!(fixture.engine.verify(&snapshot).await, result);
+            });
+        }
+    }
+}
+
+#[test]
+fn persistent_transfer_faults_stall_and_are_never_corruption() {
+    let fault_sources: [fn(usize) -> Fault; 4] =
+        [|_| Fault::Fail, |_| Fault::Truncate, |_| Fault::HideObject, Fault::FlipBit];
+    for create_fault in fault_sources {
+        run_test(0, async |fixture| {
+            let (session, snapshot) = save_two_generations(&fixture).await;
+            let faulty_key = fixture.store.find_keys("/1-1-2/", ".pack").remove(0);
+            let (expected_key, mut read_count) = (faulty_key.clone(), 0);
+            fixture.store.set_faults(move |_, key| {
+                read_count += 1;
+                (key == faulty_key).then(|| create_fault(read_count))
+            });
+            let start = fixture.runtime.now();
+            let result = fixture.check_restore(&snapshot, &session.vm).await;
+            let Err(RestoreError::Stalled(stall)) = result else { panic!("{result:?}") };
+            assert_eq!(stall.key, expected_key);
+            assert!(fixture.runtime.now() - start >= create_config().stall_timeout);
+            fixture.store.clear_faults();
+            fixture.check_restore(&snapshot, &session.vm).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn four_identical_bad_reads_are_not_corruption() {
+    run_test(0, async |fixture| {
+        let (session, snapshot) = save_two_generations(&fixture).await;
+        let mut faults = [Fault::FlipBit(9); 4].into_iter();
+        fixture.store.set_faults(move |_, _| faults.next());
+        fixture.check_restore(&snapshot, &session.vm).await.unwrap();
+        assert_eq!(fixture.engine.stats().invalid_reads, 4);
+    });
+}
+
+#[test]
+fn slow_request_is_progress_while_another_fails() {
+    run_test(0, async |fixture| {
+        let mut session = Session::with_packs("alice", 2);
+        let snapshot = fixture.save_session(&mut session, true).await;
+        let [slow_key, failing_key] = fixture.store.find_keys("alice", ".pack").try_into().unwrap();
+        let delay = 10 * create_config().stall_timeout;
+        let (runtime, recovery) = (fixture.runtime.clone(), fixture.runtime.now() + delay);
+        fixture.store.set_faults(move |_, key| match key {
+            _ if key == slow_key => Some(Fault::Delay(delay)),
+            _ => (key == failing_key && runtime.now() < recovery).then_some(Fault::Fail),
+        });
+        fixture.check_restore(&snapshot, &session.vm).await.unwrap();
+    });
+}
+
+#[test]
+fn empty_store_stalls_restores_and_blocks_uploads_until_it_returns() {
+    run_test(0, async |fixture| {
+        let (mut session, snapshot) = save_two_generations(&fixture).await;
+        let objects = std::mem::take(&mut *fixture.store.objects.lock());
+        let result = fixture.check_restore(&snapshot, &session.vm).await;
+        let Err(RestoreError::Stalled(stall)) = result else { panic!("{result:?}") };
+        assert!(stall.cause.contains("cluster marker is missing"), "{stall}");
+
+        session.vm.write(Device::Memory, 0..8, 3);
+        let mut upload = Box::pin(fixture.engine.upload(session.create_request(true)));
+        assert!(fixture.runtime.timeout(BLOCKED_TIMEOUT, &mut upload).await.is_err());
+        assert!(fixture.store.objects.lock().is_empty());
+        *fixture.store.objects.lock() = objects;
+        fixture.check_restore(&upload.await.unwrap(), &session.vm).await.unwrap();
+    });
+}
+
+#[test]
+fn store_emptied_after_the_first_upload_never_reports_a_snapshot_as_stored() {
+    run_test(0, async |fixture| {
+        let mut session = Session::with_packs("alice", 4);
+        fixture.save_session(&mut session, true).await;
+        let objects = std::mem::take(&mut *fixture.store.objects.lock());
+        let mut upload = Box::pin(fixture.engine.upload(session.create_request(false)));
+        assert!(fixture.runtime.timeout(BLOCKED_TIMEOUT, &mut upload).await.is_err());
+        *fixture.store.objects.lock() = objects;
+        fixture.check_restore(&upload.await.unwrap(), &session.vm).await.unwrap();
+    });
+}
+
+#[test]
+fn unreadable_marker_withholds_the_corruption_verdict() {
+    run_test(0, async |fixture| {
+        let (session, snapshot) = save_two_generations(&fixture).await;
+        Damage::FlipBit.apply(&fixture, "/1-1-2/", ".pack");
+        fixture.store.set_faults(|_, key| key.ends_with("marker").then_some(Fault::Fail));
+        let result = fixture.check_restore(&snapshot, &session.vm).await;
+        assert!(matches!(result, Err(RestoreError::Stalled(_))), "{result:?}");
+    });
+}
+
+#[test]
+fn full_capture_recovers_from_a_corrupt_parent_or_template() {
+    let cases = [
+        ("/1-1-2/", ".manifest", Damage::FlipBit),
+        ("/1-1-2/", ".pack", Damage::Zero),
+        ("/1-1-1/", ".pack", Damage::Delete),
+        ("/1-1-1/", ".pack", Damage::Truncate),
+        ("/templates/", ".manifest", Damage::Delete),
+    ];
+    for (directory, extension, damage) in cases {
+        run_test(0, async |fixture| {
+            let (mut session, _) = save_two_generations(&fixture).await;
+            let key = damage.apply(&fixture, directory, extension);
+            session.vm.write(Device::Disk, 0..1, 3);
+            let result = fixture.engine.upload(session.create_request(true)).await;
+            let Err(UploadError::ParentCorrupt(message)) = result else { panic!("{result:?}") };
+            assert!(message.contains(&key), "{message}");
+
+            fixture.store.set_faults(|_, key| {
+                assert!(!key.contains("/1-1-1/") && !key.contains("/1-1-2/"), "read {key}");
+                None
+            });
+            let snapshot = fixture.save_session(&mut session, false).await;
+            fixture.check_restore(&snapshot, &session.vm).await.unwrap();
+            session.vm.write(Device::Disk, 1..2, 0);
+            let snapshot = fixture.save_session(&mut session, true).await;
+            fixture.check_restore(&snapshot, &session.vm).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn acknowledged_objects_that_the_store_lost_are_written_again() {
+    for extension in [".pack", ".manifest"] {
+        run_test(0, async |fixture| {
+            let mut fault = Some(Fault::LoseWrite);
+            fixture.store.set_faults(move |method, key| {
+                fault.take_if(|_| method == Method::Put && key.ends_with(extension))
+            });
+            let mut session = Session::with_packs("alice", 4);
+            let snapshot = fixture.save_session(&mut session, true).await;
+            fixture.check_restore(&snapshot, &session.vm).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn later_format_version_is_incompatible_and_not_corrupt() {
+    run_test(0, async |fixture| {
+        let mut snapshot = fixture.save_session(&mut Session::new("alice"), true).await;
+        let key = fixture.store.find_keys("alice", ".manifest").remove(0);
+        let data = Bytes::from_static(b"SPMF\x02 unknown fields");
+        let hash: [u8; 32] = blake3::hash(&data).into();
+        let key = key.replace(&hex::encode(&snapshot.manifest.hash[..16]), &hex::encode(&hash[..16]));
+        snapshot.manifest = ManifestDigest { length: data.len() as u64, hash };
+        fixture.store.objects.lock().insert(key, data);
+        let result = fixture.engine.verify(&snapshot).await;
+        let Err(RestoreError::Incompatible(message)) = result else { panic!("{result:?}") };
+        assert!(message.contains("format version is 2"), "{message}");
+    });
+}
+
+#[test]
+fn restore_reports_an_unsuitable_destination() {
+    run_test(0, async |fixture| {
+        let snapshot = fixture.save_session(&mut Session::with_packs("alice", 1), true).await;
+        let writer = Arc::new(RecordingWriter { failure: Some(VmError::Exited), ..<_>::default() });
+        let mut small_geometry = GEOMETRY;
+        small_geometry.size.disk_bytes /= 2;
+        for geometry in [small_geometry, Geometry { page_bytes: 128, ..GEOMETRY }] {
+            let result = fixture.engine.restore(&snapshot, geometry, writer.clone()).await;
+            assert!(matches!(result, Err(RestoreError::Incompatible(_))), "{result:?}");
+        }
+        let result = fixture.engine.restore(&snapshot, GEOMETRY, writer).await;
+        assert_eq!(result, Err(RestoreError::Writer(VmError::Exited)));
+        assert_eq!(fixture.engine.stats().restores_in_flight, 0);
+    });
+}

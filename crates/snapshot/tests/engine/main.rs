@@ -1,0 +1,13 @@
+//! Tests of the snapshot engine against a model VM and a faulty store, in simulated time.
+
+// Test support code outside `#[test]` functions is not covered by `allow-unwrap-in-tests`.
+#![allow(clippy::unwrap_used)]
+
+mod corruption;
+mod fixture;
+mod generations;
+mod images;
+mod model;
+mod scheduling;
+mod store;
+mod uploads;
