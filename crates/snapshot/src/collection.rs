@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use sandplane_lifecycle::{SessionId, SnapshotId, SnapshotRef};
+use sandplane_runtime::StoreError;
 use sandplane_testpoint::is_bug_planted;
 
 use crate::format::VERSION;
@@ -32,6 +33,11 @@ impl SnapshotEngine {
         let data = Bytes::from(format!("sandplane cluster {} format {VERSION}\n", keys.cluster));
         let operation = Operation::new(&self.shared);
         operation.retry(&key, || operation.put(&key, data.clone())).await
+    }
+
+    /// Returns whether the cluster marker exists. Sends one request, without retries.
+    pub async fn has_cluster_marker(&self) -> Result<bool, StoreError> {
+        Operation::new(&self.shared).probe_marker().await
     }
 
     /// Lists the packs and manifests of `session`, in key order. Other objects are omitted.

@@ -175,15 +175,24 @@ impl<'a> Operation<'a> {
         }
     }
 
-    /// Returns whether the cluster marker exists, retrying other failures. Its key identifies the
-    /// cluster, so its contents are not used.
+    /// Asks once whether the cluster marker exists. Its key identifies the cluster, so its contents
+    /// are not used.
+    pub(crate) async fn probe_marker(&self) -> Result<bool, StoreError> {
+        let key = self.engine.keys.format_marker_key();
+        match self.send(self.engine.store.get(&key, None)).await {
+            Ok(_) => Ok(true),
+            Err(StoreError::NotFound) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns whether the cluster marker exists, and logs the cause if it does not.
     pub(crate) async fn read_marker(&self) -> Result<bool, StallError> {
         let key = self.engine.keys.format_marker_key();
         let mut backoff = self.engine.create_backoff();
         let is_present = loop {
-            match self.send(self.engine.store.get(&key, None)).await {
-                Ok(_) => break true,
-                Err(StoreError::NotFound) => break false,
+            match self.probe_marker().await {
+                Ok(is_present) => break is_present,
                 Err(error) => self.wait_for_retry(&mut backoff, &key, &error).await?,
             }
         };

@@ -1,7 +1,6 @@
 //! Damaged objects, failed transfers and foreign stores must each get their own result.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use sandplane_lifecycle::{ManifestDigest, SnapshotRef};
@@ -137,7 +136,9 @@ fn slow_request_is_progress_while_another_fails() {
 fn empty_store_stalls_restores_and_blocks_uploads_until_it_returns() {
     run_test(0, async |fixture| {
         let (mut session, snapshot) = save_two_generations(&fixture).await;
+        assert_eq!(fixture.engine.has_cluster_marker().await, Ok(true));
         let objects = std::mem::take(&mut *fixture.store.objects.lock());
+        assert_eq!(fixture.engine.has_cluster_marker().await, Ok(false));
         let result = fixture.check_restore(&snapshot, &session.vm).await;
         let Err(RestoreError::Stalled(stall)) = result else { panic!("{result:?}") };
         assert!(stall.cause.contains("cluster marker is missing"), "{stall}");
