@@ -59,7 +59,8 @@ fn create_page(address: u32) -> [u8; PAGE_BYTES as usize] {
 
 fn create_pack(addresses: impl IntoIterator<Item = u32>) -> (Pack, Bytes) {
     let pages: Vec<_> = addresses.into_iter().map(|it| (it, create_page(it))).collect();
-    let contents: Vec<_> = pages.iter().map(|(it, data)| (*it, hash_bytes(data), &data[..])).collect();
+    let contents: Vec<_> =
+        pages.iter().map(|(it, data)| (*it, hash_bytes(data), &data[..])).collect();
     encode_pack(&contents, PAGE_BYTES, 3, 1)
 }
 
@@ -244,10 +245,4 @@ fn keys_use_32_prefixes_and_parse_only_in_their_cluster() {
         prefixes.insert(key[..3].to_owned());
     }
     assert_eq!(prefixes.len(), 32);
-}
-
-#[test]
-fn tmp_write() {
-    std::fs::write("src/format/testdata/version-1.manifest", create_manifest().encode()).unwrap();
-    std::fs::write("src/format/testdata/version-1.pack", create_sample_pack().1).unwrap();
 }

@@ -229,7 +229,8 @@ fn later_format_version_is_incompatible_and_not_corrupt() {
         let key = fixture.store.find_keys("alice", ".manifest").remove(0);
         let data = Bytes::from_static(b"SPMF\x02 unknown fields");
         let hash: [u8; 32] = blake3::hash(&data).into();
-        let key = key.replace(&hex::encode(&snapshot.manifest.hash[..16]), &hex::encode(&hash[..16]));
+        let key =
+            key.replace(&hex::encode(&snapshot.manifest.hash[..16]), &hex::encode(&hash[..16]));
         snapshot.manifest = ManifestDigest { length: data.len() as u64, hash };
         fixture.store.objects.lock().insert(key, data);
         let result = fixture.engine.verify(&snapshot).await;

@@ -42,7 +42,8 @@ fn sparse_unaligned_image_is_padded_and_its_holes_are_not_read() {
 fn unusable_images_are_reported_with_their_path() {
     run_test(0, async |fixture| {
         let directory = tempfile::tempdir().unwrap();
-        let open_image = |path| ImageCapture::open(fixture.runtime.clone(), GEOMETRY, Some(path), None);
+        let open_image =
+            |path| ImageCapture::open(fixture.runtime.clone(), GEOMETRY, Some(path), None);
         let (image, missing) = (directory.path().join("image"), directory.path().join("missing"));
         std::fs::write(&image, vec![1; GEOMETRY.size.memory_bytes as usize + 1]).unwrap();
         let cases = [

@@ -80,7 +80,9 @@ impl TestStore {
         apply: impl FnOnce(Option<Fault>) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
         let fault = self.faults.lock()(method, key);
-        self.runtime.sleep(if let Some(Fault::Delay(delay)) = fault { delay } else { LATENCY }).await;
+        self.runtime
+            .sleep(if let Some(Fault::Delay(delay)) = fault { delay } else { LATENCY })
+            .await;
         match fault {
             Some(Fault::Fail) => Err(StoreError::Throttled),
             Some(Fault::LoseResponse) => apply(None).and(Err(StoreError::Failed("reset".into()))),
@@ -92,7 +94,8 @@ impl TestStore {
 #[async_trait]
 impl ObjectStore for TestStore {
     async fn put(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
-        let first_value = self.first_values.lock().entry(key.into()).or_insert(data.clone()).clone();
+        let first_value =
+            self.first_values.lock().entry(key.into()).or_insert(data.clone()).clone();
         assert_eq!(first_value, data, "{key} was written with different bytes");
         let apply = |fault| {
             if fault != Some(Fault::LoseWrite) {

@@ -130,7 +130,10 @@ fn capture_failures_are_retried_until_the_vm_exits() {
         assert_eq!(fixture.engine.stats().retries, 100);
 
         capture.failures.lock().push_back(Some(VmError::Exited));
-        assert_eq!(fixture.engine.upload(request).await, Err(UploadError::Capture(VmError::Exited)));
+        assert_eq!(
+            fixture.engine.upload(request).await,
+            Err(UploadError::Capture(VmError::Exited))
+        );
         capture.failures.lock().push_back(Some(failure.clone()));
         let result = fixture.engine.upload(create_template_request(capture)).await;
         assert_eq!(result, Err(UploadError::Capture(failure)));
