@@ -1,0 +1,33 @@
+//! A replicated state machine on `openraft` that runs on any [`sandplane_runtime::Runtime`].
+//!
+//! Implement [`StateMachine`], start one [`Replica`] per member and serve its router. The members
+//! form a cluster by themselves, and a member that returns with an empty or rolled-back disk
+//! catches up before it votes. `docs/replication.md` describes the protocol and the files.
+
+mod applier;
+mod config;
+mod error;
+mod executor;
+mod floor;
+mod forwarding;
+mod image;
+mod log;
+mod machine;
+mod messages;
+mod network;
+mod node;
+mod proposals;
+mod reads;
+mod replica;
+mod server;
+mod snapshots;
+mod supervisor;
+mod transfer;
+mod types;
+
+pub use config::{ReplicaConfig, Tuning};
+pub use error::{FormatError, ReplicaError, StartError};
+pub use image::Backup;
+pub use machine::{Applied, OnApply, StateMachine};
+pub use proposals::MAX_COMMAND_BYTES;
+pub use replica::{Replica, ReplicaStatus};

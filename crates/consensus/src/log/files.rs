@@ -1,0 +1,139 @@
+//! The segment files: recovery, appending, rotation and removal.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use sandplane_runtime::{Disk, File};
+use sandplane_testpoint::{is_bug_planted, record_coverage};
+
+use super::contents::{Contents, Metadata};
+use super::segment::{self, Record};
+use crate::{FormatError, StartError};
+
+pub(crate) async fn read_file(file: &dyn File) -> io::Result<bytes::Bytes> {
+    file.read_at(0, file.get_length().await?.try_into().map_err(io::Error::other)?).await
+}
+
+struct SegmentInfo {
+    number: u64,
+    /// The highest index that was ever appended to the segment.
+    max_index: u64,
+}
+
+pub(super) struct SegmentFiles {
+    disk: Arc<dyn Disk>,
+    replica_id: u64,
+    segment_bytes: u64,
+    /// The closed segments, oldest first.
+    closed: VecDeque<SegmentInfo>,
+    current: SegmentInfo,
+    file: Arc<dyn File>,
+    length: u64,
+}
+
+impl SegmentFiles {
+    /// Replays the segments, drops a torn tail, and makes the result durable.
+    pub(super) async fn recover(
+        disk: Arc<dyn Disk>,
+        replica_id: u64,
+        segment_bytes: u64,
+    ) -> Result<(Self, Contents), StartError> {
+        let names = disk.list().await?;
+        let numbers: Vec<u64> = names.iter().filter_map(|name| segment::parse_name(name)).collect();
+        let mut contents = Contents::default();
+        let mut closed = VecDeque::new();
+        let mut length = 0;
+        for (ordinal, &number) in numbers.iter().enumerate() {
+            let name = segment::format_name(number);
+            let to_error = |cause| StartError::Corrupt { file: name.clone(), cause };
+            if number - numbers[0] != ordinal as u64 {
+                return Err(to_error(FormatError::Malformed("its predecessor is missing".into())));
+            }
+            let bytes = read_file(&*disk.open(&name).await?).await?;
+            let segment = segment::decode_segment(number, &bytes).map_err(to_error)?;
+            if let Some(owner) = segment.replica_id.filter(|&owner| owner != replica_id) {
+                let message = format!("id is {replica_id}, but replica {owner} wrote {name}");
+                return Err(StartError::Config(message));
+            }
+            length = segment.valid_length;
+            if length < bytes.len() || length == 0 {
+                if ordinal + 1 < numbers.len() {
+                    return Err(to_error(segment::describe_invalid_frame(length)));
+                }
+                record_coverage("raft_log_torn_tail");
+            }
+            let mut max_index = 0;
+            for record in segment.records {
+                if let Record::Append(position, _) = &record {
+                    max_index = max_index.max(position.index);
+                }
+                contents.apply(record);
+            }
+            closed.push_back(SegmentInfo { number, max_index });
+        }
+
+        let current = closed.pop_back().unwrap_or(SegmentInfo { number: 0, max_index: 0 });
+        let name = segment::format_name(current.number);
+        if !contents.is_contiguous() {
+            let cause = FormatError::Malformed("earlier log entries are missing".into());
+            return Err(StartError::Corrupt { file: name, cause });
+        }
+        let file = disk.open(&name).await?;
+        let length = length as u64;
+        file.set_length(length).await?;
+        // The previous process can have ended between a write and its sync.
+        file.sync().await?;
+        disk.sync_directory().await?;
+        let mut files = Self { disk, replica_id, segment_bytes, closed, current, file, length };
+        if length == 0 {
+            files.write_first_frame(contents.metadata).await?;
+        }
+        Ok((files, contents))
+    }
+
+    /// Durably appends encoded records, among which the highest appended index is `max_index`.
+    pub(super) async fn append(&mut self, payload: &[u8], max_index: u64) -> io::Result<()> {
+        self.current.max_index = self.current.max_index.max(max_index);
+        self.write(segment::encode_frame(self.current.number, self.length, payload)).await?;
+        if is_bug_planted("raft_log_skips_fsync") {
+            return Ok(());
+        }
+        self.file.sync().await
+    }
+
+    /// Closes a full segment and removes purged ones. `metadata` must be the durable metadata.
+    pub(super) async fn compact(&mut self, metadata: Metadata) -> io::Result<()> {
+        if self.length >= self.segment_bytes {
+            let next = SegmentInfo { number: self.current.number + 1, max_index: 0 };
+            self.file = self.disk.open(&segment::format_name(next.number)).await?;
+            self.closed.push_back(std::mem::replace(&mut self.current, next));
+            self.length = 0;
+            self.write_first_frame(metadata).await?;
+        }
+        while let Some(oldest) = self.closed.front()
+            && metadata.purged.is_some_and(|purged| oldest.max_index <= purged.index)
+        {
+            record_coverage("raft_log_segment_removed");
+            self.disk.remove(&segment::format_name(oldest.number)).await?;
+            // One at a time, so that a crash leaves no gap.
+            self.disk.sync_directory().await?;
+            self.closed.pop_front();
+        }
+        Ok(())
+    }
+
+    async fn write_first_frame(&mut self, metadata: Metadata) -> io::Result<()> {
+        let records = metadata.to_records();
+        self.write(segment::encode_first_frame(self.current.number, self.replica_id, &records))
+            .await?;
+        self.file.sync().await?;
+        self.disk.sync_directory().await
+    }
+
+    async fn write(&mut self, frame: Vec<u8>) -> io::Result<()> {
+        let offset = self.length;
+        self.length += frame.len() as u64;
+        self.file.write_at(offset, frame.into()).await
+    }
+}

@@ -1,0 +1,42 @@
+//! The interface of the replicated state.
+
+use sandplane_lifecycle::{LogIndex, Term};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// State that every replica derives from the same sequence of commands.
+///
+/// `Clone` must be O(1), for example with persistent maps: snapshots are written from a clone
+/// while commands continue to apply.
+pub trait StateMachine:
+    Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static
+{
+    /// A change of the state. Each proposal is applied at most once.
+    type Command: Serialize + DeserializeOwned + Send + 'static;
+    /// The result that the proposer receives.
+    type Output: Send + 'static;
+    /// The description of a change that every replica's [`OnApply`] callback receives.
+    type Effect: Send + 'static;
+
+    /// Applies the committed `command` deterministically. `index` rises with every call, and
+    /// `term` is the term of the leader that appended the command.
+    fn apply(
+        &mut self,
+        term: Term,
+        index: LogIndex,
+        command: Self::Command,
+    ) -> (Self::Output, Self::Effect);
+}
+
+/// A change of the local state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Applied<E> {
+    /// One command was applied, with this effect.
+    Entry(E),
+    /// The whole state was replaced.
+    Snapshot,
+}
+
+/// Called in log order after each change is visible to `Replica::read`. It may read the state, and
+/// must not block. It is not called for the state that `Replica::start` loads from the disk.
+pub type OnApply<E> = Box<dyn Fn(Applied<E>) + Send + Sync>;

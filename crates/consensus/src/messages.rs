@@ -1,0 +1,121 @@
+//! Messages between replicas. Each is safe to receive twice, out of order, or very late.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use openraft::raft::{
+    AppendEntriesRequest, StreamAppendResult, TransferLeaderRequest, TransferLeaderResponse,
+    VoteRequest, VoteResponse,
+};
+use sandplane_protocol::rpc::Rpc;
+use serde::{Deserialize, Serialize};
+
+use crate::types::{Operation, Position, Types, Vote};
+
+/// A request, with what its sender expects of the receiver.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Envelope<T> {
+    pub(crate) receiver_id: u64,
+    /// The id of the sender's Raft group, once it knows it.
+    pub(crate) group_id: Option<u64>,
+    pub(crate) request: T,
+}
+
+impl<T: Rpc> Rpc for Envelope<T> {
+    const PATH: &'static str = T::PATH;
+    type Reply = T::Reply;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QueryFloor {
+    pub(crate) nonce: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FloorReply {
+    pub(crate) nonce: u64,
+    pub(crate) term: u64,
+    /// `None` if the replica is empty.
+    pub(crate) last_position: Option<Position>,
+    pub(crate) group_id: Option<u64>,
+    pub(crate) members: BTreeSet<u64>,
+    /// The hash of the configured backup.
+    pub(crate) backup_hash: Option<[u8; 32]>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Append(pub(crate) AppendEntriesRequest<Types>);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RequestVote {
+    pub(crate) request: VoteRequest<Types>,
+    pub(crate) is_pre_vote: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TransferLeadership(pub(crate) TransferLeaderRequest<Types>);
+
+/// Asks the leader of `term` to commit `operations`. `origin` and `sequence` identify the batch.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Forward {
+    pub(crate) term: u64,
+    pub(crate) origin: u64,
+    pub(crate) sequence: u64,
+    pub(crate) operations: Vec<Operation>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum ForwardOutcome {
+    /// The batch is committed, and ends at this index.
+    Committed(u64),
+    /// No copy of the batch was or will be appended.
+    Refused,
+    /// The batch may be appended, but only in its term.
+    Unknown,
+}
+
+/// Asks the leader for a position that covers every command acknowledged before the request.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QueryReadPosition;
+
+/// Identifies a snapshot transfer. A later transfer has a greater id.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct TransferId {
+    pub(crate) term: u64,
+    pub(crate) sequence: u64,
+}
+
+/// A part of an encoded snapshot.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SendChunk {
+    pub(crate) transfer_id: TransferId,
+    pub(crate) offset: u64,
+    pub(crate) data: Bytes,
+}
+
+/// Installs the chunks of a transfer. The reply is the receiver's vote.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct InstallSnapshot {
+    pub(crate) transfer_id: TransferId,
+    pub(crate) vote: Vote,
+}
+
+macro_rules! define_routes {
+    ($($request:ty => $reply:ty, $name:literal;)*) => {$(
+        impl Rpc for $request {
+            const PATH: &'static str = concat!("/raft/v1/", $name);
+            type Reply = $reply;
+        }
+    )*};
+}
+
+define_routes! {
+    QueryFloor => FloorReply, "floor";
+    Append => StreamAppendResult<Types>, "append";
+    RequestVote => VoteResponse<Types>, "vote";
+    TransferLeadership => TransferLeaderResponse<Types>, "transfer-leadership";
+    Forward => ForwardOutcome, "forward";
+    QueryReadPosition => Position, "read-position";
+    SendChunk => (), "snapshot-chunk";
+    InstallSnapshot => Vote, "install-snapshot";
+}

@@ -1,0 +1,106 @@
+//! Leadership confirmations and read barriers. Concurrent calls share one quorum round.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use openraft::ReadPolicy;
+use sandplane_testpoint::is_bug_planted;
+use tokio::sync::{Notify, Semaphore};
+
+use crate::executor::Watched;
+use crate::messages::QueryReadPosition;
+use crate::node::Node;
+use crate::types::{Leader, Position};
+use crate::{ReplicaError, StateMachine};
+
+/// Runs a query on demand, one round at a time. A caller gets the result of a round that began
+/// after its call.
+#[derive(Default)]
+struct Rounds<T> {
+    started_count: AtomicU64,
+    demand: Notify,
+    /// The number and result of the last finished round.
+    finished: Watched<(u64, T)>,
+}
+
+impl<T: Clone> Rounds<T> {
+    async fn join(&self) -> T {
+        let is_stale_allowed = is_bug_planted("r10_joins_started_round");
+        let next = self.started_count.load(Ordering::SeqCst) + u64::from(!is_stale_allowed);
+        self.demand.notify_one();
+        self.finished.wait_for(|(round, result)| (*round >= next).then(|| result.clone())).await
+    }
+
+    async fn serve<F: Future<Output = T>>(&self, query: impl Fn() -> F) {
+        loop {
+            self.demand.notified().await;
+            let round = self.started_count.fetch_add(1, Ordering::SeqCst) + 1;
+            self.finished.set((round, query().await));
+        }
+    }
+}
+
+pub(crate) struct Reads {
+    /// Bounds the number of callers.
+    pub(crate) permits: Semaphore,
+    /// This replica's own quorum rounds. The result is `None` unless it is the leader.
+    confirmations: Rounds<Option<Position>>,
+    /// Queries to the leader, wherever it is. A round retries until it succeeds.
+    barriers: Rounds<Position>,
+}
+
+impl Reads {
+    pub(crate) fn new(capacity: usize) -> Self {
+        let (confirmations, barriers) = Default::default();
+        Self { permits: Semaphore::new(capacity), confirmations, barriers }
+    }
+}
+
+impl<M: StateMachine> Node<M> {
+    /// Confirms with a quorum that this replica leads. The result has the leader's term, and an
+    /// index that covers every command acknowledged before the call.
+    pub(crate) async fn confirm_read_position(&self) -> Result<Position, ReplicaError> {
+        if self.get_leader_term().is_none() {
+            return Err(ReplicaError::NotLeader);
+        }
+        self.reads.confirmations.join().await.ok_or(ReplicaError::NotLeader)
+    }
+
+    /// Waits until the local state includes every command acknowledged before the call.
+    pub(crate) async fn wait_for_read_position(&self) {
+        self.wait_until_applied(self.reads.barriers.join().await.index).await;
+    }
+
+    pub(crate) fn get_leader_term(&self) -> Option<u64> {
+        let leader = self.log.leader.get().filter(|leader| leader.id == self.config.id);
+        leader.map(|leader| leader.term)
+    }
+
+    pub(crate) async fn serve_reads(&self) {
+        let confirmations = self.reads.confirmations.serve(|| self.run_quorum_round());
+        let barriers = self.reads.barriers.serve(|| self.fetch_read_position());
+        futures::join!(confirmations, barriers);
+    }
+
+    async fn run_quorum_round(&self) -> Option<Position> {
+        let raft = self.get_raft().ok()?;
+        let (read_log_id, _) = raft.get_read_log_id(ReadPolicy::ReadIndex).await.ok()?;
+        Some((*read_log_id.log_id()).into())
+    }
+
+    async fn fetch_read_position(&self) -> Position {
+        let query = |leader: Leader| async move {
+            if leader.id == self.config.id {
+                return self.confirm_read_position().await.ok();
+            }
+            self.call(leader.id, QueryReadPosition, self.config.tuning.rpc_timeout).await.ok()
+        };
+        let mut backoff = self.create_backoff();
+        loop {
+            let leader = self.log.leader.wait_for(|leader| *leader).await;
+            if let Some(Some(position)) = self.run_while_leading(leader, query(leader)).await {
+                return position;
+            }
+            self.wait_before_retry(&mut backoff).await;
+        }
+    }
+}
