@@ -130,7 +130,7 @@ pub struct VmMachine {
     eviction: Option<Eviction>,
     upload: Option<Upload>,
     upload_count: u64,
-    /// Whether an earlier agent may have stored packs that no snapshot refers to yet.
+    /// Whether an interrupted upload may have stored packs that no snapshot refers to yet.
     may_have_unrecorded_packs: bool,
     is_parent_corrupt: bool,
     open_request_count: u32,
@@ -224,6 +224,7 @@ impl VmMachine {
             }
             Observation::UploadFailed { is_parent_corrupt } => {
                 self.upload = None;
+                self.may_have_unrecorded_packs = true;
                 self.is_parent_corrupt |= is_parent_corrupt;
             }
             Observation::WorkStopped => {

@@ -1,0 +1,209 @@
+//! A cluster state with two hosts, and shorthands for its commands.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use sandplane_lifecycle::*;
+
+pub(crate) const TERM: Term = Term(1);
+
+pub(crate) fn parse_name<T: std::str::FromStr<Err = InvalidName>>(name: &str) -> T {
+    name.parse().expect("the name is valid")
+}
+
+pub(crate) fn get_session_id() -> SessionId {
+    parse_name("s")
+}
+
+pub(crate) fn create_request(id: &str) -> NewSession {
+    NewSession {
+        id: parse_name(id),
+        template: None,
+        memory_bytes: None,
+        disk_bytes: None,
+        metadata: BTreeMap::new(),
+    }
+}
+
+pub(crate) struct Fixture {
+    pub(crate) state: ClusterState,
+    pub(crate) index: LogIndex,
+}
+
+impl Fixture {
+    /// Creates hosts `a` and `b`, each with room for two VMs.
+    pub(crate) fn new() -> Self {
+        let mut fixture = Self { state: ClusterState::default(), index: LogIndex(0) };
+        fixture.register_host("a");
+        fixture.register_host("b");
+        fixture
+    }
+
+    /// Returns a cluster in which session `s` is active on host `a` at epoch 1.
+    pub(crate) fn with_active_session() -> Self {
+        let mut fixture = Self::new();
+        fixture.commit(Command::CreateSession(create_request("s")));
+        fixture.report("a", VmEvent::Restored);
+        fixture
+    }
+
+    /// Like [`Self::with_active_session`], with one checkpoint saved.
+    pub(crate) fn with_saved_session() -> Self {
+        let mut fixture = Self::with_active_session();
+        fixture.report("a", fixture.create_stored_event("a", SnapshotPurpose::Checkpoint));
+        fixture
+    }
+
+    pub(crate) fn apply(&mut self, command: Command) -> Outcome {
+        self.index = self.index.next();
+        self.state.apply(TERM, self.index, command).0
+    }
+
+    pub(crate) fn commit(&mut self, command: Command) -> Accepted {
+        self.apply(command).expect("the command is accepted")
+    }
+
+    /// Asserts that `command` leaves the whole state unchanged, and returns its outcome.
+    pub(crate) fn assert_no_effect(&mut self, command: Command) -> Outcome {
+        let before = self.state.clone();
+        let outcome = self.apply(command);
+        assert_eq!(self.state, before);
+        outcome
+    }
+
+    pub(crate) fn create_registration(&self, host: &str) -> Command {
+        let host = parse_name(host);
+        Command::RegisterHost(Registration {
+            previous_incarnation: self
+                .state
+                .get_host(&host)
+                .map(Host::incarnation)
+                .unwrap_or_default(),
+            url: format!("http://{host}"),
+            host,
+            start_nonce: self.index.0,
+            capacity: Capacity { max_vms: 2, memory_bytes: 8 << 30, disk_bytes: 40 << 30 },
+            lease_duration: Timeouts::default().lease_duration,
+        })
+    }
+
+    pub(crate) fn register_host(&mut self, host: &str) {
+        self.commit(self.create_registration(host));
+    }
+
+    pub(crate) fn get_host(&self, host: &str) -> &Host {
+        self.state.get_host(&parse_name(host)).expect("the host exists")
+    }
+
+    pub(crate) fn get_session(&self) -> &Session {
+        self.state.get_record(&get_session_id()).expect("the session exists")
+    }
+
+    pub(crate) fn assert_state(&self, state: SessionState, epoch: u64) {
+        assert_eq!((self.get_session().state(), self.get_session().epoch()), (state, Epoch(epoch)));
+    }
+
+    /// Returns the assignment of the newest VM on `host`.
+    pub(crate) fn get_assignment(&self, host: &str) -> Arc<Assignment> {
+        self.get_host(host)
+            .get_assignment_update(LogIndex(0))
+            .assignments
+            .pop()
+            .expect("the host has a VM")
+    }
+
+    /// Returns the report of `event` under `host`'s current assignment.
+    pub(crate) fn create_report(&self, host: &str, event: VmEvent) -> Command {
+        let assignment = self.get_assignment(host);
+        let report = VmReport {
+            session: assignment.session.clone(),
+            vm: assignment.vm,
+            epoch: assignment.epoch,
+            event,
+        };
+        self.wrap_report(host, report)
+    }
+
+    pub(crate) fn wrap_report(&self, host: &str, report: VmReport) -> Command {
+        let incarnation = self.get_host(host).incarnation();
+        Command::Report {
+            host: parse_name(host),
+            incarnation,
+            unix_millis: 0,
+            reports: vec![report],
+        }
+    }
+
+    pub(crate) fn report(&mut self, host: &str, event: VmEvent) {
+        self.commit(self.create_report(host, event));
+    }
+
+    pub(crate) fn report_idle(&mut self, host: &str) {
+        self.report(host, VmEvent::Idle { resume_index: self.get_assignment(host).resume_index });
+    }
+
+    pub(crate) fn create_stored_event(&self, host: &str, purpose: SnapshotPurpose) -> VmEvent {
+        let assignment = self.get_assignment(host);
+        VmEvent::SnapshotStored(StoredSnapshot {
+            id: SnapshotId {
+                vm: assignment.vm,
+                incarnation: assignment.incarnation,
+                sequence: self.index.0,
+            },
+            manifest: ManifestDigest { length: 1, hash: [0; 32] },
+            parent: assignment.saved_id(),
+            is_full: assignment.is_rewrite_required,
+            checkpoint: assignment.pending_checkpoint,
+            purpose,
+        })
+    }
+
+    /// Returns the report that completes `host`'s current eviction.
+    pub(crate) fn create_completion(&self, host: &str) -> Command {
+        let Intent::Evict { attempt, .. } = self.get_assignment(host).intent else {
+            panic!("the VM is not evicting")
+        };
+        self.create_report(host, self.create_stored_event(host, SnapshotPurpose::Eviction(attempt)))
+    }
+
+    /// Evicts session `s` from `host`, and reports its VM destroyed.
+    pub(crate) fn evict_completely(&mut self, host: &str) {
+        self.commit(Command::Evict(get_session_id(), self.get_session().epoch()));
+        self.commit(self.create_completion(host));
+        self.report(host, VmEvent::Destroyed { was_found: true });
+    }
+
+    pub(crate) fn resume(&mut self) -> Outcome {
+        self.apply(Command::Resume(get_session_id(), ResumeOptions::default()))
+    }
+
+    pub(crate) fn get_lease_id(&self, host: &str) -> LeaseId {
+        let host = self.get_host(host);
+        LeaseId {
+            host: host.id().clone(),
+            incarnation: host.incarnation(),
+            generation: host.lease().generation,
+        }
+    }
+
+    pub(crate) fn degrade_lease(&mut self, host: &str, state: LeaseState) {
+        self.commit(Command::DegradeLease { lease: self.get_lease_id(host), term: TERM, state });
+    }
+
+    /// Renews `host`'s lease, and reports its VM present.
+    pub(crate) fn return_host(&mut self, host: &str) {
+        self.commit(Command::RenewLease(self.get_lease_id(host)));
+        self.report(host, VmEvent::Present);
+    }
+}
+
+pub(crate) fn create_rollback(epoch: u64) -> Command {
+    Command::Resume(
+        get_session_id(),
+        ResumeOptions { allow_rollback: true, epoch: Some(Epoch(epoch)), host: None },
+    )
+}
+
+pub(crate) fn create_restore_failure(is_corrupt: bool) -> VmEvent {
+    VmEvent::RestoreFailed(RestoreFailure { is_corrupt, message: "test failure".to_owned() })
+}

@@ -1,0 +1,202 @@
+//! Transitions that silent, restarted and drained hosts cause.
+
+use sandplane_lifecycle::SessionState::*;
+use sandplane_lifecycle::*;
+
+use crate::fixture::*;
+
+fn create_drain(generation: u64, is_draining: bool) -> Command {
+    Command::SetDraining { host: parse_name("a"), generation: Generation(generation), is_draining }
+}
+
+#[test]
+fn placement_respects_vm_slots_and_memory() {
+    let mut fixture = Fixture::new();
+    let oversized = NewSession { memory_bytes: Some(9 << 30), ..create_request("large") };
+    assert_eq!(
+        fixture.assert_no_effect(Command::CreateSession(oversized)),
+        Err(Refusal::NoCapacity)
+    );
+    for id in ["s", "t", "u", "v"] {
+        fixture.commit(Command::CreateSession(create_request(id)));
+    }
+    assert_eq!((fixture.get_host("a").vm_count(), fixture.get_host("b").vm_count()), (2, 2));
+    assert_eq!(
+        fixture.assert_no_effect(Command::CreateSession(create_request("w"))),
+        Err(Refusal::NoCapacity)
+    );
+}
+
+#[test]
+fn suspect_host_keeps_its_bindings_and_loses_its_restores() {
+    let mut fixture = Fixture::with_active_session();
+    let assignment = fixture.get_assignment("a");
+    fixture.degrade_lease("a", LeaseState::Suspect);
+    fixture.assert_state(Active, 1);
+    assert_eq!(fixture.get_assignment("a"), assignment);
+
+    let mut fixture = Fixture::new();
+    fixture.commit(Command::CreateSession(create_request("s")));
+    fixture.degrade_lease("a", LeaseState::Suspect);
+    fixture.assert_state(Resuming, 2);
+    assert_eq!(fixture.get_assignment("b").intent, Intent::Restore);
+}
+
+#[test]
+fn silence_retires_no_vm_and_a_returning_host_loses_nothing() {
+    for (mut fixture, lost_state) in
+        [(Fixture::with_saved_session(), Idle), (Fixture::with_active_session(), Dead)]
+    {
+        fixture.degrade_lease("a", LeaseState::Expired);
+        fixture.assert_state(Unreachable, 1);
+        assert_eq!(fixture.resume(), Err(Refusal::RollbackRequired(Epoch(1))));
+        fixture.degrade_lease("a", LeaseState::Lost);
+        fixture.assert_state(lost_state, 1);
+        assert_eq!(fixture.get_assignment("a").intent, Intent::Hold);
+        fixture.assert_no_effect(fixture.create_report("a", VmEvent::Present)).unwrap();
+
+        fixture.return_host("a");
+        fixture.assert_state(Active, 2);
+        assert_eq!(
+            (fixture.get_assignment("a").vm, fixture.get_session().rollback_count()),
+            (VmId(1), 0)
+        );
+    }
+}
+
+#[test]
+fn returning_host_continues_an_eviction_under_a_new_attempt() {
+    let mut fixture = Fixture::with_active_session();
+    fixture.commit(Command::Evict(get_session_id(), Epoch(1)));
+    fixture.degrade_lease("a", LeaseState::Expired);
+    fixture.return_host("a");
+    fixture.assert_state(Evicting, 2);
+    assert_eq!(
+        fixture.get_assignment("a").intent,
+        Intent::Evict { attempt: Attempt(2), is_forced: true }
+    );
+}
+
+#[test]
+fn rollback_keeps_the_old_vm_until_its_replacement_is_active() {
+    let mut fixture = Fixture::with_saved_session();
+    fixture.degrade_lease("a", LeaseState::Expired);
+    fixture.commit(create_rollback(1));
+    fixture.report("b", create_restore_failure(false));
+    fixture.assert_state(Unreachable, 3);
+    fixture.report("b", VmEvent::Destroyed { was_found: true });
+
+    fixture.commit(create_rollback(3));
+    fixture.return_host("a");
+    assert_eq!(fixture.get_assignment("a").intent, Intent::Hold);
+    fixture.report("b", VmEvent::Restored);
+    fixture.assert_state(Active, 4);
+    assert_eq!(fixture.get_assignment("a").intent, Intent::Retire);
+}
+
+#[test]
+fn returning_vm_rewrites_a_corrupt_snapshot() {
+    let mut fixture = Fixture::with_saved_session();
+    let incremental = fixture.create_stored_event("a", SnapshotPurpose::Checkpoint);
+    fixture.degrade_lease("a", LeaseState::Expired);
+    fixture.commit(create_rollback(1));
+    fixture.report("b", create_restore_failure(true));
+    fixture.assert_state(Unreachable, 3);
+    fixture.return_host("a");
+    fixture.assert_no_effect(fixture.create_report("a", incremental)).unwrap();
+    fixture.report("a", fixture.create_stored_event("a", SnapshotPurpose::Checkpoint));
+    assert!(!fixture.get_session().saved().unwrap().is_corrupt);
+}
+
+#[test]
+fn vm_follows_the_lease_of_the_incarnation_that_last_reported_it() {
+    let mut fixture = Fixture::with_active_session();
+    let old_expiry = Command::DegradeLease {
+        lease: fixture.get_lease_id("a"),
+        term: TERM,
+        state: LeaseState::Expired,
+    };
+    let old_report = fixture.create_report("a", VmEvent::Exited);
+    let registration = fixture.create_registration("a");
+    fixture.commit(registration.clone());
+    fixture.assert_no_effect(registration.clone()).unwrap();
+    fixture.assert_no_effect(old_report).unwrap_err();
+
+    let mut unreported = Fixture { state: fixture.state.clone(), index: fixture.index };
+    unreported.commit(old_expiry.clone());
+    unreported.assert_state(Unreachable, 1);
+    assert_eq!(unreported.get_host("a").state(), HostState::Ready);
+
+    fixture.report("a", VmEvent::Present);
+    fixture.assert_no_effect(old_expiry).unwrap_err();
+    fixture.assert_state(Active, 1);
+    fixture.register_host("a");
+    fixture.assert_no_effect(registration).unwrap_err();
+}
+
+#[test]
+fn absence_from_a_new_disk_does_not_confirm_a_delete() {
+    let mut fixture = Fixture::with_active_session();
+    let lease = fixture.get_lease_id("a");
+    fixture.register_host("a");
+    fixture.commit(Command::Delete(get_session_id(), None));
+    fixture.report("a", VmEvent::Destroyed { was_found: false });
+    assert!(fixture.get_session().has_answering_retired_vm());
+    fixture.commit(Command::DegradeLease { lease, term: TERM, state: LeaseState::Expired });
+    assert!(!fixture.get_session().has_answering_retired_vm());
+    assert_eq!(fixture.get_host("a").vm_count(), 0);
+}
+
+#[test]
+fn drain_ends_although_the_user_returns() {
+    let mut fixture = Fixture::with_active_session();
+    fixture.commit(create_drain(0, true));
+    assert_eq!(fixture.resume(), Err(Refusal::AwaitingDrain));
+    fixture.commit(fixture.create_completion("a"));
+    assert_eq!(fixture.get_host("a").state(), HostState::Draining);
+    fixture.report("a", VmEvent::Destroyed { was_found: true });
+    assert_eq!(fixture.get_host("a").state(), HostState::Drained);
+    fixture.resume().unwrap();
+    assert_eq!(fixture.get_session().host(), Some(&parse_name("b")));
+
+    fixture.commit(create_drain(1, false));
+    fixture.assert_no_effect(create_drain(0, true)).unwrap_err();
+    assert_eq!(fixture.get_host("a").state(), HostState::Ready);
+}
+
+#[test]
+fn only_a_silent_host_can_be_confirmed_lost() {
+    let mut fixture = Fixture::with_saved_session();
+    let confirmation = Command::ConfirmLost(parse_name("a"), Incarnation(1));
+    assert_eq!(
+        fixture.assert_no_effect(confirmation.clone()),
+        Err(Refusal::HostAlive(parse_name("a")))
+    );
+    fixture.degrade_lease("a", LeaseState::Suspect);
+    fixture.commit(confirmation);
+    fixture.assert_state(Idle, 1);
+    assert!(fixture.get_session().is_rollback_required());
+}
+
+#[test]
+fn unassigned_vm_is_retired_only_if_the_record_proves_it() {
+    let mut fixture = Fixture::with_active_session();
+    let create_report = |fixture: &Fixture, vm| {
+        let report = VmReport {
+            session: get_session_id(),
+            vm: VmId(vm),
+            epoch: Epoch(vm),
+            event: VmEvent::Unassigned,
+        };
+        fixture.wrap_report("b", report)
+    };
+    fixture.assert_no_effect(create_report(&fixture, 1)).unwrap();
+    fixture.evict_completely("a");
+    fixture.commit(create_report(&fixture, 1));
+    assert_eq!(fixture.get_assignment("b").intent, Intent::Retire);
+
+    fixture.commit(create_report(&fixture, 9));
+    assert_eq!((fixture.state.epoch_alarm_count(), fixture.get_host("b").vm_count()), (1, 1));
+    assert_eq!(fixture.resume(), Err(Refusal::EpochAlarm));
+    assert_eq!(fixture.get_session().retention(), None);
+}

@@ -1,0 +1,9 @@
+//! Tests of the pure state machines. The simulator tests them together, under faults.
+
+mod fixture;
+mod hosts;
+mod leases;
+mod names;
+mod retention;
+mod sessions;
+mod vm;

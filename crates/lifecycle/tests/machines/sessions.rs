@@ -1,0 +1,235 @@
+//! Transitions that clients and healthy hosts cause.
+
+use sandplane_lifecycle::SessionState::*;
+use sandplane_lifecycle::*;
+
+use crate::fixture::*;
+
+#[test]
+fn session_is_evicted_and_resumed_on_a_pinned_host() {
+    let mut fixture = Fixture::new();
+    fixture.commit(Command::CreateSession(create_request("s")));
+    fixture.assert_state(Resuming, 1);
+    fixture.report("a", VmEvent::Restored);
+    fixture.assert_state(Active, 1);
+    assert!(!fixture.get_session().is_binding_confirmed());
+    fixture.report("a", VmEvent::Serving);
+    assert!(fixture.get_session().is_binding_confirmed());
+
+    fixture.report_idle("a");
+    fixture.assert_state(Evicting, 1);
+    fixture.commit(fixture.create_completion("a"));
+    fixture.assert_state(Idle, 1);
+    assert_eq!(fixture.get_assignment("a").intent, Intent::Retire);
+
+    let options = ResumeOptions { host: Some(parse_name("b")), ..ResumeOptions::default() };
+    fixture.commit(Command::Resume(get_session_id(), options));
+    fixture.assert_state(Resuming, 2);
+    let assignment = fixture.get_assignment("b");
+    assert_eq!(
+        (assignment.intent, assignment.saved_id()),
+        (Intent::Restore, fixture.get_session().saved_id())
+    );
+}
+
+#[test]
+fn create_is_idempotent_and_rejects_other_parameters() {
+    let mut fixture = Fixture::with_active_session();
+    fixture.evict_completely("a");
+    assert!(!fixture.assert_no_effect(Command::CreateSession(create_request("s"))).unwrap().is_new);
+    let resized = NewSession { memory_bytes: Some(4096), ..create_request("s") };
+    assert_eq!(
+        fixture.assert_no_effect(Command::CreateSession(resized)),
+        Err(Refusal::SessionExists(get_session_id()))
+    );
+    for memory_bytes in [0, 4097, u64::MAX] {
+        let request = NewSession { memory_bytes: Some(memory_bytes), ..create_request("t") };
+        assert!(matches!(
+            fixture.assert_no_effect(Command::CreateSession(request)),
+            Err(Refusal::InvalidSize(_))
+        ));
+    }
+}
+
+#[test]
+fn failed_create_moves_to_another_host_and_leaves_only_its_epoch() {
+    let mut fixture = Fixture::new();
+    fixture.commit(Command::CreateSession(create_request("s")));
+    let late_success = fixture.create_report("a", VmEvent::Restored);
+    fixture.report("a", create_restore_failure(false));
+    fixture.assert_state(Resuming, 2);
+    assert_eq!(fixture.get_assignment("a").intent, Intent::Retire);
+    fixture.assert_no_effect(late_success).unwrap();
+
+    fixture.report("b", create_restore_failure(false));
+    assert!(fixture.state.get_session(&get_session_id()).is_none());
+    assert_eq!(fixture.state.list_sessions(None, None, None).count(), 0);
+    assert!(fixture.commit(Command::CreateSession(create_request("s"))).is_new);
+    fixture.assert_state(Resuming, 4);
+}
+
+#[test]
+fn return_during_upload_keeps_the_vm_and_voids_the_completion() {
+    let mut fixture = Fixture::with_active_session();
+    fixture.report_idle("a");
+    let completion = fixture.create_completion("a");
+    fixture.resume().unwrap();
+    fixture.assert_state(Active, 2);
+    assert_eq!(fixture.get_assignment("a").vm, VmId(1));
+    fixture.assert_no_effect(completion).unwrap();
+
+    fixture.report("a", fixture.create_stored_event("a", SnapshotPurpose::Checkpoint));
+    fixture.assert_state(Active, 2);
+    assert!(fixture.get_session().saved().is_some());
+}
+
+#[test]
+fn completion_and_refusal_count_only_for_their_attempt() {
+    let mut fixture = Fixture::with_active_session();
+    fixture.report_idle("a");
+    let (completion, refusal) = (
+        fixture.create_completion("a"),
+        fixture.create_report("a", VmEvent::EvictionRefused(Attempt(1))),
+    );
+    fixture.commit(refusal.clone());
+    fixture.assert_state(Active, 1);
+    fixture.report_idle("a");
+    fixture.assert_no_effect(completion).unwrap();
+    fixture.assert_no_effect(refusal).unwrap();
+
+    fixture.commit(Command::Evict(get_session_id(), Epoch(1)));
+    assert_eq!(
+        fixture.get_assignment("a").intent,
+        Intent::Evict { attempt: Attempt(3), is_forced: true }
+    );
+    fixture.assert_no_effect(Command::Evict(get_session_id(), Epoch(1))).unwrap();
+    fixture
+        .assert_no_effect(fixture.create_report("a", VmEvent::EvictionRefused(Attempt(3))))
+        .unwrap();
+}
+
+#[test]
+fn resume_voids_an_earlier_idle_report() {
+    let mut fixture = Fixture::with_active_session();
+    let idle = fixture.create_report(
+        "a",
+        VmEvent::Idle { resume_index: fixture.get_assignment("a").resume_index },
+    );
+    fixture.resume().unwrap();
+    fixture.assert_no_effect(idle).unwrap();
+}
+
+#[test]
+fn every_action_with_an_old_epoch_is_rejected() {
+    let mut fixture = Fixture::with_active_session();
+    fixture.evict_completely("a");
+    fixture.resume().unwrap();
+    fixture.report("a", VmEvent::Restored);
+    let (id, epoch) = (get_session_id(), Epoch(1));
+    for command in [
+        Command::Evict(id.clone(), epoch),
+        Command::Checkpoint(id.clone(), epoch),
+        Command::Delete(id.clone(), Some(epoch)),
+        Command::Resume(
+            id.clone(),
+            ResumeOptions { epoch: Some(epoch), ..ResumeOptions::default() },
+        ),
+        create_rollback(1),
+        Command::ApproveCollection { session: id, epoch, saved: fixture.get_session().saved_id() },
+    ] {
+        assert_eq!(
+            fixture.assert_no_effect(command),
+            Err(Refusal::StaleEpoch { expected: epoch, current: Epoch(2) })
+        );
+    }
+}
+
+#[test]
+fn snapshot_is_recorded_only_on_top_of_the_saved_one() {
+    let mut fixture = Fixture::with_active_session();
+    let older =
+        fixture.create_report("a", fixture.create_stored_event("a", SnapshotPurpose::Checkpoint));
+    fixture.resume().unwrap();
+    let newer =
+        fixture.create_report("a", fixture.create_stored_event("a", SnapshotPurpose::Checkpoint));
+    fixture.commit(newer.clone());
+    fixture.assert_no_effect(newer).unwrap();
+    fixture.assert_no_effect(older).unwrap();
+}
+
+#[test]
+fn checkpoint_is_covered_only_by_a_later_capture() {
+    let mut fixture = Fixture::with_active_session();
+    let earlier_capture = fixture.create_stored_event("a", SnapshotPurpose::Checkpoint);
+    let index = fixture.commit(Command::Checkpoint(get_session_id(), Epoch(1))).index;
+    fixture.report("a", earlier_capture);
+    assert!(fixture.get_session().saved().unwrap().covered_index < index);
+    fixture.report("a", fixture.create_stored_event("a", SnapshotPurpose::Checkpoint));
+    assert_eq!(fixture.get_session().saved().unwrap().covered_index, index);
+    assert_eq!(fixture.get_assignment("a").pending_checkpoint, None);
+}
+
+#[test]
+fn exit_needs_a_rollback_or_kills_an_unsaved_session() {
+    let mut unsaved = Fixture::with_active_session();
+    unsaved.report("a", VmEvent::Exited);
+    assert_eq!(unsaved.get_session().dead_reason(), Some(DeadReason::VmExited));
+
+    let mut fixture = Fixture::with_saved_session();
+    fixture.report("a", VmEvent::Exited);
+    fixture.assert_state(Idle, 1);
+    assert_eq!(fixture.resume(), Err(Refusal::RollbackRequired(Epoch(1))));
+    fixture.commit(create_rollback(1));
+    fixture.assert_no_effect(create_rollback(1)).unwrap();
+    fixture.report("b", VmEvent::Restored);
+    assert_eq!(fixture.get_session().rollback_count(), 1);
+
+    fixture.report("b", VmEvent::Exited);
+    assert_eq!(
+        fixture.assert_no_effect(create_rollback(1)),
+        Err(Refusal::RollbackRequired(Epoch(2)))
+    );
+}
+
+#[test]
+fn corrupt_snapshot_kills_an_idle_session_and_keeps_its_objects() {
+    let mut fixture = Fixture::with_active_session();
+    fixture.evict_completely("a");
+    fixture.resume().unwrap();
+    fixture.report("a", create_restore_failure(true));
+    assert_eq!(fixture.resume(), Err(Refusal::Dead(DeadReason::SnapshotCorrupt)));
+    assert_eq!(fixture.get_session().retention(), None);
+}
+
+#[test]
+fn delete_is_permanent_and_repeatable() {
+    let mut fixture = Fixture::with_active_session();
+    let delete = Command::Delete(get_session_id(), Some(Epoch(1)));
+    fixture.commit(delete.clone());
+    fixture.assert_state(Dead, 2);
+    assert!(fixture.get_session().has_answering_retired_vm());
+    fixture.report("a", VmEvent::Destroyed { was_found: true });
+    assert!(!fixture.get_session().has_answering_retired_vm());
+    fixture.assert_no_effect(delete).unwrap();
+    let create = Command::CreateSession(create_request("s"));
+    assert_eq!(fixture.assert_no_effect(create), Err(Refusal::Dead(DeadReason::Deleted)));
+}
+
+#[test]
+fn listing_filters_and_continues_after_a_cursor() {
+    let mut fixture = Fixture::with_active_session();
+    for id in ["t", "u"] {
+        fixture.commit(Command::CreateSession(create_request(id)));
+    }
+    let list_ids = |state, host: Option<&str>, cursor: Option<&str>| {
+        let (host, cursor) = (host.map(parse_name), cursor.map(parse_name));
+        let sessions = fixture.state.list_sessions(state, host.as_ref(), cursor.as_ref());
+        sessions.map(|session| session.id().to_string()).collect::<String>()
+    };
+    assert_eq!(list_ids(None, None, None), "stu");
+    assert_eq!(list_ids(None, None, Some("s")), "tu");
+    assert_eq!(list_ids(Some(Resuming), None, Some("t")), "u");
+    assert_eq!(list_ids(None, Some("a"), None), "su");
+    assert_eq!(list_ids(None, Some("a"), Some("s")), "u");
+    assert_eq!(list_ids(Some(Active), Some("a"), None), "s");
+}

@@ -1,0 +1,213 @@
+//! The host's VM state machine, driven by the coordinator's real assignments.
+
+use std::time::Duration;
+
+use sandplane_lifecycle::*;
+
+use crate::fixture::*;
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const GRACE_PERIOD: Duration = Duration::from_secs(5);
+const LEASE_DURATION: Duration = Duration::from_secs(120);
+const MANIFEST: ManifestDigest = ManifestDigest { length: 1, hash: [1; 32] };
+
+/// Host `a`'s machine for VM 1 of session `s`.
+struct Agent {
+    cluster: Fixture,
+    machine: VmMachine,
+    view: HostView,
+}
+
+impl Agent {
+    fn start(cluster: Fixture, was_found: bool) -> Self {
+        let now = Instant::default();
+        let mut lease = HostLease::default();
+        lease.extend(now, now, LEASE_DURATION);
+        let incarnation = cluster.get_host("a").incarnation();
+        let view = HostView {
+            now,
+            incarnation,
+            lease,
+            idle_timeout: IDLE_TIMEOUT,
+            eviction_grace_period: GRACE_PERIOD,
+        };
+        let key = VmKey { cluster: parse_name("c"), session: get_session_id(), vm: VmId(1) };
+        let mut agent = Self { cluster, machine: VmMachine::new(key, was_found, now), view };
+        agent.receive_assignment();
+        agent
+    }
+
+    fn with_running_vm() -> Self {
+        let mut cluster = Fixture::new();
+        cluster.commit(Command::CreateSession(create_request("s")));
+        let mut agent = Self::start(cluster, false);
+        assert!(matches!(agent.next_action(), Action::Restore(_)));
+        agent.observe(Observation::Restored);
+        assert_eq!(agent.next_action(), Action::Wait(None), "the VM ran before it was activated");
+        assert_eq!(agent.admit_request(1), Err(AdmissionError::NotServing));
+        agent.send_report();
+        agent.perform(Action::Run(LeasePeriod(1)), Observation::Running(LeasePeriod(1)));
+        agent.send_report();
+        assert!(agent.cluster.get_session().is_binding_confirmed());
+        agent
+    }
+
+    fn with_upload_in_flight() -> Self {
+        let mut agent = Self::with_running_vm();
+        agent.commit(Command::Evict(get_session_id(), Epoch(1)));
+        agent.perform(Action::Freeze, Observation::Frozen);
+        assert!(matches!(agent.next_action(), Action::Upload(_)));
+        agent
+    }
+
+    fn receive_assignment(&mut self) {
+        self.machine.assign(self.cluster.get_assignment("a"), self.view.now);
+    }
+
+    fn commit(&mut self, command: Command) {
+        self.cluster.commit(command);
+        self.receive_assignment();
+    }
+
+    fn send_report(&mut self) {
+        let report = self.machine.get_pending_report(&self.view).expect("a report is pending");
+        self.commit(self.cluster.wrap_report("a", report));
+    }
+
+    fn next_action(&mut self) -> Action {
+        self.machine.next_action(&self.view)
+    }
+
+    fn observe(&mut self, observation: Observation) {
+        self.machine.observe(observation, self.view.now);
+    }
+
+    fn perform(&mut self, expected: Action, observation: Observation) {
+        assert_eq!(self.next_action(), expected);
+        self.observe(observation);
+    }
+
+    fn admit_request(&mut self, epoch: u64) -> Result<RequestTicket, AdmissionError> {
+        self.machine.admit_request(Epoch(epoch), &self.view)
+    }
+
+    fn advance_time(&mut self, duration: Duration) {
+        self.view.now = self.view.now + duration;
+    }
+}
+
+#[test]
+fn vm_is_destroyed_only_after_its_final_snapshot_is_recorded() {
+    let mut agent = Agent::with_upload_in_flight();
+    agent.advance_time(LEASE_DURATION * 100);
+    assert_eq!(agent.next_action(), Action::Wait(None));
+    agent.observe(Observation::Uploaded(MANIFEST));
+    assert_eq!(agent.next_action(), Action::Wait(None));
+    agent.send_report();
+    assert!(matches!(agent.next_action(), Action::Destroy(_)));
+}
+
+#[test]
+fn delete_stops_the_upload_before_the_destroy() {
+    let mut agent = Agent::with_upload_in_flight();
+    agent.commit(Command::Delete(get_session_id(), None));
+    agent.perform(Action::StopWork, Observation::WorkStopped);
+    assert!(matches!(agent.next_action(), Action::Destroy(_)));
+}
+
+#[test]
+fn return_runs_the_vm_at_once_and_records_its_upload_as_a_checkpoint() {
+    let mut agent = Agent::with_upload_in_flight();
+    agent.commit(Command::Resume(get_session_id(), ResumeOptions::default()));
+    agent.perform(Action::Run(LeasePeriod(1)), Observation::Running(LeasePeriod(1)));
+    assert!(matches!(agent.admit_request(1), Err(AdmissionError::StaleEpoch { .. })));
+    let ticket = agent.admit_request(2).unwrap();
+    agent.machine.finish_request(&ticket, agent.view.now);
+
+    // The capture lacks that request's writes, so it must not complete a later eviction.
+    agent.commit(Command::Evict(get_session_id(), Epoch(2)));
+    agent.perform(Action::Freeze, Observation::Frozen);
+    agent.observe(Observation::Uploaded(MANIFEST));
+    agent.send_report();
+    agent.cluster.assert_state(SessionState::Evicting, 2);
+    assert!(matches!(agent.next_action(), Action::Upload(plan) if plan.assignment.saved.is_some()));
+}
+
+#[test]
+fn idle_eviction_is_refused_if_the_vm_was_used_since() {
+    let mut agent = Agent::with_running_vm();
+    let ticket = agent.admit_request(1).unwrap();
+    agent.advance_time(IDLE_TIMEOUT);
+    assert_eq!(agent.machine.get_pending_report(&agent.view), None, "an open request is activity");
+    agent.machine.finish_request(&ticket, agent.view.now);
+    agent.advance_time(IDLE_TIMEOUT);
+    agent.send_report();
+    agent.cluster.assert_state(SessionState::Evicting, 1);
+
+    agent.admit_request(1).unwrap();
+    assert_eq!(agent.next_action(), Action::Wait(None));
+    agent.send_report();
+    agent.cluster.assert_state(SessionState::Active, 1);
+}
+
+#[test]
+fn forced_eviction_gives_open_requests_a_grace_period() {
+    let mut agent = Agent::with_running_vm();
+    let ticket = agent.admit_request(1).unwrap();
+    agent.commit(Command::Evict(get_session_id(), Epoch(1)));
+    assert_eq!(agent.next_action(), Action::Wait(Some(agent.view.now + GRACE_PERIOD)));
+    assert_eq!(agent.admit_request(1), Err(AdmissionError::NotServing));
+    assert!(agent.machine.may_respond(&ticket, &agent.view));
+    agent.advance_time(GRACE_PERIOD);
+    assert_eq!(agent.next_action(), Action::Freeze);
+    assert!(!agent.machine.may_respond(&ticket, &agent.view));
+}
+
+#[test]
+fn expired_lease_blocks_responses_and_a_new_grant_does_not_start_a_held_vm() {
+    let mut agent = Agent::with_running_vm();
+    let ticket = agent.admit_request(1).unwrap();
+    agent.advance_time(LEASE_DURATION);
+    assert!(!agent.machine.may_respond(&ticket, &agent.view));
+
+    agent.cluster.degrade_lease("a", LeaseState::Expired);
+    agent.commit(Command::RenewLease(agent.cluster.get_lease_id("a")));
+    agent.view.lease.extend(agent.view.now, agent.view.now, LEASE_DURATION);
+    assert_eq!(agent.admit_request(1), Err(AdmissionError::NotServing));
+    agent.perform(Action::Freeze, Observation::Frozen);
+    agent.send_report();
+    assert_eq!(agent.next_action(), Action::Run(LeasePeriod(2)));
+}
+
+#[test]
+fn upload_that_outlives_its_vm_is_recorded_as_final() {
+    let mut agent = Agent::with_upload_in_flight();
+    agent.observe(Observation::Exited);
+    assert_eq!(agent.machine.get_pending_report(&agent.view), None);
+    agent.observe(Observation::Uploaded(MANIFEST));
+    agent.send_report();
+    agent.cluster.assert_state(SessionState::Idle, 1);
+    assert!(!agent.cluster.get_session().is_rollback_required());
+}
+
+#[test]
+fn restarted_agent_neither_restores_nor_gives_up_a_vm_that_it_cannot_find() {
+    let mut cluster = Fixture::with_saved_session();
+    cluster.register_host("a");
+    let mut agent = Agent::start(cluster, false);
+    agent.perform(Action::Find, Observation::NotFound);
+    assert_eq!(agent.next_action(), Action::Wait(None));
+    assert_eq!(agent.machine.get_pending_report(&agent.view), None);
+}
+
+#[test]
+fn restarted_agent_continues_an_interrupted_eviction() {
+    let mut cluster = Fixture::with_active_session();
+    cluster.report_idle("a");
+    cluster.register_host("a");
+    let mut agent = Agent::start(cluster, true);
+    agent.perform(Action::Find, Observation::Found { is_frozen: true });
+    agent.perform(Action::Freeze, Observation::Frozen);
+    agent.send_report();
+    assert!(matches!(agent.next_action(), Action::Upload(plan) if plan.reuse_stored_packs));
+}
