@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use sandplane_lifecycle::{
     ClusterId, DeadReason, Epoch, Generation, HostId, HostState, Incarnation, SessionId,
-    SessionState, TemplateName,
+    SessionState, SnapshotOrigin, SnapshotRef, TemplateName, VmSize,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -219,6 +219,21 @@ pub struct Template {
     pub manifest_length: u64,
     /// BLAKE3 hash of the manifest in hexadecimal.
     pub manifest_hash: String,
+}
+
+impl Template {
+    /// Describes an uploaded image. Returns `None` if `snapshot` belongs to a session.
+    pub fn from_snapshot(snapshot: &SnapshotRef, size: VmSize) -> Option<Self> {
+        let SnapshotOrigin::Template { name, upload_id } = &snapshot.origin else { return None };
+        Some(Self {
+            name: name.clone(),
+            memory_bytes: size.memory_bytes,
+            disk_bytes: size.disk_bytes,
+            upload_id: *upload_id,
+            manifest_length: snapshot.manifest.length,
+            manifest_hash: hex::encode(snapshot.manifest.hash),
+        })
+    }
 }
 
 /// Response of `GET /v1/templates`.

@@ -28,8 +28,8 @@ pub struct HostIdentity {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Fenced {
     /// The coordinators belong to another cluster.
-    #[error("the coordinators now belong to cluster {0}")]
-    OtherCluster(ClusterId),
+    #[error("the coordinators now belong to another cluster")]
+    OtherCluster,
     /// The host's current incarnation is another one.
     #[error("another agent has registered with the same host id")]
     OtherIncarnation,

@@ -1,7 +1,9 @@
 //! Rewriting guest requests and responses for the next hop.
 
 use http::{HeaderMap, HeaderName, Uri, header};
+use sandplane_lifecycle::SessionId;
 use sandplane_runtime::{Request, Response};
+use serde::Deserialize;
 
 use crate::{ApiError, ErrorCode};
 
@@ -14,6 +16,13 @@ const HOP_BY_HOP_HEADERS: [HeaderName; 6] = [
     header::TRANSFER_ENCODING,
     header::UPGRADE,
 ];
+
+/// The path parameters of a guest route. The guest's own path is never decoded.
+#[derive(Debug, Deserialize)]
+pub struct GuestPath {
+    /// The session.
+    pub id: SessionId,
+}
 
 fn remove_hop_by_hop_headers(headers: &mut HeaderMap) {
     for name in HOP_BY_HOP_HEADERS {

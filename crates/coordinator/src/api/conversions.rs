@@ -1,0 +1,94 @@
+//! Converting the replicated state and its refusals to API types.
+
+use sandplane_lifecycle::{
+    ClusterState, DeadReason, Host, Refusal, Session, SessionId, SessionState,
+};
+use sandplane_protocol::node::GUEST_PATH_PREFIX;
+use sandplane_protocol::{ApiError, ErrorCode, api};
+
+use crate::node::Node;
+
+pub(super) fn to_api_error(refusal: Refusal) -> ApiError {
+    let code = match refusal {
+        Refusal::UnknownSession(_) | Refusal::UnknownHost(_) | Refusal::UnknownTemplate(_) => {
+            ErrorCode::NotFound
+        }
+        Refusal::SessionExists(_) | Refusal::TemplateExists(_) => ErrorCode::AlreadyExists,
+        Refusal::InvalidSize(_) => ErrorCode::InvalidRequest,
+        Refusal::StaleEpoch { .. }
+        | Refusal::StaleGeneration { .. }
+        | Refusal::StaleIncarnation { .. }
+        | Refusal::StaleObservation => ErrorCode::StaleEpoch,
+        Refusal::RollbackRequired(_) => ErrorCode::RollbackRequired,
+        Refusal::NothingSaved
+        | Refusal::InvalidState(_)
+        | Refusal::EpochAlarm
+        | Refusal::HostAlive(_) => ErrorCode::InvalidState,
+        Refusal::Dead(_) => ErrorCode::SessionDead,
+        Refusal::NoCapacity => ErrorCode::NoCapacity,
+        Refusal::AwaitingDrain => ErrorCode::Unavailable,
+    };
+    code.with_message(refusal)
+}
+
+/// Returns the error for a dead session, which names the corrupt object if there is one.
+pub(super) fn describe_death(session: &Session) -> Option<ApiError> {
+    let reason = session.dead_reason()?;
+    let refusal = Refusal::Dead(reason);
+    Some(match session.start_failure().filter(|_| reason == DeadReason::SnapshotCorrupt) {
+        Some(failure) => {
+            ErrorCode::SessionDead.with_message(format_args!("{refusal} ({})", failure.message))
+        }
+        None => to_api_error(refusal),
+    })
+}
+
+pub(super) fn read_session(
+    node: &Node,
+    state: &ClusterState,
+    id: &SessionId,
+) -> Result<api::Session, ApiError> {
+    Ok(to_api_session(node, state, state.require_session(id).map_err(to_api_error)?))
+}
+
+pub(super) fn to_api_session(node: &Node, state: &ClusterState, session: &Session) -> api::Session {
+    let spec = session.spec();
+    api::Session {
+        id: session.id().clone(),
+        state: session.state(),
+        epoch: session.epoch(),
+        binding: create_binding(node, state, session),
+        saved_snapshot: session.saved().map(|saved| api::SavedSnapshot {
+            id: saved.id.to_string(),
+            saved_at: jiff::Timestamp::from_millisecond(saved.unix_millis).unwrap_or_default(),
+        }),
+        rollback_required: session.is_rollback_required(),
+        rollback_count: session.rollback_count(),
+        dead_reason: session.dead_reason(),
+        host: session.host().cloned(),
+        template: spec.template.as_ref().map(|template| template.name.clone()),
+        memory_bytes: spec.size.memory_bytes,
+        disk_bytes: spec.size.disk_bytes,
+        metadata: spec.metadata.clone(),
+    }
+}
+
+fn create_binding(node: &Node, state: &ClusterState, session: &Session) -> Option<api::Binding> {
+    let host =
+        state.get_host(session.host().filter(|_| session.state() == SessionState::Active)?)?;
+    Some(api::Binding {
+        host: host.id().clone(),
+        url: format!("{}{GUEST_PATH_PREFIX}/{}", host.url(), session.id()),
+        token: node.binding_key.issue_token(state.id()?, session.id(), session.epoch()),
+    })
+}
+
+pub(super) fn to_api_host(host: &Host) -> api::Host {
+    api::Host {
+        id: host.id().clone(),
+        incarnation: host.incarnation(),
+        generation: host.generation(),
+        state: host.state(),
+        vm_count: host.vm_count(),
+    }
+}

@@ -1,0 +1,92 @@
+//! The public HTTP API.
+
+mod cluster;
+mod conversions;
+mod hosts;
+mod resume;
+mod sessions;
+mod wait;
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::routing::{any, get, post};
+use axum::{Json, Router};
+use sandplane_lifecycle::{Accepted, Command};
+use sandplane_protocol::{ApiError, ErrorCode, require_token};
+use sandplane_runtime::{Request, Response};
+use tokio::sync::Semaphore;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+
+use self::conversions::to_api_error;
+use crate::node::Node;
+
+/// Requests beyond this many get 429. It is below the replica's limit of pending operations, which
+/// leaves room for the hosts' heartbeats and reports.
+const MAX_CONCURRENT_REQUESTS: usize = 8192;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Sandplane", description = "Long-lived sandboxes that are evicted when idle and resume on any host."),
+    security(("api_token" = [])),
+    paths(
+        sessions::create_session, sessions::list_sessions, sessions::get_session,
+        sessions::delete_session, resume::resume_session, sessions::evict_session,
+        sessions::checkpoint_session, hosts::list_hosts, hosts::drain_host, hosts::undrain_host,
+        hosts::confirm_host_lost, cluster::list_templates, cluster::add_template,
+        cluster::get_cluster,
+    )
+)]
+struct ApiDocument;
+
+pub(crate) fn create_router(node: &Arc<Node>) -> Router {
+    Router::new()
+        .route("/v1/sessions", post(sessions::create_session).get(sessions::list_sessions))
+        .route("/v1/sessions/{id}", get(sessions::get_session).delete(sessions::delete_session))
+        .route("/v1/sessions/{id}/resume", post(resume::resume_session))
+        .route("/v1/sessions/{id}/evict", post(sessions::evict_session))
+        .route("/v1/sessions/{id}/checkpoint", post(sessions::checkpoint_session))
+        .route("/v1/sessions/{id}/guest/", any(resume::proxy_guest_request))
+        .route("/v1/sessions/{id}/guest/{*path}", any(resume::proxy_guest_request))
+        .route("/v1/hosts", get(hosts::list_hosts))
+        .route("/v1/hosts/{id}/drain", post(hosts::drain_host))
+        .route("/v1/hosts/{id}/undrain", post(hosts::undrain_host))
+        .route("/v1/hosts/{id}/confirm-lost", post(hosts::confirm_host_lost))
+        .route("/v1/templates", get(cluster::list_templates).post(cluster::add_template))
+        .route("/v1/cluster", get(cluster::get_cluster))
+        .route_layer(from_fn_with_state(
+            Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS)),
+            limit_concurrency,
+        ))
+        .route("/metrics", get(cluster::get_metrics))
+        .route("/openapi.json", get(get_api_document))
+        .route_layer(from_fn_with_state(node.config.api_token.clone(), require_token))
+        .route("/readyz", get(cluster::check_ready))
+        .with_state(node.clone())
+}
+
+async fn limit_concurrency(
+    State(permits): State<Arc<Semaphore>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let _permit = permits.try_acquire().map_err(|_| {
+        ErrorCode::Overloaded
+            .with_message(format_args!("the replica is serving {MAX_CONCURRENT_REQUESTS} requests"))
+    })?;
+    Ok(next.run(request).await)
+}
+
+async fn get_api_document() -> Json<utoipa::openapi::OpenApi> {
+    let mut document = ApiDocument::openapi();
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("api_token", scheme);
+    Json(document)
+}
+
+/// Commits a client's command. A refusal becomes the matching error response.
+async fn commit(node: &Node, command: Command) -> Result<Accepted, ApiError> {
+    node.propose(command).await?.map_err(to_api_error)
+}

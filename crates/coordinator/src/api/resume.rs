@@ -1,0 +1,161 @@
+//! Making a session active, and reaching its guest through the coordinator.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use futures::future::{self, Either};
+use http::header;
+use sandplane_lifecycle::{
+    Command, LogIndex, Refusal, ResumeOptions, Session, SessionId, SessionState,
+};
+use sandplane_protocol::json::{Checked, JsonBody};
+use sandplane_protocol::proxy::{GuestPath, rewrite_request, rewrite_response};
+use sandplane_protocol::{ApiError, ErrorCode, api};
+use sandplane_runtime::{Request, Response};
+use sandplane_testpoint::record_coverage;
+
+use super::conversions::{describe_death, to_api_error, to_api_session};
+use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
+use crate::node::Node;
+
+/// Number of times that one request resumes a session that others keep evicting.
+const MAX_RESUME_ROUNDS: usize = 8;
+/// `/v1/sessions/{id}/guest`
+const GUEST_ROUTE_SEGMENT_COUNT: usize = 4;
+
+/// Resume a session. Returns once its host serves the binding.
+#[utoipa::path(
+    post, path = "/v1/sessions/{id}/resume", params(("id" = String, Path)), request_body = api::ResumeSession,
+    responses((status = 200, description = "The active session", body = api::Session), (status = "default", description = "Error", body = ApiError))
+)]
+pub(super) async fn resume_session(
+    State(node): State<Arc<Node>>,
+    Checked(Path(id)): Checked<Path<SessionId>>,
+    JsonBody(request): JsonBody<api::ResumeSession>,
+) -> Result<Json<api::Session>, ApiError> {
+    let api::ResumeSession { allow_rollback, epoch, host } = request;
+    resume(&node, &id, ResumeOptions { allow_rollback, epoch, host }).await.map(Json)
+}
+
+/// Resumes the session and forwards the request once. The resume counts as activity, so no idle
+/// eviction comes between the two.
+pub(super) async fn proxy_guest_request(
+    State(node): State<Arc<Node>>,
+    Checked(Path(path)): Checked<Path<GuestPath>>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let session = resume(&node, &path.id, ResumeOptions::default()).await?;
+    let binding = session.binding.expect("an active session has a binding");
+    let mut request = rewrite_request(request, GUEST_ROUTE_SEGMENT_COUNT, &binding.url)?;
+    request.headers_mut().insert(header::AUTHORIZATION, binding.token.to_header_value());
+    let cause = match future::select(
+        pin!(node.runtime.send(request)),
+        pin!(wait_for_end_of_service(&node, &path.id)),
+    )
+    .await
+    {
+        Either::Left((Ok(response), _)) => return Ok(rewrite_response(response)),
+        Either::Left((Err(error), _)) => error.to_string(),
+        Either::Right(((), _)) => "the VM stopped serving".to_owned(),
+    };
+    Err(ErrorCode::Unavailable
+        .with_message(format_args!("host {} did not answer: {cause}", binding.host)))
+}
+
+/// Completes a while after the session's VM has lost its lease or was retired, which bounds a
+/// request to a host that is cut off. A guest request has no timeout of its own.
+async fn wait_for_end_of_service(node: &Node, id: &SessionId) {
+    let is_serving = |session: &Session| {
+        matches!(session.state(), SessionState::Active | SessionState::Evicting)
+    };
+    loop {
+        let was_serving = node.read(|state| state.get_session(id).is_some_and(is_serving));
+        node.runtime.sleep(HOST_TIMEOUT).await;
+        if !was_serving {
+            return;
+        }
+    }
+}
+
+async fn resume(
+    node: &Node,
+    id: &SessionId,
+    mut options: ResumeOptions,
+) -> Result<api::Session, ApiError> {
+    let mut was_applied = false;
+    for _ in 0..MAX_RESUME_ROUNDS {
+        let error = match node.propose(Command::Resume(id.clone(), options.clone())).await {
+            Ok(Ok(accepted)) => {
+                let session = wait_for_binding(node, id, accepted.index).await?;
+                if session.state == SessionState::Active {
+                    return Ok(session);
+                }
+                // An eviction came first. The epoch and the rollback have been used.
+                was_applied = true;
+                options = ResumeOptions { host: options.host, ..ResumeOptions::default() };
+                continue;
+            }
+            Ok(Err(Refusal::AwaitingDrain)) => {
+                record_coverage("resume_waited_for_drain");
+                wait_for_drain_eviction(node, id).await?;
+                continue;
+            }
+            Ok(Err(refusal @ Refusal::Dead(_))) => {
+                return Err(node
+                    .read(|state| describe_death(state.get_session(id)?))
+                    .unwrap_or(to_api_error(refusal)));
+            }
+            Ok(Err(refusal)) => to_api_error(refusal),
+            Err(error) => error,
+        };
+        // A 4xx would claim that nothing was applied.
+        return Err(if was_applied { ErrorCode::Unavailable.with_message(error) } else { error });
+    }
+    Err(ErrorCode::Unavailable.with_message("the session was evicted again after each resume"))
+}
+
+/// Waits for the outcome of the create or resume at `index`. Returns the session once its host
+/// serves the binding, or once it has left `active` again.
+pub(super) async fn wait_for_binding(
+    node: &Node,
+    id: &SessionId,
+    index: LogIndex,
+) -> Result<api::Session, ApiError> {
+    wait_for_session(node, id, (TRANSFER_TIMEOUT, "the restore"), |_, session| {
+        if session.state() == SessionState::Resuming {
+            return None;
+        }
+        let failure = session.start_failure().filter(|failure| failure.index > index);
+        let error = describe_death(session).filter(|_| session.exists()).or_else(|| {
+            failure.map(|it| {
+                ErrorCode::Unavailable
+                    .with_message(format_args!("no host started the VM; {}", it.message))
+            })
+        });
+        Some(error.map_or(Ok(()), Err))
+    })
+    .await?;
+    wait_for_session(node, id, (HOST_TIMEOUT, "the host to apply the binding"), |state, session| {
+        let is_pending = session.state() == SessionState::Active && !session.is_binding_confirmed();
+        (!is_pending).then(|| Ok(to_api_session(node, state, session)))
+    })
+    .await
+}
+
+async fn wait_for_drain_eviction(node: &Node, id: &SessionId) -> Result<(), ApiError> {
+    wait_for_session(
+        node,
+        id,
+        (TRANSFER_TIMEOUT, "the upload from a draining host"),
+        |state, session| {
+            let is_draining = session
+                .host()
+                .and_then(|host| state.get_host(host))
+                .is_some_and(|host| host.is_draining());
+            (!is_draining || session.state() != SessionState::Evicting).then_some(Ok(()))
+        },
+    )
+    .await
+}

@@ -1,0 +1,165 @@
+//! Creating, reading, evicting, checkpointing and deleting sessions.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use http::StatusCode;
+use sandplane_lifecycle::{Command, NewSession, SessionId, SessionState};
+use sandplane_protocol::json::{Checked, JsonBody};
+use sandplane_protocol::{ApiError, ErrorCode, api};
+
+use super::commit;
+use super::conversions::{read_session, to_api_session};
+use super::resume::wait_for_binding;
+use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
+use crate::node::Node;
+
+const MAX_METADATA_BYTES: usize = 4096;
+const DEFAULT_PAGE_SIZE: u32 = 100;
+const MAX_PAGE_SIZE: u32 = 1000;
+
+/// Create a session and start its VM.
+#[utoipa::path(
+    post, path = "/v1/sessions", request_body = api::CreateSession,
+    responses(
+        (status = 201, description = "The new session", body = api::Session),
+        (status = 200, description = "The same session exists", body = api::Session),
+        (status = "default", description = "Error", body = ApiError),
+    )
+)]
+pub(super) async fn create_session(
+    State(node): State<Arc<Node>>,
+    JsonBody(request): JsonBody<api::CreateSession>,
+) -> Result<(StatusCode, Json<api::Session>), ApiError> {
+    let api::CreateSession { id, template, memory_bytes, disk_bytes, metadata } = request;
+    let metadata = metadata.unwrap_or_default();
+    let metadata_bytes: usize = metadata.iter().map(|(key, value)| key.len() + value.len()).sum();
+    if metadata_bytes > MAX_METADATA_BYTES {
+        return Err(ErrorCode::TooLarge.with_message(format_args!(
+            "metadata has {metadata_bytes} bytes, and the limit is {MAX_METADATA_BYTES}"
+        )));
+    }
+    let command = Command::CreateSession(NewSession {
+        id: id.clone(),
+        template,
+        memory_bytes,
+        disk_bytes,
+        metadata,
+    });
+    let accepted = commit(&node, command).await?;
+    // A repeat joins a create that is still in progress, and otherwise changes and awaits nothing.
+    let existing = node.read(|state| {
+        let is_settled = |session: &&sandplane_lifecycle::Session| {
+            !session.is_being_created()
+                && (session.state() != SessionState::Active || session.is_binding_confirmed())
+        };
+        state
+            .get_session(&id)
+            .filter(is_settled)
+            .map(|session| to_api_session(&node, state, session))
+    });
+    let session = match existing {
+        Some(session) => session,
+        None => wait_for_binding(&node, &id, accepted.index).await?,
+    };
+    Ok((if accepted.is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(session)))
+}
+
+/// Get a session. The read is linearizable, and is not activity.
+#[utoipa::path(
+    get, path = "/v1/sessions/{id}", params(("id" = String, Path)),
+    responses((status = 200, description = "The session", body = api::Session), (status = "default", description = "Error", body = ApiError))
+)]
+pub(super) async fn get_session(
+    State(node): State<Arc<Node>>,
+    Checked(Path(id)): Checked<Path<SessionId>>,
+) -> Result<Json<api::Session>, ApiError> {
+    node.read_linearizable(|state| read_session(&node, state, &id)).await?.map(Json)
+}
+
+/// List sessions in ascending order of id.
+#[utoipa::path(
+    get, path = "/v1/sessions", params(api::ListSessions),
+    responses((status = 200, description = "One page", body = api::SessionList), (status = "default", description = "Error", body = ApiError))
+)]
+pub(super) async fn list_sessions(
+    State(node): State<Arc<Node>>,
+    Checked(Query(query)): Checked<Query<api::ListSessions>>,
+) -> Result<Json<api::SessionList>, ApiError> {
+    let limit = query.limit.unwrap_or(DEFAULT_PAGE_SIZE);
+    if !(1..=MAX_PAGE_SIZE).contains(&limit) {
+        return Err(ErrorCode::InvalidRequest.with_message(format_args!(
+            "limit is {limit}, but must be between 1 and {MAX_PAGE_SIZE}"
+        )));
+    }
+    let state = node.read_linearizable(Clone::clone).await?;
+    let mut matches = state.list_sessions(query.state, query.host.as_ref(), query.cursor.as_ref());
+    let sessions: Vec<_> =
+        matches.by_ref().take(limit as usize).map(|it| to_api_session(&node, &state, it)).collect();
+    let next_cursor = matches.next().and(sessions.last()).map(|session| session.id.clone());
+    Ok(Json(api::SessionList { sessions, next_cursor }))
+}
+
+/// Start a forced eviction. The session becomes idle once it is saved.
+#[utoipa::path(
+    post, path = "/v1/sessions/{id}/evict", params(("id" = String, Path)), request_body = api::ExpectedEpoch,
+    responses((status = 202, description = "The session", body = api::Session), (status = "default", description = "Error", body = ApiError))
+)]
+pub(super) async fn evict_session(
+    State(node): State<Arc<Node>>,
+    Checked(Path(id)): Checked<Path<SessionId>>,
+    JsonBody(request): JsonBody<api::ExpectedEpoch>,
+) -> Result<(StatusCode, Json<api::Session>), ApiError> {
+    commit(&node, Command::Evict(id.clone(), request.epoch)).await?;
+    Ok((StatusCode::ACCEPTED, Json(node.read(|state| read_session(&node, state, &id))?)))
+}
+
+/// Save every write that was acknowledged before this call.
+#[utoipa::path(
+    post, path = "/v1/sessions/{id}/checkpoint", params(("id" = String, Path)), request_body = api::ExpectedEpoch,
+    responses((status = 200, description = "The saved session", body = api::Session), (status = "default", description = "Error", body = ApiError))
+)]
+pub(super) async fn checkpoint_session(
+    State(node): State<Arc<Node>>,
+    Checked(Path(id)): Checked<Path<SessionId>>,
+    JsonBody(request): JsonBody<api::ExpectedEpoch>,
+) -> Result<Json<api::Session>, ApiError> {
+    let accepted = commit(&node, Command::Checkpoint(id.clone(), request.epoch)).await?;
+    let saved = wait_for_session(&node, &id, (TRANSFER_TIMEOUT, "the upload"), |state, session| {
+        // After a rollback, a later snapshot says nothing about the writes before the call.
+        let has_same_history = session.rollback_count() == accepted.rollback_count;
+        if has_same_history
+            && session.saved().is_some_and(|saved| saved.covered_index >= accepted.index)
+        {
+            return Some(Ok(to_api_session(&node, state, session)));
+        }
+        let can_upload = has_same_history
+            && matches!(session.state(), SessionState::Active | SessionState::Evicting);
+        (!can_upload).then(|| {
+            Err(ErrorCode::Unavailable
+                .with_message("the VM became unavailable before its snapshot was saved"))
+        })
+    });
+    saved.await.map(Json)
+}
+
+/// Delete a session for good. Returns once its VM can no longer answer.
+#[utoipa::path(
+    delete, path = "/v1/sessions/{id}", params(("id" = String, Path), api::DeleteSession),
+    responses((status = 204, description = "The session is dead"), (status = "default", description = "Error", body = ApiError))
+)]
+pub(super) async fn delete_session(
+    State(node): State<Arc<Node>>,
+    Checked(Path(id)): Checked<Path<SessionId>>,
+    Checked(Query(query)): Checked<Query<api::DeleteSession>>,
+) -> Result<StatusCode, ApiError> {
+    commit(&node, Command::Delete(id.clone(), query.epoch)).await?;
+    wait_for_session(
+        &node,
+        &id,
+        (HOST_TIMEOUT, "the host to destroy the deleted session's VM"),
+        |_, session| (!session.has_answering_retired_vm()).then_some(Ok(StatusCode::NO_CONTENT)),
+    )
+    .await
+}

@@ -1,0 +1,49 @@
+//! Waiting for hosts to carry out a committed command.
+
+use std::time::Duration;
+
+use sandplane_lifecycle::{ClusterState, Refusal, Session, SessionId};
+use sandplane_protocol::{ApiError, ErrorCode};
+
+use super::conversions::to_api_error;
+use crate::node::Node;
+
+/// Limit on waiting for a host to answer a message.
+pub(super) const HOST_TIMEOUT: Duration = Duration::from_secs(5);
+/// Limit on waiting for a restore or an upload. The transfer itself continues, and a repeated
+/// request waits for it again.
+pub(super) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(600);
+/// A replica that has seen no change for this long checks that it still reaches a quorum.
+const QUORUM_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Calls `check` after each change of the session until it returns `Some`.
+///
+/// The local state includes the caller's command and only committed entries, so whatever `check`
+/// sees held at some instant during the request. A timeout or a lost quorum gives `unavailable`.
+pub(super) async fn wait_for_session<T>(
+    node: &Node,
+    id: &SessionId,
+    (timeout, awaited): (Duration, &str),
+    check: impl Fn(&ClusterState, &Session) -> Option<Result<T, ApiError>>,
+) -> Result<T, ApiError> {
+    let unavailable = |cause: &dyn std::fmt::Display| {
+        ErrorCode::Unavailable.with_message(format_args!("while waiting for {awaited}: {cause}"))
+    };
+    let watch = node.changes.watch_session(id);
+    let wait = async {
+        loop {
+            let change = watch.wait_for_change();
+            let result = node.read(|state| match state.get_record(id) {
+                Some(session) => check(state, session),
+                None => Some(Err(to_api_error(Refusal::UnknownSession(id.clone())))),
+            });
+            if let Some(result) = result {
+                return result;
+            }
+            if node.runtime.timeout(QUORUM_CHECK_INTERVAL, change).await.is_err() {
+                node.replica.read_barrier().await.map_err(|error| unavailable(&error))?;
+            }
+        }
+    };
+    node.runtime.timeout(timeout, wait).await.map_err(|elapsed| unavailable(&elapsed))?
+}

@@ -1,0 +1,115 @@
+//! Passing the effects of applied commands to the tasks that wait for them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use sandplane_consensus::{Applied, ReplicaConfig};
+use sandplane_lifecycle::{Effect, HostId, SessionId};
+use tokio::sync::Notify;
+
+/// Length at which a [`WorkSet`] drops new items. Heartbeats and sweeps cover what is dropped.
+const MAX_WORK_SET_LENGTH: usize = 100_000;
+
+pub(crate) struct Changes {
+    /// One signal for each session that a request waits for.
+    session_signals: Mutex<BTreeMap<SessionId, Arc<Notify>>>,
+    /// Hosts whose assignments changed.
+    pub(crate) outdated_hosts: WorkSet<HostId>,
+    /// This replica's share of the sessions that may have unreachable objects.
+    pub(crate) collectable_sessions: WorkSet<SessionId>,
+    replica_index: usize,
+    replica_count: usize,
+}
+
+impl Changes {
+    pub(crate) fn new(config: &ReplicaConfig) -> Self {
+        Self {
+            session_signals: Mutex::default(),
+            outdated_hosts: WorkSet::new(),
+            collectable_sessions: WorkSet::new(),
+            replica_index: config.peers.range(..config.id).count(),
+            replica_count: config.peers.len(),
+        }
+    }
+
+    pub(crate) fn record(&self, applied: Applied<Effect>) {
+        let signals = self.session_signals.lock();
+        let Applied::Entry(effect) = applied else {
+            return signals.values().for_each(|signal| signal.notify_waiters());
+        };
+        effect
+            .sessions
+            .iter()
+            .filter_map(|id| signals.get(id))
+            .for_each(|signal| signal.notify_waiters());
+        effect.outdated_hosts.into_iter().for_each(|host| self.outdated_hosts.insert(host));
+        for session in effect.collectable_sessions {
+            if crc32fast::hash(session.as_str().as_bytes()) as usize % self.replica_count
+                == self.replica_index
+            {
+                self.collectable_sessions.insert(session);
+            }
+        }
+    }
+
+    pub(crate) fn watch_session(&self, id: &SessionId) -> SessionWatch<'_> {
+        let signal = self.session_signals.lock().entry(id.clone()).or_default().clone();
+        SessionWatch { changes: self, id: id.clone(), signal: Some(signal) }
+    }
+}
+
+/// A subscription to the changes of one session.
+pub(crate) struct SessionWatch<'a> {
+    changes: &'a Changes,
+    id: SessionId,
+    /// `None` only during the drop.
+    signal: Option<Arc<Notify>>,
+}
+
+impl SessionWatch<'_> {
+    /// Returns a future that completes at the first change after this call.
+    pub(crate) fn wait_for_change(&self) -> impl Future<Output = ()> {
+        self.signal.as_ref().expect("the watch is not being dropped").notified()
+    }
+}
+
+impl Drop for SessionWatch<'_> {
+    fn drop(&mut self) {
+        let mut signals = self.changes.session_signals.lock();
+        self.signal = None;
+        if signals.get(&self.id).is_some_and(|signal| Arc::strong_count(signal) == 1) {
+            signals.remove(&self.id);
+        }
+    }
+}
+
+/// A bounded set of pending items with one consumer.
+pub(crate) struct WorkSet<T> {
+    items: Mutex<BTreeSet<T>>,
+    signal: Notify,
+}
+
+impl<T: Ord> WorkSet<T> {
+    fn new() -> Self {
+        Self { items: Mutex::default(), signal: Notify::new() }
+    }
+
+    pub(crate) fn insert(&self, item: T) {
+        let mut items = self.items.lock();
+        if items.len() < MAX_WORK_SET_LENGTH && items.insert(item) {
+            self.signal.notify_one();
+        }
+    }
+
+    /// Waits until the set is not empty, and removes all of its items.
+    pub(crate) async fn take_all(&self) -> BTreeSet<T> {
+        loop {
+            let items = std::mem::take(&mut *self.items.lock());
+            if !items.is_empty() {
+                return items;
+            }
+            self.signal.notified().await;
+        }
+    }
+}

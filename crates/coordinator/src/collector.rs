@@ -1,0 +1,119 @@
+//! Deleting objects that no snapshot or VM can refer to.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use rand::RngExt;
+use sandplane_lifecycle::{Refusal, Session, SessionId, SessionState};
+use sandplane_protocol::ApiError;
+use sandplane_snapshot::{DeleteError, RestoreError, SnapshotEngine, StallError};
+use sandplane_testpoint::record_coverage;
+
+use crate::node::Node;
+
+const MAX_CONCURRENT_COLLECTIONS: usize = 16;
+/// Delay between rounds. It merges the changes of one eviction, and limits the rate of retries.
+const ROUND_DELAY: Duration = Duration::from_millis(500);
+const MIN_SWEEP_STEP: Duration = Duration::from_millis(1);
+/// The sweep's pace follows the number of sessions at least this often.
+const MAX_SWEEP_STEP: Duration = Duration::from_secs(600);
+
+#[derive(Debug, thiserror::Error)]
+enum CollectionError {
+    #[error(transparent)]
+    List(#[from] StallError),
+    #[error(transparent)]
+    ReadManifest(#[from] RestoreError),
+    #[error(transparent)]
+    Commit(#[from] ApiError),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Delete(#[from] DeleteError),
+}
+
+/// Collects this replica's share of the changed sessions, and those that the sweep queues.
+pub(crate) async fn collect_changed_sessions(node: &Node, engine: &SnapshotEngine) {
+    let queue = &node.changes.collectable_sessions;
+    let collect = async |id: SessionId| match collect_session(node, engine, &id).await {
+        Ok(()) => {}
+        // A retry would fail alike. The next change or sweep examines the session again.
+        Err(CollectionError::ReadManifest(
+            error @ (RestoreError::Corrupt(_) | RestoreError::Incompatible(_)),
+        )) => {
+            tracing::info!(session = %id, %error, "collection skipped");
+        }
+        Err(error) => {
+            tracing::debug!(session = %id, %error, "collection failed; retrying");
+            queue.insert(id);
+        }
+    };
+    loop {
+        stream::iter(queue.take_all().await)
+            .for_each_concurrent(MAX_CONCURRENT_COLLECTIONS, collect)
+            .await;
+        node.runtime.sleep(ROUND_DELAY).await;
+    }
+}
+
+/// Queues every session once in each `sweep_interval`, evenly paced. It starts at a random
+/// session, so that a replica that restarts often still reaches all of them.
+pub(crate) async fn sweep_sessions(node: &Node) {
+    let count_sessions = || {
+        node.read(|state| {
+            SessionState::ALL.iter().map(|&it| state.count_sessions(it)).sum::<usize>()
+        })
+    };
+    let first_index = node.runtime.create_rng().random_range(0..=count_sessions());
+    let state = node.read(Clone::clone);
+    let mut cursor =
+        state.list_sessions(None, None, None).nth(first_index).map(|session| session.id().clone());
+    drop(state);
+    loop {
+        let step = node.config.sweep_interval.div_f64(count_sessions() as f64 + 1.0);
+        node.runtime.sleep(step.clamp(MIN_SWEEP_STEP, MAX_SWEEP_STEP)).await;
+        cursor = node.read(|state| {
+            state.list_sessions(None, None, cursor.as_ref()).next().map(|it| it.id().clone())
+        });
+        if let Some(id) = &cursor {
+            node.changes.collectable_sessions.insert(id.clone());
+        }
+    }
+}
+
+/// Lists first, then commits the decision against the state that was examined, and deletes only
+/// listed keys. An object that arrives after the listing is left for a later pass.
+async fn collect_session(
+    node: &Node,
+    engine: &SnapshotEngine,
+    id: &SessionId,
+) -> Result<(), CollectionError> {
+    let mut objects = engine.list_session_objects(id).await?;
+    let Some(retention) = node.read(|state| state.get_session(id).and_then(Session::retention))
+    else {
+        return Ok(());
+    };
+    let root_ids: BTreeSet<_> =
+        retention.roots().iter().filter_map(|root| root.snapshot_id()).collect();
+    objects.retain(|object| {
+        retention.is_collectable(object.writer) && !root_ids.contains(&object.writer)
+    });
+    for root in retention.roots() {
+        if !objects.is_empty() {
+            let references = engine.read_references(root).await?;
+            objects.retain(|object| !references.contains(&object.key));
+        }
+    }
+    if objects.is_empty() {
+        return Ok(());
+    }
+    node.propose(retention.to_approval())
+        .await?
+        .inspect_err(|_| record_coverage("stale_collection_rejected"))?;
+    let keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
+    engine.delete_objects(&keys).await?;
+    record_coverage("objects_collected");
+    tracing::debug!(session = %id, object_count = keys.len(), "objects collected");
+    Ok(())
+}

@@ -1,0 +1,124 @@
+//! The endpoints that host agents call.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::State;
+use axum::middleware::from_fn_with_state;
+use axum::routing::post;
+use sandplane_lifecycle::{ClusterState, Command, Host, LogIndex, Registration, Timeouts};
+use sandplane_protocol::node::{Fenced, Heartbeat, HostIdentity, Register, RegisterReply, Report};
+use sandplane_protocol::rpc::{Message, Rpc};
+use sandplane_protocol::{ApiError, ErrorCode, require_token};
+
+use crate::leases::grant_lease;
+use crate::node::{Node, get_cluster_id};
+
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(2);
+
+type Reply<M> = Result<Message<<M as Rpc>::Reply>, ApiError>;
+
+pub(crate) fn create_router(node: &Arc<Node>) -> Router {
+    Router::new()
+        .route(Register::PATH, post(register_host))
+        .route(Heartbeat::PATH, post(handle_heartbeat))
+        .route(Report::PATH, post(commit_report))
+        .route_layer(from_fn_with_state(node.config.replica.node_token.clone(), require_token))
+        .with_state(node.clone())
+}
+
+/// Returns the host that `sender` names. `state` must be linearizable, since a host that is fenced
+/// stops for good.
+pub(crate) fn find_sender<'a>(
+    state: &'a ClusterState,
+    sender: &HostIdentity,
+) -> Result<&'a Host, Fenced> {
+    if state.id() != Some(&sender.cluster) {
+        return Err(Fenced::OtherCluster);
+    }
+    let host = state.get_host(&sender.host).filter(|host| host.incarnation() == sender.incarnation);
+    host.ok_or(Fenced::OtherIncarnation)
+}
+
+/// Returns the timeouts that apply to `host`'s current incarnation.
+pub(crate) fn get_host_timeouts(node: &Node, host: &Host) -> Timeouts {
+    node.config.timeouts.with_lease_duration(host.lease().duration)
+}
+
+pub(crate) fn get_identity(state: &ClusterState, host: &Host) -> Result<HostIdentity, ApiError> {
+    Ok(HostIdentity {
+        cluster: get_cluster_id(state)?.clone(),
+        host: host.id().clone(),
+        incarnation: host.incarnation(),
+    })
+}
+
+async fn register_host(
+    State(node): State<Arc<Node>>,
+    Message(request): Message<Register>,
+) -> Reply<Register> {
+    node.read(|state| get_cluster_id(state).map(drop))?;
+    let Register { host: id, previous_incarnation, start_nonce, url, capacity } = request;
+    let lease_duration = node.config.timeouts.lease_duration;
+    let registration = Registration {
+        host: id.clone(),
+        previous_incarnation,
+        start_nonce,
+        url,
+        capacity,
+        lease_duration,
+    };
+    // The state below shows the outcome, also of an earlier copy of this request.
+    node.propose(Command::RegisterHost(registration)).await?.ok();
+    node.read(|state| {
+        Ok(Message(match state.get_host(&id) {
+            Some(host) if host.start_nonce() == start_nonce => RegisterReply::Registered {
+                identity: get_identity(state, host)?,
+                timeouts: get_host_timeouts(&node, host),
+                update: host.get_assignment_update(LogIndex::default()),
+            },
+            host => {
+                RegisterReply::WrongIncarnation(host.map(Host::incarnation).unwrap_or_default())
+            }
+        }))
+    })
+}
+
+async fn handle_heartbeat(
+    State(node): State<Arc<Node>>,
+    Message(heartbeat): Message<Heartbeat>,
+) -> Reply<Heartbeat> {
+    let replica = &node.config.replica;
+    let other_leader =
+        node.replica.leader().filter(|&leader| leader != replica.id && !heartbeat.is_forwarded);
+    let Some(leader_url) = other_leader.and_then(|leader| replica.peers.get(&leader)) else {
+        return grant_lease(&node, &heartbeat).await.map(Message);
+    };
+    let reply = node
+        .rpc
+        .call(leader_url, &Heartbeat { is_forwarded: true, ..heartbeat }, FORWARD_TIMEOUT)
+        .await;
+    reply.map(Message).map_err(|error| {
+        ErrorCode::Unavailable.with_message(format_args!("cannot reach the leader: {error}"))
+    })
+}
+
+/// Commits a host's events. An idle VM's event starts its eviction, so every replica evicts.
+async fn commit_report(
+    State(node): State<Arc<Node>>,
+    Message(report): Message<Report>,
+) -> Reply<Report> {
+    let Report { sender, applied_index, reports } = report;
+    if node.read(|state| state.id() == Some(&sender.cluster)) {
+        let (host, incarnation) = (sender.host.clone(), sender.incarnation);
+        let unix_millis = node.runtime.wall_time().as_millisecond();
+        // The only refusal is of the sender, which the state below shows as well.
+        node.propose(Command::Report { host, incarnation, unix_millis, reports }).await?.ok();
+    } else if node.read_linearizable(|state| state.id() == Some(&sender.cluster)).await? {
+        return Err(ErrorCode::Unavailable.with_message("the replica was catching up"));
+    }
+    Ok(Message(node.read(|state| {
+        find_sender(state, &sender).map(|host| host.get_assignment_update(applied_index))
+    })))
+}

@@ -1,0 +1,93 @@
+//! Granting and expiring leases, on the leader.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use sandplane_lifecycle::{ClusterState, GrantDecision, LeaseState, LeaseTimers, Term};
+use sandplane_protocol::node::{Fenced, Heartbeat, HeartbeatReply};
+use sandplane_protocol::{ApiError, ErrorCode};
+use sandplane_testpoint::record_coverage;
+
+use crate::host_rpc::{find_sender, get_host_timeouts};
+use crate::node::Node;
+
+const MAX_CONCURRENT_PROPOSALS: usize = 256;
+
+/// Calls `access` with the timers of `term`, unless this replica has since led a later term.
+fn with_timers<T>(
+    node: &Node,
+    term: Term,
+    access: impl FnOnce(&mut LeaseTimers, &ClusterState) -> T,
+) -> Option<T> {
+    let mut timers = node.lease_timers.lock();
+    if timers.term() < term {
+        *timers = LeaseTimers::new(term);
+        // The previous leader may have stopped before it pushed its last changes.
+        node.read(|state| {
+            state.hosts().for_each(|host| node.changes.outdated_hosts.insert(host.id().clone()))
+        });
+    }
+    (timers.term() == term).then(|| node.read(|state| access(&mut timers, state)))
+}
+
+/// Answers a heartbeat. Fails unless a quorum confirms that this replica is the leader.
+pub(crate) async fn grant_lease(
+    node: &Node,
+    heartbeat: &Heartbeat,
+) -> Result<Result<HeartbeatReply, Fenced>, ApiError> {
+    loop {
+        let term = node.replica.confirm_leadership().await?;
+        let decide = |timers: &mut LeaseTimers, state: &ClusterState| {
+            let host = find_sender(state, &heartbeat.sender)?;
+            let timeouts = get_host_timeouts(node, host);
+            let is_receiving = heartbeat.silence < timeouts.silence_before(LeaseState::Suspect);
+            let decision = is_receiving.then(|| timers.request_grant(host, node.runtime.now()));
+            let is_granted = decision == Some(GrantDecision::Granted);
+            Ok((
+                decision,
+                HeartbeatReply {
+                    is_granted,
+                    timeouts,
+                    update: host.get_assignment_update(heartbeat.applied_index),
+                },
+            ))
+        };
+        let decided = with_timers(node, term, decide)
+            .ok_or_else(|| ErrorCode::Unavailable.with_message("the leader's term changed"))?;
+        match decided {
+            Ok((Some(GrantDecision::RenewFirst(command)), _)) => {
+                record_coverage("silent_host_renewed");
+                tracing::info!(host = %heartbeat.sender.host, "host is sending heartbeats again");
+                // A refusal means that another renewal or a registration came first.
+                node.propose(command).await?.ok();
+            }
+            result => return Ok(result.map(|(_, reply)| reply)),
+        }
+    }
+}
+
+/// Proposes the state changes of silent leases while this replica leads.
+pub(crate) async fn expire_leases(node: Arc<Node>) {
+    let timeouts = &node.config.timeouts;
+    loop {
+        node.runtime.sleep(timeouts.heartbeat_interval() / 4).await;
+        let Some(term) = node.replica.leader_term() else { continue };
+        // The confirmation ensures that the timers start after every grant of earlier terms.
+        if node.lease_timers.lock().term() != term
+            && node.replica.confirm_leadership().await != Ok(term)
+        {
+            continue;
+        }
+        let commands = with_timers(&node, term, |timers, state| {
+            timers.collect_due_commands(state, timeouts, node.runtime.now())
+        });
+        let propose = async |command| {
+            tracing::warn!(?command, "host is silent");
+            // A command that did not take effect is due again in the next round.
+            node.propose(command).await.ok();
+        };
+        stream::iter(commands.unwrap_or_default())
+            .for_each_concurrent(MAX_CONCURRENT_PROPOSALS, propose)
+            .await;
+    }
+}

@@ -1,0 +1,139 @@
+//! The coordinator: one replica of the cluster's state, with the HTTP API and the hosts' endpoints.
+//!
+//! Every decision is a [`sandplane_lifecycle::Command`] that is checked when it is applied, so the
+//! replicas need no coordination beyond the log. Each serves the API, turns host reports into
+//! commands and collects garbage. Only the leader grants leases and pushes assignments.
+
+mod api;
+mod changes;
+mod collector;
+mod host_rpc;
+mod initialization;
+mod leases;
+mod metrics;
+mod node;
+mod push;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use parking_lot::Mutex;
+use sandplane_consensus::{ReplicaConfig, ReplicaError};
+use sandplane_lifecycle::{ClusterState, InvalidTimeout, Timeouts};
+use sandplane_protocol::Token;
+use sandplane_protocol::server::finish_router;
+use sandplane_runtime::{Disk, ObjectStore, Runtime, Task};
+
+use crate::node::Node;
+
+/// Default of [`CoordinatorConfig::sweep_interval`].
+pub const DEFAULT_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+
+/// Settings of a coordinator.
+#[derive(Clone, Debug)]
+pub struct CoordinatorConfig {
+    /// The replica's identity and peers.
+    pub replica: ReplicaConfig,
+    /// Authenticates API calls.
+    pub api_token: Token,
+    /// The cluster's timeouts.
+    pub timeouts: Timeouts,
+    /// Each replica examines every session's objects once in this time. That finds late PUTs and
+    /// whatever the collection after each change missed.
+    pub sweep_interval: Duration,
+    /// The object store's endpoint and bucket, as text.
+    pub store_location: String,
+}
+
+/// A coordinator cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// A timeout is out of range.
+    #[error(transparent)]
+    Timeout(#[from] InvalidTimeout),
+    /// Clients could act as nodes.
+    #[error("the API token and the node token must differ")]
+    SharedToken,
+    /// The replica cannot start.
+    #[error(transparent)]
+    Replica(#[from] sandplane_consensus::StartError),
+}
+
+/// A running coordinator.
+#[derive(Clone)]
+pub struct Coordinator {
+    node: Arc<Node>,
+    tasks: Arc<Mutex<Vec<Task<()>>>>,
+}
+
+impl Coordinator {
+    /// Loads `disk` and starts the replica. It joins its cluster once [`Self::router`] is served.
+    pub async fn start(
+        config: CoordinatorConfig,
+        runtime: Runtime,
+        disk: Arc<dyn Disk>,
+        store: Arc<dyn ObjectStore>,
+    ) -> Result<Self, StartError> {
+        config.timeouts.validate()?;
+        if config.api_token == config.replica.node_token {
+            return Err(StartError::SharedToken);
+        }
+        let node = Arc::new(Node::start(config, runtime.clone(), disk).await?);
+        let tasks = vec![
+            runtime.spawn(leases::expire_leases(node.clone())),
+            runtime.spawn(push::push_assignments(node.clone())),
+            runtime.spawn(run_store_tasks(node.clone(), store)),
+        ];
+        Ok(Self { node, tasks: Arc::new(Mutex::new(tasks)) })
+    }
+
+    /// Returns the API, the hosts' endpoints and the replicas' endpoints.
+    pub fn router(&self) -> Router {
+        let node = &self.node;
+        let router = api::create_router(node).merge(host_rpc::create_router(node));
+        finish_router(router.merge(node.replica.router()), node.runtime.clone())
+    }
+
+    /// Reads this replica's state, which is committed but may be stale.
+    pub fn read_state<T>(&self, reader: impl FnOnce(&ClusterState) -> T) -> T {
+        self.node.read(reader)
+    }
+
+    /// Returns whether the replica has caught up and is in contact with a quorum.
+    pub fn is_ready(&self) -> bool {
+        self.node.is_ready()
+    }
+
+    /// Returns whether the replica believes that it is the leader.
+    pub fn is_leader(&self) -> bool {
+        self.node.replica.leader_term().is_some()
+    }
+
+    /// Completes when the replica has stopped because of an error. The process should then exit.
+    pub async fn wait_for_failure(&self) -> ReplicaError {
+        self.node.replica.wait_for_failure().await
+    }
+
+    /// Hands over the leadership and stops. The router must be served until this returns.
+    pub async fn shut_down(&self) {
+        self.tasks.lock().clear();
+        self.node.replica.shut_down().await;
+    }
+}
+
+/// Runs the work that needs the cluster's id.
+async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
+    let cluster = initialization::initialize_cluster(&node).await;
+    let engine = sandplane_snapshot::SnapshotEngine::new(
+        node.runtime.clone(),
+        store,
+        cluster,
+        Default::default(),
+    );
+    futures::join!(
+        initialization::maintain_store_marker(&node, &engine),
+        collector::collect_changed_sessions(&node, &engine),
+        collector::sweep_sessions(&node),
+    );
+}

@@ -1,0 +1,54 @@
+//! The coordinator's metrics, read at the time of each scrape.
+
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+use sandplane_lifecycle::{HostState, SessionState};
+
+use crate::node::Node;
+
+type StateGauges = Family<[(&'static str, &'static str); 1], Gauge>;
+
+pub(crate) fn collect_metrics(node: &Node) -> Registry {
+    let cluster = node.read(Clone::clone);
+    let (sessions, hosts) = (StateGauges::default(), StateGauges::default());
+    for &state in SessionState::ALL {
+        sessions
+            .get_or_create(&[("state", state.as_str())])
+            .set(cluster.count_sessions(state) as i64);
+    }
+    for &state in HostState::ALL {
+        let host_count = cluster.hosts().filter(|host| host.state() == state).count();
+        hosts.get_or_create(&[("state", state.as_str())]).set(host_count as i64);
+    }
+    let mut registry = Registry::with_prefix("sandplane");
+    registry.register("sessions", "Sessions by state", sessions);
+    registry.register("hosts", "Hosts by state", hosts);
+    let status = node.replica.get_status();
+    for (name, help, value) in [
+        (
+            "epoch_alarms",
+            "Sessions for which a host reported an epoch that was never issued",
+            cluster.epoch_alarm_count(),
+        ),
+        (
+            "replica_is_leader",
+            "1 if this replica believes that it leads",
+            node.replica.leader_term().is_some().into(),
+        ),
+        (
+            "replica_is_ready",
+            "1 if this replica has caught up and reaches a quorum",
+            node.is_ready().into(),
+        ),
+        ("replica_term", "The highest Raft term that this replica has seen", status.term.0),
+        (
+            "replica_applied_index",
+            "The last log index that this replica has applied",
+            status.applied_index.0,
+        ),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    registry
+}

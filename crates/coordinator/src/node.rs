@@ -1,0 +1,93 @@
+//! The state that a coordinator's handlers and tasks share.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use sandplane_consensus::{Replica, StartError, StateMachine};
+use sandplane_lifecycle::{
+    ClusterId, ClusterState, Command, Effect, LeaseTimers, LogIndex, Outcome, Term,
+};
+use sandplane_protocol::rpc::RpcClient;
+use sandplane_protocol::{ApiError, BindingKey, ErrorCode};
+use sandplane_runtime::{Disk, Runtime};
+use serde::{Deserialize, Serialize};
+
+use crate::CoordinatorConfig;
+use crate::changes::Changes;
+
+/// Connects the pure state machine to the consensus library.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ReplicatedState(ClusterState);
+
+impl StateMachine for ReplicatedState {
+    type Command = Command;
+    type Output = Outcome;
+    type Effect = Effect;
+
+    fn apply(&mut self, term: Term, index: LogIndex, command: Command) -> (Outcome, Effect) {
+        self.0.apply(term, index, command)
+    }
+}
+
+pub(crate) struct Node {
+    pub(crate) config: CoordinatorConfig,
+    pub(crate) runtime: Runtime,
+    pub(crate) replica: Replica<ReplicatedState>,
+    pub(crate) rpc: RpcClient,
+    pub(crate) binding_key: BindingKey,
+    pub(crate) changes: Arc<Changes>,
+    /// The timers of the latest term that this replica led. Lock order: this, then the state.
+    pub(crate) lease_timers: Mutex<LeaseTimers>,
+}
+
+impl Node {
+    pub(crate) async fn start(
+        config: CoordinatorConfig,
+        runtime: Runtime,
+        disk: Arc<dyn Disk>,
+    ) -> Result<Self, StartError> {
+        let changes = Arc::new(Changes::new(&config.replica));
+        let recorder = changes.clone();
+        let on_apply = Box::new(move |applied| recorder.record(applied));
+        let node_token = &config.replica.node_token;
+        Ok(Self {
+            replica: Replica::start(config.replica.clone(), runtime.clone(), disk, on_apply)
+                .await?,
+            rpc: RpcClient::new(runtime.clone(), node_token.clone()),
+            binding_key: BindingKey::derive(node_token),
+            lease_timers: Mutex::new(LeaseTimers::new(Term::default())),
+            config,
+            runtime,
+            changes,
+        })
+    }
+
+    /// Reads the local state, which is committed but may be stale.
+    pub(crate) fn read<T>(&self, reader: impl FnOnce(&ClusterState) -> T) -> T {
+        self.replica.read(|state| reader(&state.0))
+    }
+
+    /// Reads a state that includes every command acknowledged before the call.
+    pub(crate) async fn read_linearizable<T>(
+        &self,
+        reader: impl FnOnce(&ClusterState) -> T,
+    ) -> Result<T, ApiError> {
+        self.replica.read_barrier().await?;
+        Ok(self.read(reader))
+    }
+
+    /// Commits `command`. After an error other than `overloaded` it may still be applied.
+    pub(crate) async fn propose(&self, command: Command) -> Result<Outcome, ApiError> {
+        Ok(self.replica.propose(command).await?)
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        self.replica.is_ready() && self.read(|state| state.id().is_some())
+    }
+}
+
+pub(crate) fn get_cluster_id(state: &ClusterState) -> Result<&ClusterId, ApiError> {
+    state
+        .id()
+        .ok_or_else(|| ErrorCode::Unavailable.with_message("the cluster is not initialized yet"))
+}

@@ -1,0 +1,76 @@
+//! Delivering changed assignments from the leader. This only saves time: every heartbeat reply
+//! carries the same changes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, select_biased};
+use sandplane_lifecycle::{HostId, LogIndex};
+use sandplane_protocol::node::PushAssignments;
+use sandplane_testpoint::buggify;
+
+use crate::host_rpc::get_identity;
+use crate::node::Node;
+
+const PUSH_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct PushState {
+    /// The index that the host last said it has applied.
+    applied_index: LogIndex,
+    is_in_flight: bool,
+    is_outdated: bool,
+}
+
+/// Keeps at most one push in flight for each host, so changes coalesce under load.
+pub(crate) async fn push_assignments(node: Arc<Node>) {
+    let mut hosts = BTreeMap::<HostId, PushState>::new();
+    let mut pushes = FuturesUnordered::new();
+    loop {
+        let candidates: Vec<HostId> = select_biased! {
+            (id, applied_index) = pushes.select_next_some() => {
+                let host = hosts.get_mut(&id).expect("a push has a state");
+                host.is_in_flight = false;
+                host.applied_index = Option::unwrap_or(applied_index, host.applied_index);
+                vec![id]
+            }
+            ids = node.changes.outdated_hosts.take_all().fuse() => {
+                if node.replica.leader_term().is_none() {
+                    continue;
+                }
+                ids.iter().for_each(|id| hosts.entry(id.clone()).or_default().is_outdated = true);
+                ids.into_iter().collect()
+            }
+        };
+        for id in candidates {
+            if let Some(host) =
+                hosts.get_mut(&id).filter(|host| host.is_outdated && !host.is_in_flight)
+            {
+                (host.is_outdated, host.is_in_flight) = (false, true);
+                pushes.push(push_to_host(&node, id, host.applied_index));
+            }
+        }
+    }
+}
+
+/// Sends the changes after `since_index`, and returns the host's applied index if it answered.
+async fn push_to_host(
+    node: &Node,
+    id: HostId,
+    since_index: LogIndex,
+) -> (HostId, Option<LogIndex>) {
+    let prepared = node.read(|state| {
+        let host = state.get_host(&id)?;
+        let recipient = get_identity(state, host).ok()?;
+        Some((
+            host.url().to_owned(),
+            PushAssignments { recipient, update: host.get_assignment_update(since_index) },
+        ))
+    });
+    let Some((url, push)) = prepared.filter(|_| !buggify("skip_assignment_push")) else {
+        return (id, None);
+    };
+    (id, node.rpc.call(&url, &push, PUSH_TIMEOUT).await.ok())
+}

@@ -1,0 +1,193 @@
+//! The state that an incarnation's tasks share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sandplane_lifecycle::{
+    AssignmentUpdate, HostLease, HostView, Instant, Intent, LogIndex, SessionId, Timeouts, VmId,
+    VmKey, VmMachine,
+};
+use sandplane_protocol::BindingKey;
+use sandplane_protocol::node::HostIdentity;
+use sandplane_runtime::{ObjectStore, Runtime};
+use sandplane_snapshot::SnapshotEngine;
+use sandplane_vm::{Vm, VmDriver};
+use tokio::sync::Notify;
+
+use crate::HostConfig;
+use crate::coordinators::Coordinators;
+use crate::vm_task::run_vm_task;
+
+const MIN_CALL_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// A registered incarnation of the agent.
+pub(crate) struct Host {
+    pub(crate) config: HostConfig,
+    pub(crate) runtime: Runtime,
+    pub(crate) driver: Arc<dyn VmDriver>,
+    pub(crate) engine: SnapshotEngine,
+    pub(crate) coordinators: Coordinators,
+    pub(crate) identity: HostIdentity,
+    pub(crate) binding_key: BindingKey,
+    /// Lock order: this, then one [`VmSlot::machine`].
+    pub(crate) state: Mutex<HostState>,
+    /// Signals that a VM may have a new report.
+    pub(crate) report_signal: Notify,
+    /// Signals that a new lease period has started.
+    pub(crate) lease_signal: Notify,
+}
+
+pub(crate) struct HostState {
+    pub(crate) lease: HostLease,
+    pub(crate) timeouts: Timeouts,
+    /// Index of the latest applied assignment update.
+    pub(crate) applied_index: LogIndex,
+    pub(crate) vms: BTreeMap<(SessionId, VmId), Arc<VmSlot>>,
+}
+
+/// One VM that is assigned to the host or was found on it.
+pub(crate) struct VmSlot {
+    pub(crate) key: VmKey,
+    pub(crate) machine: Mutex<VmMachine>,
+    /// Set before the machine observes that the VM is alive.
+    pub(crate) vm: Mutex<Option<Arc<dyn Vm>>>,
+    /// Signals the VM's task that its next action may have changed.
+    pub(crate) task_signal: Notify,
+    /// Signals open requests that they may have been aborted.
+    pub(crate) request_signal: Notify,
+}
+
+impl Host {
+    pub(crate) fn new(
+        config: HostConfig,
+        runtime: Runtime,
+        driver: Arc<dyn VmDriver>,
+        store: Arc<dyn ObjectStore>,
+        coordinators: Coordinators,
+        identity: HostIdentity,
+        timeouts: Timeouts,
+    ) -> Self {
+        let state = HostState {
+            lease: HostLease::default(),
+            timeouts,
+            applied_index: LogIndex::default(),
+            vms: BTreeMap::new(),
+        };
+        Self {
+            engine: SnapshotEngine::new(
+                runtime.clone(),
+                store,
+                identity.cluster.clone(),
+                config.snapshot.clone(),
+            ),
+            binding_key: BindingKey::derive(&config.node_token),
+            state: Mutex::new(state),
+            report_signal: Notify::new(),
+            lease_signal: Notify::new(),
+            config,
+            runtime,
+            driver,
+            coordinators,
+            identity,
+        }
+    }
+
+    /// Starts a task for each listed or assigned VM. No task acts before the assignments apply.
+    pub(crate) fn load_vms(self: &Arc<Self>, listed_vms: Vec<VmKey>, update: AssignmentUpdate) {
+        let mut state = self.state.lock();
+        for key in listed_vms {
+            state.vms.insert((key.session.clone(), key.vm), self.start_vm_task(key, true));
+        }
+        self.apply_update(&mut state, update);
+    }
+
+    /// Applies `update` unless it is outdated.
+    pub(crate) fn apply_update(self: &Arc<Self>, state: &mut HostState, update: AssignmentUpdate) {
+        if !update.follows(state.applied_index) {
+            return;
+        }
+        state.applied_index = update.index;
+        let now = self.runtime.now();
+        for assignment in update.assignments {
+            let (session, vm) = (assignment.session.clone(), assignment.vm);
+            tracing::debug!(%session, %vm, epoch = %assignment.epoch, intent = ?assignment.intent, "assignment applied");
+            let slot = state.vms.entry((session.clone(), vm)).or_insert_with(|| {
+                self.start_vm_task(
+                    VmKey { cluster: self.identity.cluster.clone(), session, vm },
+                    false,
+                )
+            });
+            slot.machine.lock().assign(assignment, now);
+            slot.task_signal.notify_one();
+        }
+    }
+
+    /// Extends the lease. The caller has applied the assignments that came with the grant.
+    pub(crate) fn extend_lease(&self, state: &mut HostState, sent_at: Instant) {
+        let now = self.runtime.now();
+        let previous_period = state.lease.valid_period(now);
+        state.lease.extend(now, sent_at, state.timeouts.lease_duration);
+        let Some(period) = state.lease.valid_period(now) else { return };
+        self.driver.set_lease(period, state.lease.deadline());
+        if previous_period != Some(period) {
+            tracing::info!(%period, "lease granted");
+            self.lease_signal.notify_one();
+            state.wake_vm_tasks();
+        }
+    }
+
+    pub(crate) fn create_view(&self, state: &HostState) -> HostView {
+        HostView {
+            now: self.runtime.now(),
+            incarnation: self.identity.incarnation,
+            lease: state.lease,
+            idle_timeout: state.timeouts.idle_timeout,
+            eviction_grace_period: self.config.eviction_grace_period,
+        }
+    }
+
+    /// Calls `access` atomically with respect to assignment updates and lease changes.
+    pub(crate) fn with_machine<T>(
+        &self,
+        slot: &VmSlot,
+        access: impl FnOnce(&mut VmMachine, &HostView) -> T,
+    ) -> T {
+        let state = self.state.lock();
+        access(&mut slot.machine.lock(), &self.create_view(&state))
+    }
+
+    fn start_vm_task(self: &Arc<Self>, key: VmKey, was_found: bool) -> Arc<VmSlot> {
+        let slot = Arc::new(VmSlot {
+            machine: Mutex::new(VmMachine::new(key.clone(), was_found, self.runtime.now())),
+            key,
+            vm: Mutex::new(None),
+            task_signal: Notify::new(),
+            request_signal: Notify::new(),
+        });
+        self.runtime.spawn_detached(run_vm_task(self.clone(), slot.clone()));
+        slot
+    }
+}
+
+impl HostState {
+    /// Returns the VM that answers `session`'s guest requests: its newest unretired one, if any.
+    pub(crate) fn find_session_vm(&self, session: &SessionId) -> Option<&Arc<VmSlot>> {
+        let slots = self.vms.range((session.clone(), VmId(0))..=(session.clone(), VmId(u64::MAX)));
+        slots.map(|(_, slot)| slot).max_by_key(|slot| {
+            slot.machine.lock().assignment().map(|assignment| assignment.intent != Intent::Retire)
+        })
+    }
+
+    /// Returns the timeout of a call to a coordinator.
+    pub(crate) fn call_timeout(&self) -> Duration {
+        self.timeouts.heartbeat_interval().max(MIN_CALL_TIMEOUT)
+    }
+
+    pub(crate) fn wake_vm_tasks(&self) {
+        for slot in self.vms.values() {
+            slot.task_signal.notify_one();
+        }
+    }
+}

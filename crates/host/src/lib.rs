@@ -1,0 +1,119 @@
+//! The host agent: it drives its VMs toward their assignments, reports what it observes, and
+//! proxies guest requests.
+//!
+//! Every decision is made by [`sandplane_lifecycle::VmMachine`]. This crate performs the actions,
+//! with one task for heartbeats, one for reports and one for each VM. The agent stores nothing:
+//! after a restart it learns its state from the coordinator and from the VMs.
+
+mod coordinators;
+mod heartbeat;
+mod host;
+mod metrics;
+mod proxy;
+mod registration;
+mod reporter;
+mod server;
+mod transfers;
+mod vm_task;
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use axum::Router;
+use futures::FutureExt;
+use futures::future::Shared;
+use sandplane_lifecycle::{Capacity, HostId};
+use sandplane_protocol::Token;
+use sandplane_protocol::node::Fenced;
+use sandplane_runtime::{ObjectStore, Runtime, Task};
+use sandplane_snapshot::EngineConfig;
+use sandplane_vm::{VmDriver, VmError};
+
+use crate::host::Host;
+
+/// Default of [`HostConfig::eviction_grace_period`].
+pub const DEFAULT_EVICTION_GRACE_PERIOD: Duration = Duration::from_secs(5);
+
+/// Settings of a host agent.
+#[derive(Clone, Debug)]
+pub struct HostConfig {
+    /// The host's name, unique in the cluster.
+    pub id: HostId,
+    /// Base URL at which coordinators and clients reach the agent, without a trailing slash.
+    pub url: String,
+    /// Base URLs of the coordinators, without trailing slashes.
+    pub coordinator_urls: Vec<String>,
+    /// Authenticates messages between nodes.
+    pub node_token: Token,
+    /// Limits on the host's VMs.
+    pub capacity: Capacity,
+    /// How long a forced eviction waits for open guest requests.
+    pub eviction_grace_period: Duration,
+    /// Settings of uploads and restores.
+    pub snapshot: EngineConfig,
+}
+
+/// The agent cannot continue. Its VMs are kept, and freeze when its lease ends.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AgentError {
+    /// `coordinator_urls` is empty.
+    #[error("at least one coordinator URL is required")]
+    NoCoordinators,
+    /// The driver cannot list the host's VMs.
+    #[error("cannot list the host's VMs: {0}")]
+    ListVms(VmError),
+    /// The coordinators no longer accept this agent.
+    #[error(transparent)]
+    Fenced(#[from] Fenced),
+}
+
+/// A running host agent.
+#[derive(Clone)]
+pub struct Agent {
+    router: Router,
+    task: Shared<Task<AgentError>>,
+}
+
+impl Agent {
+    /// Starts the agent. It registers in the background, and retries until a coordinator answers.
+    pub fn start(
+        config: HostConfig,
+        runtime: Runtime,
+        driver: Arc<dyn VmDriver>,
+        store: Arc<dyn ObjectStore>,
+    ) -> Self {
+        let registered = Arc::new(OnceLock::new());
+        let router = server::create_router(&config, &runtime, registered.clone());
+        let task = runtime.spawn(run_agent(config, runtime.clone(), driver, store, registered));
+        Self { router, task: task.shared() }
+    }
+
+    /// Returns the agent's HTTP routes.
+    pub fn router(&self) -> Router {
+        self.router.clone()
+    }
+
+    /// Completes when the agent cannot continue. The process should then exit.
+    pub async fn wait_for_failure(&self) -> AgentError {
+        self.task.clone().await
+    }
+}
+
+async fn run_agent(
+    config: HostConfig,
+    runtime: Runtime,
+    driver: Arc<dyn VmDriver>,
+    store: Arc<dyn ObjectStore>,
+    registered: Arc<OnceLock<Arc<Host>>>,
+) -> AgentError {
+    let host = match registration::register_host(config, runtime, driver, store).await {
+        Ok(host) => registered.get_or_init(|| host),
+        Err(error) => return error,
+    };
+    // Heartbeats have a task of their own, so that no other work delays them.
+    let heartbeats = host.runtime.spawn(heartbeat::send_heartbeats(host.clone()));
+    let reports = host.runtime.spawn(reporter::send_reports(host.clone()));
+    let _lease_task = host.runtime.spawn(heartbeat::watch_lease(host.clone()));
+    let (fenced, _) = futures::future::select(heartbeats, reports).await.factor_first();
+    fenced.into()
+}

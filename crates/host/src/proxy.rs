@@ -1,0 +1,127 @@
+//! The guest proxy. It checks the epoch and the lease before a request reaches the VM, and again
+//! before each part of the response leaves.
+
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use futures::future::{self, Either};
+use http_body::{Frame, SizeHint};
+use sandplane_lifecycle::{AdmissionError, RequestTicket, SessionId};
+use sandplane_protocol::node::GUEST_PATH_PREFIX;
+use sandplane_protocol::proxy::{rewrite_request, rewrite_response};
+use sandplane_protocol::{ApiError, ErrorCode, get_bearer_token};
+use sandplane_runtime::{Body, Request, Response};
+use sandplane_vm::VmError;
+
+use crate::host::{Host, VmSlot};
+
+/// An admitted request. It counts as activity until it is dropped.
+struct OpenRequest {
+    host: Arc<Host>,
+    slot: Arc<VmSlot>,
+    ticket: RequestTicket,
+}
+
+impl OpenRequest {
+    fn admit(host: Arc<Host>, session: &SessionId, token: &str) -> Result<Self, ApiError> {
+        let epoch = host.binding_key.verify_token(&host.identity.cluster, session, token)?;
+        let slot = host.state.lock().find_session_vm(session).cloned();
+        let slot = slot.ok_or_else(|| to_api_error(AdmissionError::NotServing))?;
+        let ticket = host
+            .with_machine(&slot, |machine, view| machine.admit_request(epoch, view))
+            .map_err(to_api_error)?;
+        Ok(Self { host, slot, ticket })
+    }
+
+    fn check_may_respond(&self) -> Result<(), ApiError> {
+        if self
+            .host
+            .with_machine(&self.slot, |machine, view| machine.may_respond(&self.ticket, view))
+        {
+            return Ok(());
+        }
+        Err(ErrorCode::Unavailable
+            .with_message("the VM stopped serving during the request; its outcome is unknown"))
+    }
+
+    async fn wait_for_abort(&self) -> ApiError {
+        loop {
+            let signal = self.slot.request_signal.notified();
+            match self.check_may_respond() {
+                Ok(()) => signal.await,
+                Err(error) => return error,
+            }
+        }
+    }
+}
+
+impl Drop for OpenRequest {
+    fn drop(&mut self) {
+        if self.slot.machine.lock().finish_request(&self.ticket, self.host.runtime.now()) {
+            self.slot.task_signal.notify_one();
+        }
+    }
+}
+
+fn to_api_error(error: AdmissionError) -> ApiError {
+    match error {
+        AdmissionError::StaleEpoch { .. } => ErrorCode::StaleEpoch.with_message(error),
+        AdmissionError::NotServing => ErrorCode::NotServing.with_message(error),
+    }
+}
+
+/// Forwards a request under [`GUEST_PATH_PREFIX`] to `session`'s VM.
+pub(crate) async fn proxy_request(
+    host: Arc<Host>,
+    session: &SessionId,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let open_request = OpenRequest::admit(host, session, get_bearer_token(request.headers())?)?;
+    let vm = open_request.slot.vm.lock().clone().expect("a running VM has a handle");
+    let request = rewrite_request(request, GUEST_PATH_PREFIX.matches('/').count() + 1, "")?;
+    let response =
+        match future::select(vm.send_request(request), pin!(open_request.wait_for_abort())).await {
+            Either::Left((Ok(response), _)) => response,
+            Either::Left((Err(VmError::Frozen), _)) => {
+                return Err(to_api_error(AdmissionError::NotServing));
+            }
+            Either::Left((Err(error), _)) => {
+                return Err(ErrorCode::Unavailable
+                    .with_message(format_args!("the guest did not answer: {error}")));
+            }
+            Either::Right((aborted, _)) => return Err(aborted),
+        };
+    open_request.check_may_respond()?;
+    Ok(rewrite_response(response).map(|body| Body::new(GuardedBody { body, open_request })))
+}
+
+/// A response body that fails once its VM may no longer answer.
+struct GuardedBody {
+    body: Body,
+    open_request: OpenRequest,
+}
+
+impl http_body::Body for GuardedBody {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
+        Poll::Ready(frame.map(|frame| {
+            self.open_request.check_may_respond().map_err(axum::Error::new).and(frame)
+        }))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}

@@ -1,0 +1,157 @@
+//! Performing one VM's actions.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{self, BoxFuture, Fuse};
+use futures::{FutureExt, select_biased};
+use sandplane_lifecycle::{Action, Instant, Observation, UploadPlan};
+use sandplane_runtime::Backoff;
+use sandplane_vm::{Vm, VmError, VmLookup};
+
+use crate::host::{Host, VmSlot};
+use crate::transfers;
+
+/// After this the task abandons an operation and asks for the next action, so that a VM that
+/// hangs can still be destroyed. It says nothing about the VM.
+const CONTROL_TIMEOUT: Duration = Duration::from_secs(10);
+const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+struct VmTask {
+    host: Arc<Host>,
+    slot: Arc<VmSlot>,
+    /// The restore or upload. Only this task polls it, so dropping it stops it at once.
+    transfer: Fuse<BoxFuture<'static, Observation>>,
+    /// Completes when the VM exits. `None` until the VM exists.
+    exit: Option<Fuse<BoxFuture<'static, ()>>>,
+    /// Set while operations fail.
+    backoff: Option<Backoff>,
+}
+
+/// Drives a VM until it is destroyed.
+pub(crate) async fn run_vm_task(host: Arc<Host>, slot: Arc<VmSlot>) {
+    let mut task = VmTask { host, slot, transfer: Fuse::terminated(), exit: None, backoff: None };
+    while !task.slot.machine.lock().is_destroyed() {
+        let action = task.host.with_machine(&task.slot, |machine, view| machine.next_action(view));
+        task.slot.request_signal.notify_waiters();
+        task.host.report_signal.notify_one();
+        task.perform(action).await;
+    }
+    task.host.report_signal.notify_one();
+}
+
+impl VmTask {
+    async fn perform(&mut self, action: Action) {
+        let (host, slot) = (self.host.clone(), self.slot.clone());
+        let observation = match action {
+            Action::Wait(deadline) => self.wait_for_input(deadline).await,
+            Action::Find => self.control("find", find_vm(&host, &slot)).await,
+            Action::Restore(assignment) => {
+                self.transfer = transfers::restore_vm(host, slot, assignment).boxed().fuse();
+                None
+            }
+            Action::Run(period) => {
+                let result = self.control("run", get_vm(&slot).run(period)).await;
+                result.map(|()| Observation::Running(period))
+            }
+            Action::Freeze => {
+                self.control("freeze", get_vm(&slot).freeze()).await.map(|()| Observation::Frozen)
+            }
+            Action::Upload(plan) => self.start_upload(plan).await,
+            Action::StopWork => {
+                self.transfer = Fuse::terminated();
+                Some(Observation::WorkStopped)
+            }
+            Action::Destroy(permit) => self
+                .control("destroy", host.driver.destroy_vm(&permit))
+                .await
+                .map(|()| Observation::Destroyed),
+        };
+        if let Some(observation) = observation {
+            self.observe(observation);
+        }
+    }
+
+    async fn wait_for_input(&mut self, deadline: Option<Instant>) -> Option<Observation> {
+        if self.exit.is_none() {
+            let vm = self.slot.vm.lock().clone();
+            self.exit = vm.map(|vm| async move { vm.wait_for_exit().await }.boxed().fuse());
+        }
+        let mut exit = future::OptionFuture::from(self.exit.as_mut());
+        let mut timer = future::OptionFuture::from(
+            deadline.map(|time| self.host.runtime.sleep_until(time).fuse()),
+        );
+        // An absent or completed future counts as terminated, and is not polled.
+        select_biased! {
+            observation = &mut self.transfer => Some(observation),
+            _ = exit => Some(Observation::Exited),
+            () = self.slot.task_signal.notified().fuse() => None,
+            _ = timer => None,
+        }
+    }
+
+    async fn start_upload(&mut self, plan: UploadPlan) -> Option<Observation> {
+        let vm = get_vm(&self.slot);
+        let capture = vm.capture(plan.id, plan.assignment.saved_id(), plan.is_full);
+        let Some(capture) = self.control("capture", capture).await else {
+            return Some(Observation::UploadFailed { is_parent_corrupt: false });
+        };
+        self.transfer = transfers::upload_capture(self.host.clone(), plan, capture).boxed().fuse();
+        None
+    }
+
+    /// Runs a driver operation. After a failure it observes an exit, or else waits before the
+    /// machine asks for the operation again.
+    async fn control<T>(
+        &mut self,
+        name: &str,
+        operation: impl Future<Output = Result<T, VmError>>,
+    ) -> Option<T> {
+        let runtime = self.host.runtime.clone();
+        let mut operation = std::pin::pin!(runtime.timeout(CONTROL_TIMEOUT, operation).fuse());
+        // The transfer continues meanwhile: it may hold resources that other VMs wait for.
+        let result = loop {
+            select_biased! {
+                result = operation => break result,
+                observation = &mut self.transfer => self.observe(observation),
+            }
+        };
+        match result.unwrap_or_else(|elapsed| Err(VmError::Failed(elapsed.to_string()))) {
+            Ok(output) => {
+                self.backoff = None;
+                return Some(output);
+            }
+            Err(VmError::Exited) => self.observe(Observation::Exited),
+            Err(error) => {
+                tracing::warn!(vm = %self.slot.key, operation = name, %error, "VM operation failed; retrying");
+                self.backoff
+                    .get_or_insert(Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY))
+                    .wait(&runtime)
+                    .await;
+            }
+        }
+        None
+    }
+
+    fn observe(&self, observation: Observation) {
+        tracing::debug!(session = %self.slot.key.session, vm = %self.slot.key.vm, ?observation, "VM observed");
+        self.slot.machine.lock().observe(observation, self.host.runtime.now());
+    }
+}
+
+fn get_vm(slot: &VmSlot) -> Arc<dyn Vm> {
+    slot.vm.lock().clone().expect("the machine acts only on a VM that was found or restored")
+}
+
+async fn find_vm(host: &Host, slot: &VmSlot) -> Result<Observation, VmError> {
+    match host.driver.find_vm(&slot.key).await? {
+        VmLookup::Alive(vm) => {
+            let is_frozen = vm.is_frozen().await?;
+            *slot.vm.lock() = Some(vm);
+            Ok(Observation::Found { is_frozen })
+        }
+        VmLookup::Exited => Err(VmError::Exited),
+        VmLookup::Unknown => Ok(Observation::NotFound),
+    }
+}
