@@ -1,0 +1,285 @@
+//! Checks a guest's answers against the writes that it can have applied.
+//!
+//! Answers are replayed in the order of their [`Position`], which the guest reports, so there is
+//! no search over orders of acknowledged requests. Two things remain uncertain: which writes of
+//! unknown outcome fill the gaps in `write_sequence`, and how far a rollback rewound. The model
+//! keeps one [`Candidate`] per possibility, and each answer removes those that contradict it.
+
+use std::collections::VecDeque;
+
+use sandplane_lifecycle::Epoch;
+
+use super::violation::{Finding, require};
+use crate::content::{Extent, Image, Segment};
+use crate::history::GuestRequest;
+
+/// Bounds the work per answer. Past it, the session's remaining answers count as unverified.
+const MAX_CANDIDATES: usize = 4096;
+
+/// A point in a session's order of writes. `write_sequence` only decreases in a rollback.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Position {
+    pub(super) rollback_count: u64,
+    pub(super) write_sequence: u64,
+}
+
+/// A successful guest request.
+pub(super) struct Answer {
+    pub(super) request_id: u64,
+    pub(super) position: Position,
+    pub(super) epoch: Option<Epoch>,
+    pub(super) request: GuestRequest,
+    pub(super) sha256: Option<String>,
+}
+
+impl Answer {
+    fn is_write(&self) -> bool {
+        matches!(self.request, GuestRequest::Write(_))
+    }
+
+    /// A write precedes the reads that report the same `write_sequence`.
+    fn get_order(&self) -> (Position, bool) {
+        (self.position, !self.is_write())
+    }
+}
+
+/// A write that may be applied at most once, at any position after `after`.
+pub(super) struct UnknownWrite {
+    pub(super) request_id: u64,
+    pub(super) after: Position,
+    /// The epoch of its token, which a VM no longer accepts once it has served a newer one.
+    pub(super) epoch: Option<Epoch>,
+    pub(super) extent: Extent,
+}
+
+/// One possible state of the guest.
+#[derive(Clone, Default, PartialEq)]
+struct Candidate {
+    image: Image,
+    write_sequence: u64,
+    /// What each unsaved write replaced, with the write's sequence, oldest first.
+    undo_log: VecDeque<(u64, Segment)>,
+    /// Request ids of the unknown writes that were applied.
+    applied_unknown: Vec<u64>,
+}
+
+impl Candidate {
+    fn apply_write(&mut self, extent: Extent) {
+        self.write_sequence += 1;
+        let segment = Segment::from(extent);
+        self.image.visit_replaced(&segment, |replaced| {
+            self.undo_log.push_back((self.write_sequence, replaced));
+        });
+        self.image.write(&segment);
+    }
+
+    fn rewind_to(&mut self, write_sequence: u64) {
+        while let Some((_, replaced)) =
+            self.undo_log.pop_back_if(|(sequence, _)| *sequence > write_sequence)
+        {
+            self.image.write(&replaced);
+        }
+        self.write_sequence = write_sequence;
+    }
+}
+
+/// The model of one session's guest.
+pub(super) struct ContentModel {
+    /// Empty once [`MAX_CANDIDATES`] was exceeded.
+    candidates: Vec<Candidate>,
+    /// Position of the last replayed answer.
+    position: Position,
+    /// Answers that wait for concurrent requests, in replay order.
+    queue: VecDeque<Answer>,
+    unknown_writes: Vec<UnknownWrite>,
+    /// For each `rollback_count`, the highest position known to be saved, ascending.
+    saved: Vec<Position>,
+    pub(super) verified_count: u64,
+    pub(super) unverified_count: u64,
+}
+
+impl ContentModel {
+    pub(super) fn new(extents: &[Extent]) -> Self {
+        Self {
+            candidates: vec![Candidate {
+                image: Image::from_extents(extents),
+                ..Candidate::default()
+            }],
+            position: Position::default(),
+            queue: VecDeque::new(),
+            unknown_writes: Vec::new(),
+            saved: Vec::new(),
+            verified_count: 0,
+            unverified_count: 0,
+        }
+    }
+
+    pub(super) fn add_answer(&mut self, answer: Answer) {
+        let index = self.queue.partition_point(|queued| queued.get_order() <= answer.get_order());
+        self.queue.insert(index, answer);
+    }
+
+    pub(super) fn add_unknown_write(&mut self, write: UnknownWrite) {
+        self.unknown_writes.push(write);
+    }
+
+    /// Records that no later rollback may rewind past `position`.
+    pub(super) fn mark_saved(&mut self, position: Position) {
+        if self.saved.last().is_none_or(|last| *last < position) {
+            self.saved.pop_if(|last| last.rollback_count == position.rollback_count);
+            self.saved.push(position);
+        }
+        let saved_sequence = self.get_saved_sequence(self.position.rollback_count);
+        for Candidate { undo_log, .. } in &mut self.candidates {
+            undo_log.drain(..undo_log.partition_point(|(sequence, _)| *sequence <= saved_sequence));
+            undo_log.shrink_to(2 * undo_log.len());
+        }
+    }
+
+    /// Returns the highest `write_sequence` that was saved at or before `rollback_count`.
+    fn get_saved_sequence(&self, rollback_count: u64) -> u64 {
+        let earlier = self.saved.iter().filter(|saved| saved.rollback_count <= rollback_count);
+        earlier.map(|saved| saved.write_sequence).max().unwrap_or(0)
+    }
+
+    /// Replays the queued answers up to `limit`, before which no request in flight can apply.
+    pub(super) fn replay_until(&mut self, limit: Position) -> Result<(), Finding> {
+        while let Some(answer) = self.queue.pop_front_if(|answer| answer.position <= limit) {
+            self.replay(&answer)?;
+        }
+        if self.queue.is_empty() {
+            self.queue.shrink_to_fit();
+        }
+        Ok(())
+    }
+
+    fn replay(&mut self, answer: &Answer) -> Result<(), Finding> {
+        let Position { rollback_count, write_sequence } = answer.position;
+        let request_id = answer.request_id;
+        let is_rollback = rollback_count > self.position.rollback_count;
+        require!(
+            !answer.is_write() || (write_sequence > 0 && answer.position > self.position),
+            DuplicateSequence,
+            "write request {request_id} was acknowledged with write_sequence {write_sequence}, \
+             which was already taken"
+        );
+        let preceding_sequence = write_sequence - u64::from(answer.is_write());
+        if is_rollback {
+            let saved_sequence = self.get_saved_sequence(rollback_count - 1);
+            require!(
+                preceding_sequence >= saved_sequence,
+                SavedWriteLost,
+                "request {request_id} found write_sequence {preceding_sequence} after a rollback, \
+                 but {saved_sequence} was saved"
+            );
+            self.rewind_candidates(saved_sequence, preceding_sequence);
+        }
+        self.position = answer.position;
+        self.fill_gap(preceding_sequence)?;
+        if self.candidates.is_empty() {
+            self.unverified_count += 1;
+            self.unknown_writes.clear();
+            return Ok(());
+        }
+
+        let mut retain_matching = |nonce, ranges| {
+            self.candidates.retain(|candidate| {
+                Some(candidate.image.compute_digest(nonce, ranges)) == answer.sha256
+            });
+        };
+        match &answer.request {
+            GuestRequest::Read(range) => retain_matching("", std::slice::from_ref(range)),
+            GuestRequest::Digest { nonce, ranges } => retain_matching(nonce, ranges),
+            GuestRequest::Write(extent) => {
+                self.candidates.iter_mut().for_each(|candidate| candidate.apply_write(*extent));
+            }
+            GuestRequest::Status | GuestRequest::BackgroundWrites(_) => {}
+        }
+        require!(
+            !self.candidates.is_empty(),
+            ContentMismatch,
+            "request {request_id} returned SHA-256 {} at write_sequence {write_sequence}, which \
+             differs from the model",
+            answer.sha256.as_deref().unwrap_or("null")
+        );
+        self.verified_count += 1;
+        self.drop_resolved_writes(answer.epoch);
+        Ok(())
+    }
+
+    /// Replaces each candidate by its earlier states from which `target_sequence` is reachable.
+    fn rewind_candidates(&mut self, saved_sequence: u64, target_sequence: u64) {
+        let max_gap = self.unknown_writes.len() as u64;
+        for mut candidate in std::mem::take(&mut self.candidates) {
+            let highest = target_sequence.min(candidate.write_sequence);
+            let lowest = target_sequence.saturating_sub(max_gap).max(saved_sequence).min(highest);
+            for sequence in (lowest..=highest).rev() {
+                candidate.rewind_to(sequence);
+                self.candidates.push(candidate.clone());
+            }
+            if self.candidates.len() > MAX_CANDIDATES {
+                return self.candidates.clear();
+            }
+        }
+    }
+
+    /// Advances every candidate to `target_sequence` with each possible order of unknown writes.
+    fn fill_gap(&mut self, target_sequence: u64) -> Result<(), Finding> {
+        if self.candidates.iter().all(|candidate| candidate.write_sequence == target_sequence) {
+            return Ok(());
+        }
+        let mut stack = std::mem::take(&mut self.candidates);
+        let mut created_count = 0;
+        while let Some(candidate) = stack.pop() {
+            let gap = target_sequence - candidate.write_sequence;
+            if gap == 0 {
+                self.candidates.push(candidate);
+                continue;
+            }
+            let position = Position { write_sequence: candidate.write_sequence, ..self.position };
+            let unapplied = self
+                .unknown_writes
+                .iter()
+                .filter(|write| !candidate.applied_unknown.contains(&write.request_id));
+            if (unapplied.clone().count() as u64) < gap {
+                continue;
+            }
+            for write in unapplied.filter(|write| write.after <= position) {
+                let mut successor = candidate.clone();
+                successor.apply_write(write.extent);
+                successor.applied_unknown.push(write.request_id);
+                successor.applied_unknown.sort_unstable();
+                stack.push(successor);
+                created_count += 1;
+            }
+            if created_count > MAX_CANDIDATES {
+                self.candidates.clear();
+                return Ok(());
+            }
+        }
+        require!(
+            !self.candidates.is_empty(),
+            UnexplainedWrite,
+            "write_sequence reached {target_sequence}, which the acknowledged writes and {} of \
+             unknown outcome cannot explain",
+            self.unknown_writes.len()
+        );
+        Ok(())
+    }
+
+    /// Drops the unknown writes that every candidate has applied or that `served_epoch` fences,
+    /// and merges candidates that no longer differ.
+    fn drop_resolved_writes(&mut self, served_epoch: Option<Epoch>) {
+        self.unknown_writes.retain(|write| {
+            let is_fenced = write.epoch.is_some() && write.epoch < served_epoch;
+            let has_applied = |state: &Candidate| state.applied_unknown.contains(&write.request_id);
+            !is_fenced && !self.candidates.iter().all(has_applied)
+        });
+        for candidate in &mut self.candidates {
+            candidate
+                .applied_unknown
+                .retain(|id| self.unknown_writes.iter().any(|write| write.request_id == *id));
+        }
+        self.candidates.dedup();
+    }
+}

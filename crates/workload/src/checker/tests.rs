@@ -1,0 +1,399 @@
+//! Each test builds a history file and checks it.
+
+use sandplane_lifecycle::{DeadReason, Epoch, SessionState};
+use sandplane_protocol::ErrorCode;
+use sandplane_protocol::guest::{ByteRange, Device};
+
+use super::*;
+use crate::content::{Entropy, Extent, Fill, Image};
+use crate::history::{GuestRequest, Operation, Outcome, SessionView, Step};
+
+const RANGE: ByteRange = ByteRange { device: Device::Disk, offset: 0, length: 64 };
+const RESUME: Operation = Operation::Resume { allow_rollback: false, epoch: None, host: None };
+
+/// Write number `key` covers 16 bytes at offset `8 * key`, so consecutive writes overlap.
+fn create_extent(key: u64) -> Extent {
+    let range = ByteRange { offset: 8 * key, length: 16, ..RANGE };
+    Extent { range, fill: Fill { key, entropy: Entropy::MAX } }
+}
+
+fn create_view(state: SessionState, epoch: u64, snapshot: Option<&str>) -> SessionView {
+    SessionView {
+        state,
+        epoch: Epoch(epoch),
+        binding_host: (state == SessionState::Active).then(|| "host-1".parse().unwrap()),
+        saved_snapshot: snapshot.map(str::to_owned),
+        rollback_required: false,
+        rollback_count: 0,
+        dead_reason: None,
+    }
+}
+
+fn create_dead_view(reason: DeadReason, snapshot: Option<&str>) -> SessionView {
+    SessionView { dead_reason: Some(reason), ..create_view(SessionState::Dead, 1, snapshot) }
+}
+
+fn create_answer(write_sequence: u64) -> Outcome {
+    Outcome::Answer { write_sequence, sha256: None }
+}
+
+fn create_timeout() -> Outcome {
+    Outcome::Unknown("timed out".into())
+}
+
+/// The history of one session.
+#[derive(Clone)]
+struct History {
+    steps: Vec<Step>,
+    /// The token of guest requests, or `None` for the coordinator's route.
+    epoch: Option<Epoch>,
+}
+
+impl History {
+    /// Starts with a session that is active at epoch 1.
+    fn new() -> Self {
+        let mut history = Self { steps: Vec::new(), epoch: Some(Epoch(1)) };
+        history.call(Operation::Create, create_view(SessionState::Active, 1, None));
+        history
+    }
+
+    fn invoke(&mut self, operation: Operation) -> u64 {
+        let request = self.steps.len() as u64;
+        self.steps.push(Step::Invoke { request, operation });
+        request
+    }
+
+    fn complete(&mut self, request: u64, outcome: Outcome) -> &mut Self {
+        self.steps.push(Step::Complete { request, outcome });
+        self
+    }
+
+    fn exchange(&mut self, operation: Operation, outcome: Outcome) -> &mut Self {
+        let request = self.invoke(operation);
+        self.complete(request, outcome)
+    }
+
+    fn call(&mut self, operation: Operation, view: SessionView) -> &mut Self {
+        self.exchange(operation, Outcome::Session(view))
+    }
+
+    fn get(&mut self, view: SessionView) -> &mut Self {
+        self.call(Operation::Get, view)
+    }
+
+    fn invoke_write(&mut self, key: u64) -> u64 {
+        let request = GuestRequest::Write(create_extent(key));
+        self.invoke(Operation::Guest { epoch: self.epoch, request })
+    }
+
+    fn write(&mut self, key: u64, outcome: Outcome) -> &mut Self {
+        let request = self.invoke_write(key);
+        self.complete(request, outcome)
+    }
+
+    /// Adds a digest that finds the writes `keys` applied, in this order.
+    fn digest(&mut self, keys: &[u64]) -> &mut Self {
+        let extents: Vec<_> = keys.iter().copied().map(create_extent).collect();
+        let sha256 = Some(Image::from_extents(&extents).compute_digest("nonce", &[RANGE]));
+        let request = GuestRequest::Digest { nonce: "nonce".into(), ranges: vec![RANGE] };
+        let answer = Outcome::Answer { write_sequence: keys.len() as u64, sha256 };
+        self.exchange(Operation::Guest { epoch: self.epoch, request }, answer)
+    }
+
+    fn checkpoint(&mut self, snapshot: &str) -> &mut Self {
+        let view = create_view(SessionState::Active, 1, Some(snapshot));
+        self.call(Operation::Checkpoint { epoch: Epoch(1) }, view)
+    }
+
+    /// Rolls back from epoch 1 to a new binding at epoch 2.
+    fn roll_back(&mut self) -> &mut Self {
+        let view = create_view(SessionState::Active, 2, Some("a"));
+        let operation =
+            Operation::Resume { allow_rollback: true, epoch: Some(Epoch(1)), host: None };
+        self.epoch = self.epoch.map(Epoch::next);
+        self.call(operation, SessionView { rollback_count: 1, ..view })
+    }
+
+    fn to_text(&self) -> String {
+        let mut text = "{\"sandplane_history\":1}\n".to_owned();
+        for step in self.steps.iter().cloned() {
+            let event = Event::Session { id: "s".parse().unwrap(), time_ns: 0, step };
+            text += &(serde_json::to_string(&event).unwrap() + "\n");
+        }
+        text
+    }
+
+    fn check(&self) -> CheckReport {
+        check_history(self.to_text().as_bytes()).unwrap()
+    }
+
+    #[track_caller]
+    fn assert_valid(&self) {
+        assert_eq!(self.check().violations, []);
+    }
+
+    #[track_caller]
+    fn assert_violates(&self, rule: Rule) {
+        let violations = self.check().violations;
+        assert_eq!(violations.iter().map(|it| it.rule).collect::<Vec<_>>(), [rule]);
+        assert_eq!((violations[0].promise, violations[0].session.as_str()), (rule.promise(), "s"));
+    }
+}
+
+/// Write 1 is saved and writes 2 and 3 are not.
+fn create_checkpointed_history() -> History {
+    let mut history = History::new();
+    history.write(1, create_answer(1)).checkpoint("a");
+    history.write(2, create_answer(2)).write(3, create_answer(3));
+    history
+}
+
+#[test]
+fn answers_are_replayed_in_sequence_order() {
+    let mut history = History::new();
+    let slow_write = history.invoke_write(1);
+    history.write(2, create_answer(2)).digest(&[1, 2]).complete(slow_write, create_answer(1));
+    assert_eq!(history.check().verified_answer_count, 3);
+    history.assert_valid();
+    history.digest(&[2, 1]).assert_violates(Rule::ContentMismatch);
+}
+
+#[test]
+fn unknown_write_applies_at_most_once_and_possibly_late() {
+    let mut history = History::new();
+    history.write(1, create_timeout()).write(2, create_answer(1)).digest(&[2]).assert_valid();
+    history.digest(&[2, 1]).assert_valid();
+    history.digest(&[2, 1, 1]).assert_violates(Rule::UnexplainedWrite);
+}
+
+#[test]
+fn order_of_unknown_writes_is_fixed_once_observed() {
+    for (first, second) in [([1, 2], [2, 1]), ([2, 1], [1, 2])] {
+        let mut history = History::new();
+        history.write(1, create_timeout()).write(2, create_timeout()).digest(&first).assert_valid();
+        history.digest(&second).assert_violates(Rule::ContentMismatch);
+    }
+}
+
+#[test]
+fn unknown_write_does_not_apply_before_it_is_sent_or_after_its_epoch() {
+    History::new().digest(&[1]).write(1, create_timeout()).assert_violates(Rule::UnexplainedWrite);
+
+    let mut history = History::new();
+    history.write(1, create_timeout()).call(RESUME, create_view(SessionState::Active, 2, None));
+    history.epoch = Some(Epoch(2));
+    history.digest(&[]).digest(&[1]).assert_violates(Rule::UnexplainedWrite);
+}
+
+#[test]
+fn too_many_unknown_writes_are_reported_as_unverified() {
+    let mut history = History::new();
+    let keys: Vec<_> = (1..=12).collect();
+    keys.iter().for_each(|&key| _ = history.write(key, create_timeout()));
+    let report = history.digest(&keys).check();
+    assert_eq!((report.unverified_answer_count, report.violations), (1, vec![]));
+}
+
+#[test]
+fn refused_write_is_never_applied() {
+    let refusal = Outcome::Refused(ErrorCode::NotServing);
+    History::new().write(1, refusal).digest(&[1]).assert_violates(Rule::UnexplainedWrite);
+}
+
+#[test]
+fn acknowledged_write_is_not_lost_without_rollback() {
+    create_checkpointed_history().digest(&[1, 2]).assert_violates(Rule::AcknowledgedWriteLost);
+    create_checkpointed_history()
+        .write(4, create_answer(3))
+        .assert_violates(Rule::AcknowledgedWriteLost);
+}
+
+#[test]
+fn concurrent_writes_have_distinct_sequences() {
+    let mut history = History::new();
+    let slow_write = history.invoke_write(1);
+    history.write(2, create_answer(1)).complete(slow_write, create_answer(1));
+    history.assert_violates(Rule::DuplicateSequence);
+}
+
+#[test]
+fn rollback_keeps_a_prefix_that_includes_the_saved_writes() {
+    for epoch in [Some(Epoch(1)), None] {
+        let mut history = History { epoch, ..create_checkpointed_history() };
+        history.roll_back();
+        for keys in [&[1][..], &[1, 2], &[1, 2, 3]] {
+            history.clone().digest(keys).assert_valid();
+        }
+        history.clone().write(4, create_answer(2)).digest(&[1, 4]).assert_valid();
+        history.clone().digest(&[1, 3]).assert_violates(Rule::ContentMismatch);
+        history.digest(&[]).assert_violates(Rule::SavedWriteLost);
+    }
+}
+
+#[test]
+fn clean_idle_saves_every_write() {
+    for rollback_required in [false, true] {
+        let view =
+            SessionView { rollback_required, ..create_view(SessionState::Idle, 1, Some("a")) };
+        let mut history = create_checkpointed_history();
+        history.get(view).roll_back().digest(&[1, 2]);
+        match rollback_required {
+            true => history.assert_valid(),
+            false => history.assert_violates(Rule::SavedWriteLost),
+        }
+    }
+}
+
+#[test]
+fn proxied_write_during_rollback_may_reach_either_vm() {
+    for keys in [&[1][..], &[1, 2, 3, 4]] {
+        let mut history = History { epoch: None, ..create_checkpointed_history() };
+        let write = history.invoke_write(4);
+        history.roll_back().complete(write, create_answer(4)).digest(keys).assert_valid();
+    }
+}
+
+#[test]
+fn rollback_needs_a_request_that_was_not_refused() {
+    let view = SessionView { rollback_count: 1, ..create_view(SessionState::Active, 2, Some("a")) };
+    let rollback = Operation::Resume { allow_rollback: true, epoch: Some(Epoch(1)), host: None };
+    let mut history = create_checkpointed_history();
+    history.clone().exchange(rollback.clone(), create_timeout()).get(view.clone()).assert_valid();
+    history.exchange(rollback, Outcome::Refused(ErrorCode::InvalidState));
+    history.call(RESUME, view).assert_violates(Rule::UnrequestedRollback);
+}
+
+#[test]
+fn epoch_decreases_only_between_concurrent_requests() {
+    let [older, newer] = [1, 2].map(|epoch| create_view(SessionState::Active, epoch, None));
+    let mut history = History::new();
+    let slow_get = history.invoke(Operation::Get);
+    history.get(newer).complete(slow_get, Outcome::Session(older.clone())).assert_valid();
+    history.get(older).assert_violates(Rule::EpochRegressed);
+}
+
+#[test]
+fn saved_snapshot_does_not_regress() {
+    let mut history = History::new();
+    history.checkpoint("a");
+    let slow_get = history.invoke(Operation::Get);
+    let older = create_view(SessionState::Active, 1, Some("a"));
+    history.checkpoint("b").complete(slow_get, Outcome::Session(older.clone())).assert_valid();
+    history.clone().get(older).assert_violates(Rule::SnapshotRegressed);
+    history
+        .get(create_view(SessionState::Active, 1, None))
+        .assert_violates(Rule::SnapshotRegressed);
+}
+
+#[test]
+fn epoch_has_one_binding() {
+    let binding_host = Some("host-2".parse().unwrap());
+    let view = SessionView { binding_host, ..create_view(SessionState::Active, 1, None) };
+    History::new().get(view).assert_violates(Rule::ConflictingBinding);
+}
+
+#[test]
+fn stale_epoch_is_rejected() {
+    let view = create_view(SessionState::Active, 2, Some("a"));
+    let epoch = Epoch(1);
+    for (operation, outcome) in [
+        (Operation::Evict { epoch }, Outcome::Session(view.clone())),
+        (Operation::Checkpoint { epoch }, Outcome::Session(view.clone())),
+        (
+            Operation::Resume { allow_rollback: true, epoch: Some(epoch), host: None },
+            Outcome::Session(view.clone()),
+        ),
+        (Operation::Delete { epoch: Some(epoch) }, Outcome::Done),
+    ] {
+        let mut history = History::new();
+        history.get(view.clone()).exchange(operation, outcome);
+        history.assert_violates(Rule::StaleEpochAccepted);
+    }
+    create_checkpointed_history().roll_back().roll_back().assert_valid();
+}
+
+#[test]
+fn stale_token_is_rejected_once_the_host_has_applied_the_epoch() {
+    let view = create_view(SessionState::Active, 2, None);
+    History::new().get(view.clone()).digest(&[]).assert_valid();
+    History::new().call(RESUME, view).digest(&[]).assert_violates(Rule::StaleTokenAccepted);
+    for state in [SessionState::Idle, SessionState::Unreachable] {
+        let view = create_view(state, 1, Some("a"));
+        History::new().get(view).digest(&[]).assert_violates(Rule::StaleTokenAccepted);
+    }
+}
+
+#[test]
+fn guest_does_not_answer_after_delete() {
+    let delete = Operation::Delete { epoch: None };
+    History::new().exchange(delete.clone(), create_timeout()).digest(&[]).assert_valid();
+    History::new()
+        .exchange(delete, Outcome::Done)
+        .digest(&[])
+        .assert_violates(Rule::AnswerAfterDelete);
+}
+
+#[test]
+fn deletion_needs_a_request() {
+    let view = create_dead_view(DeadReason::Deleted, None);
+    History::new().get(view).assert_violates(Rule::UnrequestedDeletion);
+    History::new()
+        .exchange(Operation::Get, Outcome::Refused(ErrorCode::NotFound))
+        .assert_violates(Rule::UnrequestedDeletion);
+}
+
+#[test]
+fn idle_session_has_a_snapshot() {
+    let view = create_view(SessionState::Idle, 1, None);
+    History::new().get(view).assert_violates(Rule::IdleWithoutSnapshot);
+}
+
+#[test]
+fn only_host_loss_revives() {
+    let active = create_view(SessionState::Active, 2, None);
+    let [lost, exited] =
+        [DeadReason::HostLost, DeadReason::VmExited].map(|reason| create_dead_view(reason, None));
+    History::new().get(lost).get(active.clone()).assert_valid();
+    History::new().get(exited).get(active).assert_violates(Rule::DeadRevived);
+}
+
+#[test]
+fn saved_session_does_not_die() {
+    for (reason, rule) in [
+        (DeadReason::HostLost, Rule::NeedlessDeath),
+        (DeadReason::SnapshotCorrupt, Rule::SnapshotCorrupt),
+    ] {
+        History::new().checkpoint("a").get(create_dead_view(reason, None)).assert_violates(rule);
+    }
+}
+
+#[test]
+fn audit_needs_a_full_comparison_or_a_dead_session() {
+    let mut history = History::new();
+    history.steps.push(Step::Audit(vec![RANGE]));
+    assert_eq!(history.clone().digest(&[]).check().audited_session_count, 1);
+    history.clone().get(create_dead_view(DeadReason::VmExited, None)).assert_valid();
+    history.get(create_view(SessionState::Evicting, 1, None)).assert_violates(Rule::NotSettled);
+}
+
+#[test]
+fn byte_order_mark_and_crlf_are_accepted() {
+    let history = create_checkpointed_history();
+    let text = format!("\u{feff}{}\r\n", history.to_text().replace('\n', "\r\n"));
+    assert_eq!(check_history(text.as_bytes()).unwrap(), history.check());
+}
+
+#[test]
+fn malformed_history_names_the_line() {
+    let text = create_checkpointed_history().to_text();
+    for (malformed, expected) in [
+        (String::new(), "line 1: expected the header"),
+        (text.replacen(":1}", ":2}", 1), "line 1: history version 2 is not supported"),
+        (text[..text.len() - 9].to_owned(), "line 11: invalid event"),
+        (text.replacen("\"request\":0", "\"request\":9", 1), "line 3: request 0 completes but"),
+        (text.replacen("\"length\":16", "\"length\":18446744073709551615", 1), "line 4: offset 8"),
+    ] {
+        let message = check_history(malformed.as_bytes()).unwrap_err().to_string();
+        assert!(message.starts_with(expected), "{message}");
+    }
+}
