@@ -18,6 +18,9 @@ use sandplane_runtime::{ObjectInfo, ObjectPage, ObjectStore, StoreError};
 use crate::s3_http::S3HttpClient;
 use crate::transport::{format_causes, list_causes};
 
+/// Servers parse offsets as signed 64-bit integers.
+const MAX_OFFSET: u64 = i64::MAX as u64;
+
 /// Static S3 credentials. `Debug` shows only the key id.
 #[derive(Clone, PartialEq, Eq)]
 pub struct S3Credentials {
@@ -147,6 +150,10 @@ impl ObjectStore for S3Store {
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        if range.as_ref().is_some_and(|range| range.start >= MAX_OFFSET) {
+            return Err(StoreError::InvalidRange);
+        }
+        let range = range.map(|range| range.start..range.end.min(MAX_OFFSET));
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
         let object = self.0.get_opts(&parse_key(key)?, options).await.map_err(convert_error)?;
         object.bytes().await.map_err(convert_error)

@@ -14,12 +14,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use http::{Extensions, HeaderValue, Method, StatusCode, Uri};
+use http::{HeaderValue, Method, StatusCode};
 use http_body_util::BodyExt;
 use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::{CaptureConnection, HttpConnector, capture_connection};
-use hyper_util::rt::TokioIo;
+use hyper_util::client::legacy::connect::{CaptureConnection, capture_connection};
 use object_store::ClientOptions;
 use object_store::client::{
     self, HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse,
@@ -28,13 +27,11 @@ use object_store::client::{
 use parking_lot::Mutex;
 use rustls::{ClientConfig, RootCertStore};
 use sandplane_runtime::StoreError;
-use tokio::net::TcpStream;
-use tower::ServiceExt;
-use tower::util::MapResponse;
 
 use crate::server::PROGRESS_HEADER;
-use crate::socket::{SharedStream, SocketHandle, SocketProgress};
-use crate::transport::{create_client_builder, create_connector, format_causes};
+use crate::transport::{
+    Connector, await_response, create_client_builder, create_connector, format_causes, get_socket,
+};
 
 /// Progress is sampled this many times per `stall_timeout`. Stalls are counted in samples, so a
 /// pause of this process does not fail its requests.
@@ -42,8 +39,6 @@ const SAMPLES_PER_TIMEOUT: u32 = 8;
 /// The stall timeout of uploads grows to at most 64 times `stall_timeout`.
 const MAX_UPLOAD_STALL_SAMPLES: u32 = 64 * SAMPLES_PER_TIMEOUT;
 const MAX_ERROR_BODY_BYTES: usize = 512;
-
-type Connector = MapResponse<HttpConnector, fn(TokioIo<TcpStream>) -> TokioIo<SharedStream>>;
 
 #[derive(Clone, Debug)]
 pub(crate) struct S3HttpClient {
@@ -66,16 +61,11 @@ impl S3HttpClient {
         } else {
             tls_builder.with_root_certificates(RootCertStore::empty())
         };
-        let mut connector = create_connector();
-        connector.enforce_http(false);
-        let connector: Connector = ServiceExt::<Uri>::map_response(connector, |stream| {
-            TokioIo::new(SharedStream::new(stream.into_inner()))
-        });
         let connector = HttpsConnectorBuilder::new()
             .with_tls_config(tls_builder.with_no_client_auth())
             .https_or_http()
             .enable_http1()
-            .wrap_connector(connector);
+            .wrap_connector(create_connector(true));
         Ok(Self {
             client: create_client_builder().build(connector),
             sample_interval: stall_timeout / SAMPLES_PER_TIMEOUT,
@@ -94,7 +84,7 @@ impl S3HttpClient {
             max_idle_samples = *self.upload_stall_samples.lock();
         }
         let connection = capture_connection(&mut request);
-        let mut exchange = pin!(self.send(request));
+        let mut exchange = pin!(self.send(request, &connection));
         let (mut last_progress, mut idle_samples, mut longest_idle_samples) = (None, 0, 0);
         loop {
             if let Ok(result) = tokio::time::timeout(self.sample_interval, &mut exchange).await {
@@ -103,7 +93,7 @@ impl S3HttpClient {
                 }
                 return result;
             }
-            let progress = read_progress(&connection);
+            let progress = get_socket(&connection).and_then(|socket| socket.read_progress());
             idle_samples = if progress == last_progress { idle_samples + 1 } else { 0 };
             longest_idle_samples = longest_idle_samples.max(idle_samples);
             last_progress = progress;
@@ -124,8 +114,12 @@ impl S3HttpClient {
             (2 * idle_samples).clamp(SAMPLES_PER_TIMEOUT, MAX_UPLOAD_STALL_SAMPLES);
     }
 
-    async fn send(&self, request: HttpRequest) -> Result<http::Response<Bytes>, StoreError> {
-        let response = self.client.request(request).await;
+    async fn send(
+        &self,
+        request: HttpRequest,
+        connection: &CaptureConnection,
+    ) -> Result<http::Response<Bytes>, StoreError> {
+        let response = await_response(self.client.request(request), connection).await;
         let (parts, body) =
             response.map_err(|error| StoreError::Failed(format_causes(&error)))?.into_parts();
         let body = body.collect().await;
@@ -135,13 +129,6 @@ impl S3HttpClient {
         }
         Ok(http::Response::from_parts(parts, body))
     }
-}
-
-/// Returns `None` while the request has no connection.
-fn read_progress(connection: &CaptureConnection) -> Option<SocketProgress> {
-    let mut extras = Extensions::new();
-    connection.connection_metadata().as_ref()?.get_extras(&mut extras);
-    extras.get::<SocketHandle>()?.read_progress()
 }
 
 fn classify_error_response(status: StatusCode, body: &[u8]) -> StoreError {

@@ -55,6 +55,14 @@ impl SocketHandle {
         Some(SocketProgress { byte_count: socket.byte_count, unacknowledged_bytes })
     }
 
+    /// Makes the owner's next read or write fail, and its close discard unsent data.
+    pub(crate) fn reset(&self) -> io::Result<()> {
+        let Some(socket) = self.0.upgrade() else { return Ok(()) };
+        let stream = &socket.lock().stream;
+        stream.set_zero_linger()?;
+        Ok(rustix::net::shutdown(stream, rustix::net::Shutdown::Both)?)
+    }
+
     /// Writes all of `data` without blocking. After an error any part may have been written.
     pub(crate) fn write_now(&self, data: &[u8]) -> io::Result<()> {
         let socket = self.0.upgrade().ok_or(io::ErrorKind::NotConnected)?;
