@@ -1,0 +1,92 @@
+//! Applies a driver's commands to the guest.
+
+use std::io;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use bytes::Bytes;
+use sandplane_guest::{Area, CaptureNumber};
+use sandplane_vm::{CaptureInfo, Device, VmError};
+use tokio::net::UnixStream;
+
+use super::VmServer;
+use crate::shared_page::{LeasePage, SharedPage};
+use crate::wire::{CaptureReply, Command, CommandMessage, Frame, Reply, receive_frame, send_frame};
+
+/// Serves one connection. Its capture ends with it, so a dead agent leaves none open.
+pub(super) async fn serve_connection(server: Arc<VmServer>, mut stream: UnixStream) {
+    let mut capture = None;
+    while let Ok(frame) = receive_frame(&mut stream).await {
+        let reply = apply_command(&server, frame, &mut capture)
+            .unwrap_or_else(|error| Frame::new(Reply::Failed(error.to_string()), Bytes::new()));
+        server.activity.notify_one();
+        let descriptors: Vec<_> = reply.descriptors.iter().map(AsFd::as_fd).collect();
+        if send_frame(&mut stream, &reply.message, &reply.payload, &descriptors).await.is_err() {
+            break;
+        }
+    }
+    if let Some(number) = capture {
+        server.guest.release_capture(number);
+    }
+}
+
+fn apply_command(
+    server: &VmServer,
+    frame: Frame<CommandMessage>,
+    capture: &mut Option<CaptureNumber>,
+) -> Result<Frame<Reply>, VmError> {
+    let Frame { message: CommandMessage { instance, command }, payload, mut descriptors } = frame;
+    let lock_control = || server.guest.lock_control(instance);
+    match command {
+        Command::Reset(size) => lock_control()?.reset(size)?,
+        Command::WritePages(device, pages) => {
+            lock_control()?.write_pages(device, &pages, &payload)?;
+        }
+        Command::FinishRestore { base } => lock_control()?.finish_restore(&payload, base)?,
+        Command::Run(period) => {
+            let descriptor = descriptors.pop().ok_or_else(|| io::Error::other("no descriptor"));
+            let page = descriptor
+                .and_then(SharedPage::map)
+                .map_err(|error| VmError::Failed(format!("cannot map the lease: {error}")))?;
+            lock_control()?.run(Arc::new(LeasePage::new(page)), period)?;
+        }
+        Command::Freeze => lock_control()?.freeze(),
+        Command::IsFrozen => {
+            return Ok(Frame::new(Reply::IsFrozen(lock_control()?.is_frozen()), Bytes::new()));
+        }
+        Command::Capture { id, parent, force_full } => {
+            let (number, info) = lock_control()?.capture(id, parent, force_full)?;
+            *capture = Some(number);
+            return describe_capture(server, number, info).map_err(|error| {
+                server.guest.release_capture(number);
+                VmError::Failed(format!("cannot share the VM's files: {error}"))
+            });
+        }
+        Command::ReadCapture(number, device, pages) => {
+            return Ok(Frame::new(Reply::Done, server.guest.read_capture(number, device, &pages)?));
+        }
+        Command::ReleaseCapture(number) => server.guest.release_capture(number),
+    }
+    Ok(Frame::new(Reply::Done, Bytes::new()))
+}
+
+/// The process has one thread, so the guest has not changed since it made capture `number`.
+fn describe_capture(
+    server: &VmServer,
+    number: CaptureNumber,
+    info: CaptureInfo,
+) -> io::Result<Frame<Reply>> {
+    // Raising the count also ends direct reads of the previous capture.
+    let change_count = server.change_counter.words()[0].fetch_add(1, SeqCst) + 1;
+    server.guest.inspect_storage(|storage| {
+        let [memory, disk] = Device::ALL.map(|device| &storage.files[Area::Live(device).index()]);
+        let shared = [memory.file.as_fd(), disk.file.as_fd(), server.change_counter.as_fd()];
+        let descriptors =
+            shared.iter().map(|it| it.try_clone_to_owned()).collect::<Result<_, _>>()?;
+        let CaptureInfo { device_state, pages, is_incremental, .. } = info;
+        let stamps = [memory.stamp, disk.stamp];
+        let reply = CaptureReply { number, pages, is_incremental, change_count, stamps };
+        Ok(Frame { message: Reply::Captured(reply), payload: device_state, descriptors })
+    })
+}

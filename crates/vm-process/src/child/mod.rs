@@ -1,0 +1,146 @@
+//! The VM process: one thread that serves control commands and guest requests.
+
+mod control;
+mod http;
+mod storage;
+
+use std::fs;
+use std::io;
+use std::os::fd::{AsFd, RawFd};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sandplane_guest::{Guest, Platform, validate_geometry};
+use sandplane_lifecycle::Instant;
+use sandplane_runtime_tokio::read_boot_clock;
+use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::Notify;
+
+use self::storage::FileStorage;
+use crate::directory::VmDirectory;
+use crate::identity::{Service, VmName, require_same_user};
+use crate::shared_page::SharedPage;
+use crate::wire::{CommandMessage, Reply, receive_frame, send_frame};
+
+const BACKGROUND_WRITE_INTERVAL: Duration = Duration::from_millis(100);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+struct ProcessPlatform;
+
+impl Platform for ProcessPlatform {
+    type Storage = FileStorage;
+
+    fn now(&self) -> Instant {
+        read_boot_clock()
+    }
+
+    async fn yield_after_io(&self, _byte_count: u64) {
+        tokio::task::yield_now().await;
+    }
+}
+
+struct VmServer {
+    guest: Guest<ProcessPlatform>,
+    /// Its first word rises before each change of the memory or disk file, and with each capture.
+    change_counter: Arc<SharedPage>,
+    /// Notified after each command and request, which may have started background writes.
+    activity: Notify,
+}
+
+/// Runs this process as the VM that a [`ProcessDriver`](crate::ProcessDriver) started, until it is
+/// killed. The last two arguments of the process are its host's data directory and its name.
+///
+/// Call this outside any tokio runtime. It returns only if the VM cannot start.
+pub fn run_vm_process() -> io::Result<()> {
+    let arguments: Vec<_> = std::env::args_os().collect();
+    let identity = arguments
+        .last_chunk()
+        .and_then(|[data_dir, name]| Some((Path::new(data_dir), VmName::parse(name.to_str()?)?)));
+    let (data_dir, name) = identity.ok_or_else(|| {
+        io::Error::other("expected a data directory and a VM name; only a host agent starts VMs")
+    })?;
+    detach_from_agent()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        let stream =
+            std::os::unix::net::UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+        // Standard input would otherwise keep the connection open after the VM has dropped it.
+        rustix::stdio::dup2_stdin(fs::File::open("/dev/null")?)?;
+        stream.set_nonblocking(true)?;
+        let mut stream = UnixStream::from_std(stream)?;
+        match start_server(data_dir, &name) {
+            Ok(server) => {
+                tokio::spawn(control::serve_connection(server.clone(), stream));
+                make_background_writes(&server).await
+            }
+            Err(error) => {
+                receive_frame::<CommandMessage>(&mut stream).await?;
+                let reply = Reply::Failed(format!("cannot start VM {}: {error}", name.key));
+                send_frame(&mut stream, &reply, &[], &[]).await.and(Err(error))
+            }
+        }
+    })
+}
+
+/// Leaves the agent's session and closes the descriptors that the agent itself had inherited.
+fn detach_from_agent() -> io::Result<()> {
+    rustix::process::setsid()?;
+    // SAFETY: ignoring a signal installs no handler. A file size limit now fails the write instead
+    // of killing the VM.
+    unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+    for entry in fs::read_dir("/proc/self/fd")? {
+        let descriptor = entry?.file_name().to_str().and_then(|name| name.parse::<RawFd>().ok());
+        let Some(descriptor) = descriptor.filter(|&it| it > libc::STDERR_FILENO) else { continue };
+        // SAFETY: Rust opens every descriptor with `FD_CLOEXEC`, so one without that flag was
+        // inherited, and nothing in this process owns it.
+        unsafe {
+            if libc::fcntl(descriptor, libc::F_GETFD) == 0 {
+                libc::close(descriptor);
+            }
+        }
+    }
+    Ok(())
+}
+
+fn start_server(data_dir: &Path, name: &VmName) -> io::Result<Arc<VmServer>> {
+    // Binding fails if another process is this VM.
+    let control_listener = UnixListener::bind_addr(&name.get_socket_address(Service::Control)?)?;
+    let guest_listener = UnixListener::bind_addr(&name.get_socket_address(Service::Guest)?)?;
+    let geometry = name.geometry();
+    validate_geometry(geometry).map_err(io::Error::other)?;
+    let change_counter = Arc::new(SharedPage::create()?);
+    let directory = VmDirectory::new(data_dir, &name.key);
+    let storage = FileStorage::create(&directory, geometry, change_counter.clone())?;
+    let guest = Guest::new(ProcessPlatform, storage, geometry);
+    let server = Arc::new(VmServer { guest, change_counter, activity: Notify::new() });
+    tokio::spawn(accept_connections(control_listener, server.clone(), control::serve_connection));
+    tokio::spawn(accept_connections(guest_listener, server.clone(), http::serve_connection));
+    Ok(server)
+}
+
+async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
+    listener: UnixListener,
+    server: Arc<VmServer>,
+    serve_connection: fn(Arc<VmServer>, UnixStream) -> F,
+) {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) if require_same_user(&stream).is_ok() => {
+                tokio::spawn(serve_connection(server.clone(), stream));
+            }
+            Ok(_) => {}
+            // The process is out of descriptors or memory until a connection closes.
+            Err(_) => tokio::time::sleep(ACCEPT_RETRY_DELAY).await,
+        }
+    }
+}
+
+async fn make_background_writes(server: &VmServer) -> ! {
+    loop {
+        server.activity.notified().await;
+        while server.guest.make_background_writes() {
+            tokio::time::sleep(BACKGROUND_WRITE_INTERVAL).await;
+        }
+    }
+}

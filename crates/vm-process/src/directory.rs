@@ -1,0 +1,98 @@
+//! A VM's files, in `DATA_DIR/vms/CLUSTER/SESSION@VM/`.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use sandplane_lifecycle::VmKey;
+use sandplane_vm::Device;
+
+use crate::identity::parse_key;
+use crate::process::ProcessRecord;
+
+const VMS_DIRECTORY: &str = "vms";
+const RECORD_FILE: &str = "process.json";
+
+pub(crate) struct VmDirectory {
+    pub(crate) path: PathBuf,
+}
+
+impl VmDirectory {
+    pub(crate) fn new(data_dir: &Path, key: &VmKey) -> Self {
+        // Two ids of 128 characters do not fit in one file name.
+        let cluster_directory = data_dir.join(VMS_DIRECTORY).join(key.cluster.as_str());
+        Self { path: cluster_directory.join(format!("{}@{}", key.session, key.vm)) }
+    }
+
+    pub(crate) fn get_device_path(&self, device: Device) -> PathBuf {
+        self.path.join(match device {
+            Device::Memory => "memory",
+            Device::Disk => "disk",
+        })
+    }
+
+    pub(crate) fn create(&self) -> io::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.path)
+    }
+
+    pub(crate) fn remove(&self) -> io::Result<()> {
+        ignore_missing(fs::remove_dir_all(&self.path)).map(drop)
+    }
+
+    /// Removes the memory and disk files, and keeps the record.
+    pub(crate) fn remove_devices(&self) -> io::Result<()> {
+        let remove = |device| ignore_missing(fs::remove_file(self.get_device_path(device)));
+        Device::ALL.into_iter().try_for_each(|device| remove(device).map(drop))
+    }
+
+    /// Returns `None` if the record is missing or damaged, which proves nothing.
+    pub(crate) fn read_record(&self) -> io::Result<Option<ProcessRecord>> {
+        let bytes = ignore_missing(fs::read(self.path.join(RECORD_FILE)))?;
+        Ok(bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
+    }
+
+    /// Writes `record`, and syncs it in the background: losing it only loses evidence of an exit.
+    pub(crate) fn write_record(&self, record: &ProcessRecord) -> io::Result<()> {
+        if self.read_record()?.as_ref() == Some(record) {
+            return Ok(());
+        }
+        self.create()?;
+        let mut file = File::create(self.path.join(RECORD_FILE))?;
+        file.write_all(&serde_json::to_vec(record)?)?;
+        tokio::task::spawn_blocking(move || file.sync_all());
+        Ok(())
+    }
+}
+
+/// Returns the key of every VM that has a directory. Unrelated files are ignored.
+pub(crate) fn list_vm_directories(data_dir: &Path) -> io::Result<Vec<VmKey>> {
+    let vms_directory = data_dir.join(VMS_DIRECTORY);
+    let mut keys = Vec::new();
+    for cluster in list_subdirectories(&vms_directory)? {
+        for name in list_subdirectories(&vms_directory.join(&cluster))? {
+            keys.extend(
+                name.split_once('@').and_then(|(session, vm)| parse_key(&cluster, session, vm)),
+            );
+        }
+    }
+    Ok(keys)
+}
+
+fn list_subdirectories(path: &Path) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in ignore_missing(fs::read_dir(path))?.into_iter().flatten() {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            names.extend(entry.file_name().into_string());
+        }
+    }
+    Ok(names)
+}
+
+fn ignore_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}

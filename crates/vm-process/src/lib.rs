@@ -1,0 +1,27 @@
+//! A VM driver whose stand-in VMs are processes with sparse memory and disk files.
+//!
+//! The process table, not the data directory, says which VMs are alive: each VM's command line
+//! names its host and its key. The agent reaches a VM through abstract Unix sockets and reads its
+//! files only through descriptors that the VM passes. An erased or rolled-back data directory
+//! therefore neither hides a VM nor changes its contents.
+
+#![allow(
+    clippy::disallowed_methods,
+    clippy::disallowed_macros,
+    reason = "this crate manages real processes and never runs under the simulator"
+)]
+
+mod capture;
+mod child;
+mod connection;
+mod directory;
+mod driver;
+mod identity;
+mod key_lock;
+mod process;
+mod shared_page;
+mod vm;
+mod wire;
+
+pub use child::run_vm_process;
+pub use driver::{ProcessDriver, ProcessDriverConfig, terminate_all_vms};

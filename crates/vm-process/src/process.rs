@@ -1,0 +1,193 @@
+//! Finding, watching and killing VM processes.
+
+use std::fs;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use rustix::process::{
+    Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal, waitid,
+};
+use serde::{Deserialize, Serialize};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+use crate::identity::{HostTag, VmName};
+
+/// A reference to one process, which a reuse of its pid cannot redirect.
+pub(crate) struct Process {
+    pub(crate) pid: Pid,
+    pidfd: AsyncFd<OwnedFd>,
+}
+
+impl Process {
+    pub(crate) fn open(pid: Pid) -> io::Result<Self> {
+        let pidfd = pidfd_open(pid, PidfdFlags::empty())?;
+        // SAFETY: the `AsyncFd` owns the descriptor, and nothing closes or replaces it.
+        let pidfd = unsafe { AsyncFd::register_with_interest(pidfd, Interest::READABLE) }?;
+        Ok(Self { pid, pidfd })
+    }
+
+    /// Opens `pid` if it still is the VM `name`.
+    pub(crate) fn open_vm(pid: Pid, name: &VmName) -> io::Result<Option<Self>> {
+        let Some(process) = ignore_missing_process(Self::open(pid))? else { return Ok(None) };
+        Ok((read_vm_name(pid)?.as_ref() == Some(name)).then_some(process))
+    }
+
+    pub(crate) fn has_exited(&self) -> bool {
+        let mut descriptors = [PollFd::new(self.pidfd.get_ref(), PollFlags::IN)];
+        poll(&mut descriptors, Some(&Timespec::default())) == Ok(1)
+    }
+
+    /// Completes when the process has ended, and reaps it if it is a child.
+    pub(crate) async fn wait_for_exit(&self) {
+        if self.pidfd.readable().await.is_err() {
+            // The tokio runtime is shutting down, which is not evidence of an exit.
+            return std::future::pending().await;
+        }
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG;
+        // This fails for an adopted process, which its new parent reaps.
+        waitid(WaitId::PidFd(self.pidfd.get_ref().as_fd()), options).ok();
+    }
+
+    pub(crate) fn kill(&self) -> io::Result<()> {
+        let result = pidfd_send_signal(self.pidfd.get_ref(), Signal::KILL);
+        ignore_missing_process(result.map_err(io::Error::from)).map(drop)
+    }
+}
+
+fn ignore_missing_process<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::NOENT | Errno::SRCH)) => {
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}
+
+/// Reads `/proc/PID/NAME`. Returns `None` if this user has no such process.
+fn read_process_file(pid: i32, name: &str) -> io::Result<Option<String>> {
+    match ignore_missing_process(fs::read(format!("/proc/{pid}/{name}"))) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(None),
+        result => Ok(result?.map(|bytes| String::from_utf8_lossy(&bytes).into_owned())),
+    }
+}
+
+/// Returns the name of `pid` if it is a VM process of this user.
+fn read_vm_name(pid: Pid) -> io::Result<Option<VmName>> {
+    let command_line = read_process_file(pid.as_raw_pid(), "cmdline")?.unwrap_or_default();
+    let Some(name) = command_line.split_terminator('\0').next_back().and_then(VmName::parse) else {
+        return Ok(None);
+    };
+    let status = read_process_file(pid.as_raw_pid(), "status")?.unwrap_or_default();
+    let uid_prefix = format!("Uid:\t{}\t", rustix::process::getuid().as_raw());
+    Ok(status.lines().any(|line| line.starts_with(&uid_prefix)).then_some(name))
+}
+
+/// Returns every VM process of `host`.
+pub(crate) fn scan_vm_processes(host: &HostTag) -> io::Result<Vec<(Pid, VmName)>> {
+    let mut processes = Vec::new();
+    for entry in fs::read_dir("/proc")? {
+        let pid = entry?.file_name().to_str().and_then(|name| Pid::from_raw(name.parse().ok()?));
+        if let Some(pid) = pid
+            && let Some(name) = read_vm_name(pid)?
+            && name.host == *host
+        {
+            processes.push((pid, name));
+        }
+    }
+    Ok(processes)
+}
+
+/// Returns the start time of `pid` in clock ticks since boot, or `None` if it has ended.
+fn read_start_time(pid: i32) -> io::Result<Option<u64>> {
+    let Some(stat) = read_process_file(pid, "stat")? else { return Ok(None) };
+    // Field 2, the command name, may contain spaces. The state is field 3, the start time field 22.
+    let mut fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
+    match (fields.next(), fields.nth(18).map(str::parse)) {
+        (Some("Z" | "X"), _) => Ok(None),
+        (_, Some(Ok(start_time))) => Ok(Some(start_time)),
+        _ => Err(io::Error::other(format!("cannot parse /proc/{pid}/stat: {stat:?}"))),
+    }
+}
+
+/// The scope within which a pid and a start time identify a process.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PidScope {
+    /// Empty on a machine that has no `/etc/machine-id`.
+    machine_id: String,
+    boot_id: String,
+    pid_namespace: String,
+}
+
+impl PidScope {
+    pub(crate) fn read() -> io::Result<Self> {
+        Ok(Self {
+            machine_id: fs::read_to_string("/etc/machine-id").unwrap_or_default().trim().into(),
+            boot_id: fs::read_to_string("/proc/sys/kernel/random/boot_id")?.trim().into(),
+            pid_namespace: fs::read_link("/proc/self/ns/pid")?.display().to_string(),
+        })
+    }
+}
+
+/// Stored beside a VM's files, so that a later agent can verify that its process has ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "version")]
+pub(crate) enum ProcessRecord {
+    #[serde(rename = "1")]
+    V1 { scope: PidScope, pid: i32, start_time: u64 },
+}
+
+impl ProcessRecord {
+    /// Describes `process`, unless it has ended.
+    pub(crate) fn describe(process: &Process, scope: &PidScope) -> io::Result<Option<Self>> {
+        let pid = process.pid.as_raw_pid();
+        let start_time = read_start_time(pid)?.filter(|_| !process.has_exited());
+        Ok(start_time.map(|start_time| Self::V1 { scope: scope.clone(), pid, start_time }))
+    }
+
+    /// Returns whether the recorded process ran on this machine and has verifiably ended.
+    pub(crate) fn has_ended(&self, current: &PidScope) -> io::Result<bool> {
+        let Self::V1 { scope, pid, start_time } = self;
+        if scope.boot_id != current.boot_id {
+            return Ok(!scope.machine_id.is_empty() && scope.machine_id == current.machine_id);
+        }
+        if scope.pid_namespace != current.pid_namespace {
+            return Ok(false);
+        }
+        if read_start_time(*pid)? != Some(*start_time) {
+            return Ok(true);
+        }
+        if read_process_file(*pid, "cmdline")?.is_none_or(|text| text.is_empty()) {
+            return Err(io::Error::other(format!("process {pid} is starting or exiting")));
+        }
+        Ok(false)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_record_of_this_machine_proves_an_exit() {
+        let current = PidScope { machine_id: "a".into(), ..PidScope::read().unwrap() };
+        let pid = rustix::process::getpid().as_raw_pid();
+        let own_start_time = read_start_time(pid).unwrap().unwrap();
+        let has_ended = |scope: &PidScope, start_time, current: &PidScope| {
+            ProcessRecord::V1 { scope: scope.clone(), pid, start_time }.has_ended(current).unwrap()
+        };
+        assert!(!has_ended(&current, own_start_time, &current));
+        assert!(has_ended(&current, own_start_time + 1, &current), "the pid was reused");
+
+        let earlier_boot = PidScope { boot_id: "earlier".into(), ..current.clone() };
+        assert!(has_ended(&earlier_boot, own_start_time, &current));
+        let other_machine = PidScope { machine_id: "b".into(), ..earlier_boot.clone() };
+        assert!(!has_ended(&other_machine, own_start_time + 1, &current));
+        let other_namespace = PidScope { pid_namespace: "other".into(), ..current.clone() };
+        assert!(!has_ended(&other_namespace, own_start_time + 1, &current));
+        let remove_id = |scope: &PidScope| PidScope { machine_id: String::new(), ..scope.clone() };
+        assert!(!has_ended(&remove_id(&earlier_boot), own_start_time, &remove_id(&current)));
+    }
+}

@@ -1,0 +1,120 @@
+//! The [`Vm`] interface on a connection to a VM process.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::FutureExt;
+use http::header;
+use http_body_util::BodyExt;
+use hyper_util::rt::TokioIo;
+use sandplane_lifecycle::{LeasePeriod, SnapshotId};
+use sandplane_runtime::{Body, Request, Response};
+use sandplane_vm::{Capture, Device, Geometry, PageWriter, RoaringBitmap, Vm, VmError};
+
+use crate::capture::ProcessCapture;
+use crate::connection::Connection;
+use crate::identity::Service;
+use crate::wire::{Command, FROZEN_HEADER, Reply};
+
+#[async_trait]
+impl PageWriter for Connection {
+    async fn write_pages(
+        &self,
+        device: Device,
+        pages: &RoaringBitmap,
+        data: Bytes,
+    ) -> Result<(), VmError> {
+        self.submit(Command::WritePages(device, pages.clone()), data).await.map(drop)
+    }
+}
+
+#[async_trait]
+impl Vm for Connection {
+    fn geometry(&self) -> Geometry {
+        self.endpoint.name.geometry()
+    }
+
+    async fn finish_restore(
+        &self,
+        device_state: Bytes,
+        base: Option<SnapshotId>,
+    ) -> Result<(), VmError> {
+        self.submit(Command::FinishRestore { base }, device_state).await.map(drop)
+    }
+
+    async fn run(&self, period: LeasePeriod) -> Result<(), VmError> {
+        self.submit(Command::Run(period), Bytes::new()).await.map(drop)
+    }
+
+    async fn freeze(&self) -> Result<(), VmError> {
+        self.submit(Command::Freeze, Bytes::new()).await.map(drop)
+    }
+
+    async fn is_frozen(&self) -> Result<bool, VmError> {
+        match self.submit(Command::IsFrozen, Bytes::new()).await?.message {
+            Reply::IsFrozen(is_frozen) => Ok(is_frozen),
+            _ => Err(VmError::Failed("the VM's reply is not its run state".into())),
+        }
+    }
+
+    async fn capture(
+        &self,
+        id: SnapshotId,
+        parent: Option<SnapshotId>,
+        force_full: bool,
+    ) -> Result<Arc<dyn Capture>, VmError> {
+        let reply = self.submit(Command::Capture { id, parent, force_full }, Bytes::new());
+        let connection = self.clone();
+        let describe = |error| VmError::Failed(format!("cannot open the capture: {error}"));
+        // The task outlives a cancelled caller, and then drops the capture, which releases it.
+        let task =
+            tokio::spawn(
+                async move { ProcessCapture::new(connection, reply.await?).map_err(describe) },
+            );
+        Ok(Arc::new(task.await.map_err(|error| describe(error.into()))??))
+    }
+
+    async fn send_request(&self, mut request: Request) -> Result<Response, VmError> {
+        // These describe the caller's connection. `Connection: close` would let the VM close the
+        // socket during the upload of a refused body, and the refusal could be lost.
+        *request.version_mut() = http::Version::HTTP_11;
+        for name in [header::CONNECTION, header::EXPECT, header::UPGRADE] {
+            request.headers_mut().remove(name);
+        }
+        let stream = match self.endpoint.connect(Service::Guest).await {
+            Ok(stream) => stream,
+            Err(error) => return Err(self.endpoint.classify_failure(error).await),
+        };
+        match exchange_request(stream, request).await {
+            Ok(response) if response.headers().contains_key(FROZEN_HEADER) => Err(VmError::Frozen),
+            Ok(response) => Ok(response),
+            Err(error) if error.is_user() => {
+                Err(VmError::Failed(format!("cannot forward the request: {error}")))
+            }
+            Err(error) => Err(self.endpoint.classify_failure(error).await),
+        }
+    }
+
+    async fn wait_for_exit(&self) {
+        self.endpoint.process.wait_for_exit().await;
+    }
+}
+
+/// Sends `request` on a connection of its own, which closes when the response is dropped.
+async fn exchange_request(
+    stream: tokio::net::UnixStream,
+    request: Request,
+) -> hyper::Result<Response> {
+    let (mut sender, connection) =
+        hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+    let (connection, connection_guard) = connection.remote_handle();
+    tokio::spawn(connection);
+    let response = sender.send_request(request).await?;
+    Ok(response.map(|body| {
+        Body::new(body.map_err(move |error| {
+            let _owned_by_body = &connection_guard;
+            error
+        }))
+    }))
+}
