@@ -1,0 +1,231 @@
+//! Failover and retries against scripted servers on simulated time.
+
+#![allow(clippy::unwrap_used, reason = "test helpers")]
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::response::IntoResponse;
+use axum::{Json, Router};
+use parking_lot::Mutex;
+use sandplane_client::{Cause, Client, ClientConfig, ClientError, Device, Guest, Outcome};
+use sandplane_lifecycle::{Epoch, SessionId};
+use sandplane_protocol::ErrorCode;
+use sandplane_protocol::api::{ResumeSession, Session};
+use sandplane_runtime::Request;
+use sandplane_runtime_sim::{Process, Simulation};
+use serde_json::json;
+
+const SECOND: Duration = Duration::from_secs(1);
+const TOKEN: &str = "0123456789abcdef";
+const COORDINATORS: [&str; 3] = ["c1", "c2", "c3"];
+
+#[derive(Clone, Copy)]
+enum Reply {
+    /// A session that is bound to this host, or a successful write.
+    Success(&'static str),
+    SlowSuccess(Duration),
+    Error(ErrorCode),
+    Silence,
+}
+
+/// Servers that take their replies from one script, in the order in which requests arrive.
+struct Fixture {
+    simulation: Simulation,
+    client: Client,
+    servers: Vec<(&'static str, Process)>,
+    /// The server and the arrival time of each request.
+    requests: Arc<Mutex<Vec<(&'static str, Duration)>>>,
+}
+
+impl Fixture {
+    /// The last reply of `script` is repeated.
+    fn new(script: &[Reply]) -> Self {
+        let simulation = Simulation::new(1);
+        let script = script.to_vec();
+        let requests = Arc::new(Mutex::new(Vec::new()));
+        let start_server = |name: &'static str| {
+            let process = simulation.start_process(name);
+            let (script, requests, world) = (script.clone(), requests.clone(), simulation.world());
+            let handle_request = async move |_: Request| {
+                let reply = script[requests.lock().len().min(script.len() - 1)];
+                requests.lock().push((name, world.now()));
+                let host = match reply {
+                    Reply::Success(host) => host,
+                    Reply::SlowSuccess(delay) => {
+                        world.sleep(delay).await;
+                        "h1"
+                    }
+                    Reply::Error(code) => return code.with_message("scripted").into_response(),
+                    Reply::Silence => std::future::pending().await,
+                };
+                Json(json!({
+                    "id": "s", "state": "active", "epoch": 1, "rollback_required": false,
+                    "binding": {"host": host, "url": format!("http://{host}"), "token": TOKEN},
+                    "rollback_count": 0, "memory_bytes": 0, "disk_bytes": 0, "metadata": {},
+                    "write_sequence": 1,
+                }))
+                .into_response()
+            };
+            process.serve(&format!("http://{name}"), Router::new().fallback(handle_request));
+            (name, process)
+        };
+        let servers = COORDINATORS.into_iter().chain(["h1", "h2"]).map(start_server).collect();
+        let urls = COORDINATORS.map(|name| format!("http://{name}")).into();
+        let config = ClientConfig::new(urls, TOKEN.parse().unwrap());
+        let client = Client::new(simulation.start_process("client").runtime(), config).unwrap();
+        Self { simulation, client, servers, requests }
+    }
+
+    fn kill_servers(&self, names: &[&str]) {
+        self.servers
+            .iter()
+            .filter(|(name, _)| names.contains(name))
+            .for_each(|(_, process)| process.kill());
+    }
+
+    fn resume_session(&self) -> Result<Session, ClientError> {
+        self.simulation
+            .block_on(self.client.resume_session(&get_session_id(), &ResumeSession::default()))
+    }
+
+    fn write(&self, guest: &Guest) -> Result<(), ClientError> {
+        self.simulation.block_on(guest.write(Device::Disk, 0, "data".into())).map(drop)
+    }
+
+    fn list_servers_called(&self) -> Vec<&'static str> {
+        self.requests.lock().iter().map(|(name, _)| *name).collect()
+    }
+
+    fn list_hosts_called(&self) -> Vec<&'static str> {
+        self.list_servers_called().into_iter().filter(|name| !COORDINATORS.contains(name)).collect()
+    }
+}
+
+fn get_session_id() -> SessionId {
+    "s".parse().unwrap()
+}
+
+#[test]
+fn silent_replica_costs_one_hedge_delay_and_is_then_avoided() {
+    let fixture = Fixture::new(&[Reply::Silence, Reply::Success("h1")]);
+    fixture.resume_session().unwrap();
+    fixture.resume_session().unwrap();
+    assert!((SECOND..2 * SECOND).contains(&fixture.simulation.now()));
+    let [silent, second, third] = fixture.list_servers_called()[..] else { panic!() };
+    assert!(silent != second && second == third);
+}
+
+#[test]
+fn dead_replicas_are_skipped_without_delay() {
+    for survivor in COORDINATORS {
+        let fixture = Fixture::new(&[Reply::Success("h1")]);
+        fixture.kill_servers(
+            &COORDINATORS.into_iter().filter(|it| *it != survivor).collect::<Vec<_>>(),
+        );
+        fixture.resume_session().unwrap();
+        assert!(fixture.simulation.now() < SECOND / 2);
+    }
+}
+
+#[test]
+fn first_attempt_stays_open_while_others_are_hedged() {
+    let fixture = Fixture::new(&[Reply::SlowSuccess(20 * SECOND), Reply::Silence]);
+    fixture.resume_session().unwrap();
+    assert_eq!(fixture.list_servers_called().len(), 3);
+}
+
+#[test]
+fn operation_that_restarts_with_each_attempt_still_finishes() {
+    let fixture = Fixture::new(&[Reply::SlowSuccess(200 * SECOND)]);
+    fixture.resume_session().unwrap();
+}
+
+#[test]
+fn retry_after_is_honored_for_each_replica() {
+    let fixture = Fixture::new(&[Reply::Error(ErrorCode::Overloaded)]);
+    let error = fixture
+        .simulation
+        .block_on(fixture.client.evict_session(&get_session_id(), Epoch(1)))
+        .unwrap_err();
+    assert_eq!(error.code(), Some(ErrorCode::Overloaded));
+    let times: Vec<_> =
+        fixture.requests.lock().iter().filter(|it| it.0 == "c1").map(|it| it.1).collect();
+    assert!(times.len() > 10 && times.windows(2).all(|pair| pair[1] - pair[0] >= SECOND));
+}
+
+#[test]
+fn refusal_proves_nothing_after_an_attempt_with_an_unknown_outcome() {
+    let cases = [
+        (Reply::Error(ErrorCode::Overloaded), Outcome::NotApplied),
+        (Reply::Error(ErrorCode::Unavailable), Outcome::Unknown),
+        (Reply::Silence, Outcome::Unknown),
+    ];
+    for (first_reply, expected) in cases {
+        let error = Fixture::new(&[first_reply, Reply::Error(ErrorCode::StaleEpoch)])
+            .resume_session()
+            .unwrap_err();
+        assert_eq!((error.code(), error.outcome), (Some(ErrorCode::StaleEpoch), expected));
+    }
+}
+
+#[test]
+fn resume_that_is_refused_everywhere_does_not_wait_for_the_transfer_timeout() {
+    let full = Fixture::new(&[Reply::Error(ErrorCode::NoCapacity)]);
+    assert_eq!(full.resume_session().unwrap_err().code(), Some(ErrorCode::NoCapacity));
+    let stopped = Fixture::new(&[]);
+    stopped.kill_servers(&COORDINATORS);
+    assert_eq!(stopped.resume_session().unwrap_err().outcome, Outcome::NotApplied);
+    assert!(
+        [full, stopped].iter().all(|it| (30 * SECOND..40 * SECOND).contains(&it.simulation.now()))
+    );
+
+    let error = Fixture::new(&[Reply::Silence]).resume_session().unwrap_err();
+    assert_eq!((error.cause, error.outcome), (Cause::Timeout(900 * SECOND), Outcome::Unknown));
+}
+
+#[test]
+fn handle_resolves_again_when_its_request_was_not_applied() {
+    for code in [ErrorCode::StaleEpoch, ErrorCode::NotServing] {
+        let fixture =
+            Fixture::new(&[Reply::Success("h1"), Reply::Error(code), Reply::Success("h2")]);
+        let guest = fixture.client.open_guest(&get_session_id());
+        fixture.write(&guest).unwrap();
+        fixture.write(&guest).unwrap();
+        assert_eq!(fixture.list_hosts_called(), ["h1", "h2", "h2"]);
+        assert_eq!(fixture.list_servers_called().len(), 5);
+    }
+    let fixture = Fixture::new(&[Reply::Success("h1"), Reply::Success("h2")]);
+    fixture.kill_servers(&["h1"]);
+    fixture.write(&fixture.client.open_guest(&get_session_id())).unwrap();
+    assert_eq!(fixture.list_hosts_called(), ["h2"]);
+}
+
+#[test]
+fn guest_request_is_not_repeated_after_an_unknown_outcome() {
+    for reply in [Reply::Error(ErrorCode::Unavailable), Reply::Silence] {
+        let fixture = Fixture::new(&[Reply::Success("h1"), reply, Reply::Success("h1")]);
+        let guest = fixture.client.open_guest(&get_session_id());
+        assert_eq!(fixture.write(&guest).unwrap_err().outcome, Outcome::Unknown);
+        assert_eq!(fixture.list_hosts_called(), ["h1"]);
+        // The binding stays usable without the coordinators.
+        fixture.kill_servers(&COORDINATORS);
+        fixture.write(&guest).unwrap();
+
+        let fixture = Fixture::new(&[reply, Reply::Success("h1")]);
+        let guest = fixture.client.open_proxied_guest(&get_session_id());
+        assert_eq!(fixture.write(&guest).unwrap_err().outcome, Outcome::Unknown);
+        assert_eq!(fixture.list_servers_called().len(), 1);
+    }
+}
+
+#[test]
+fn handle_reports_a_required_rollback() {
+    let fixture = Fixture::new(&[Reply::Error(ErrorCode::RollbackRequired), Reply::Success("h1")]);
+    let error = fixture.write(&fixture.client.open_guest(&get_session_id())).unwrap_err();
+    assert_eq!(
+        (error.code(), error.outcome),
+        (Some(ErrorCode::RollbackRequired), Outcome::NotApplied)
+    );
+    assert_eq!(fixture.list_servers_called().len(), 1);
+}

@@ -1,0 +1,166 @@
+//! Reserves the ports, and writes the secrets and each node's configuration file.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use humantime::format_duration;
+use tokio::net::TcpSocket;
+use toml::{Table, toml};
+
+use crate::description::FORMAT_VERSION;
+use crate::error::describe_io_error;
+use crate::files::{create_secret_file, read_token_file, replace_file};
+use crate::{
+    BUCKET, ClusterDescription, ClusterError, ClusterOptions, NodeDescription, STORE_ACCESS_KEY_ID,
+    StoreAccess,
+};
+
+const COORDINATOR_COUNT: usize = 3;
+
+/// A socket that is bound with `SO_REUSEADDR` and does not listen.
+///
+/// Linux lets a node bind and listen on the same port, but never assigns the port to another
+/// socket automatically. Connections are refused while the node is down.
+pub(crate) struct PortReservation {
+    _socket: TcpSocket,
+    address: SocketAddr,
+}
+
+impl PortReservation {
+    fn new(port: u16) -> Result<Self, ClusterError> {
+        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+        let reserve = || {
+            let socket = TcpSocket::new_v4()?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            Ok(Self { address: socket.local_addr()?, _socket: socket })
+        };
+        reserve().map_err(describe_io_error("bind", address))
+    }
+
+    fn get_url(&self) -> String {
+        format!("http://{}", self.address)
+    }
+}
+
+/// Reserves one port for each coordinator, the store and each host, in this order.
+pub(crate) fn reserve_ports(
+    options: &ClusterOptions,
+) -> Result<Vec<PortReservation>, ClusterError> {
+    let port_count = COORDINATOR_COUNT + 1 + usize::from(options.host_count);
+    let reserve = |index| {
+        let port = if options.port == 0 { 0 } else { usize::from(options.port) + index };
+        PortReservation::new(u16::try_from(port).map_err(|_| {
+            let first_port = options.port;
+            ClusterError::Invalid(format!(
+                "port {first_port} leaves no room for {port_count} ports"
+            ))
+        })?)
+    };
+    (0..port_count).map(reserve).collect()
+}
+
+/// Writes all configuration below the absolute path `root`. Every `pid` of the result is 0.
+pub(crate) fn write_configuration(
+    options: &ClusterOptions,
+    root: &Path,
+    ports: &[PortReservation],
+) -> Result<ClusterDescription, ClusterError> {
+    let create_secret = |name| {
+        let path = root.join("secrets").join(name);
+        create_secret_file(&path)?;
+        convert_path(&path)
+    };
+    let api_token_file = create_secret("api-token")?;
+    let node_token_file = create_secret("node-token")?;
+    let admin_token_file = create_secret("store-admin-token")?;
+    let secret_key_file = create_secret("s3-secret-key")?;
+    let (coordinator_ports, store_port) = (&ports[..COORDINATOR_COUNT], &ports[COORDINATOR_COUNT]);
+    let coordinator_urls: Vec<_> = coordinator_ports.iter().map(PortReservation::get_url).collect();
+
+    let program = convert_path(&std::path::absolute(&options.program)?)?;
+    let bucket_settings = toml! {
+        s3_bucket = BUCKET
+        s3_access_key_id = STORE_ACCESS_KEY_ID
+        s3_secret_key_file = (secret_key_file.as_str())
+    };
+    let write_node = |command: &str, id: &str, port: &PortReservation, mut settings: Table| {
+        let name = if command == "coordinator" { format!("{command}-{id}") } else { id.to_owned() };
+        // The `data` suffix keeps one node's path from being a prefix of another's.
+        let directory = root.join("nodes").join(name);
+        let (data_dir, config_file) = (directory.join("data"), directory.join("config.toml"));
+        settings.extend(bucket_settings.clone());
+        settings.extend(toml! {
+            listen = (port.address.to_string())
+            data_dir = (convert_path(&data_dir)?)
+        });
+        replace_file(&config_file, &settings.to_string())?;
+        let argv =
+            [&program, command, "--config", &convert_path(&config_file)?, "--ignore-environment"];
+        Ok::<_, ClusterError>(NodeDescription {
+            id: id.to_owned(),
+            url: port.get_url(),
+            pid: 0,
+            data_dir,
+            argv: argv.map(str::to_owned).into(),
+            log_file: directory.join("node.log"),
+        })
+    };
+
+    let profile_file = root.join("nodes/store/profile.toml");
+    let profile = toml::to_string(&options.store_profile)
+        .map_err(|error| ClusterError::Invalid(format!("invalid store profile: {error}")))?;
+    replace_file(&profile_file, &profile)?;
+    let store_settings = toml! {
+        store_admin_token_file = (admin_token_file.as_str())
+        profile_file = (convert_path(&profile_file)?)
+    };
+    let store = write_node("store", "store", store_port, store_settings)?;
+
+    let member_settings = toml! {
+        coordinators = (coordinator_urls)
+        node_token_file = (node_token_file)
+        s3_endpoint = (store.url.as_str())
+    };
+    let timeouts = options.timeouts;
+    let coordinators = (1_i64..).zip(coordinator_ports).map(|(id, port)| {
+        let mut settings = toml! {
+            id = (id)
+            api_token_file = (api_token_file.as_str())
+            idle_timeout = (format_duration(timeouts.idle_timeout).to_string())
+            suspect_timeout = (format_duration(timeouts.suspect_timeout).to_string())
+            lease_duration = (format_duration(timeouts.lease_duration).to_string())
+            host_lost_timeout = (format_duration(timeouts.host_lost_timeout).to_string())
+        };
+        settings.extend(
+            member_settings.clone().into_iter().chain(options.coordinator_settings.clone()),
+        );
+        write_node("coordinator", &id.to_string(), port, settings)
+    });
+    let hosts = (1..).zip(&ports[COORDINATOR_COUNT + 1..]).map(|(number, port)| {
+        let id = format!("host-{number}");
+        let mut settings = toml! { id = (id.as_str()) };
+        settings.extend(member_settings.clone().into_iter().chain(options.host_settings.clone()));
+        write_node("host", &id, port, settings)
+    });
+
+    Ok(ClusterDescription {
+        version: FORMAT_VERSION,
+        api_token: read_token_file(api_token_file.as_ref())?,
+        coordinators: coordinators.collect::<Result<_, _>>()?,
+        hosts: hosts.collect::<Result<_, _>>()?,
+        store,
+        store_access: StoreAccess {
+            bucket: BUCKET.to_owned(),
+            access_key_id: STORE_ACCESS_KEY_ID.to_owned(),
+            secret_key_file: PathBuf::from(&secret_key_file),
+            admin_token_file: PathBuf::from(&admin_token_file),
+        },
+    })
+}
+
+/// Converts `path` to text, which TOML and JSON require.
+fn convert_path(path: &Path) -> Result<String, ClusterError> {
+    let text = path.to_str().map(str::to_owned);
+    text.ok_or_else(|| ClusterError::Invalid(format!("the path {path:?} is not valid UTF-8")))
+}

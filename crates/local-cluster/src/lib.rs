@@ -1,0 +1,22 @@
+//! Runs three coordinators, the hosts and the store as child processes on 127.0.0.1.
+//!
+//! `sandplane dev`, `demo`, `bench` and the integration tests all start their cluster here.
+//! `docs/cli.md` describes the directory layout.
+
+mod cluster;
+mod description;
+mod error;
+mod files;
+mod layout;
+mod node;
+mod options;
+mod processes;
+mod readiness;
+mod saving;
+
+pub use cluster::LocalCluster;
+pub use description::{ClusterDescription, NodeDescription, StoreAccess};
+pub use error::ClusterError;
+pub use files::{read_secret_file, read_text_file};
+pub use options::{BUCKET, ClusterOptions, REGION, STORE_ACCESS_KEY_ID};
+pub use processes::find_vm_pids;

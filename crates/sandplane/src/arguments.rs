@@ -1,0 +1,237 @@
+//! Flags and value parsers that several commands share.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use bytesize::ByteSize;
+use clap::Args;
+use sandplane_client::{Client, ClientConfig, parse_base_url};
+use sandplane_lifecycle::Timeouts;
+use sandplane_local_cluster::{
+    BUCKET, ClusterDescription, REGION, STORE_ACCESS_KEY_ID, read_secret_file,
+};
+use sandplane_protocol::Token;
+use sandplane_runtime_tokio::{S3Config, S3Credentials, create_runtime};
+use sandplane_throttle::{Latency, StoreProfile};
+
+/// Where `dev` keeps its files, and where client commands look for `cluster.json`.
+pub(crate) const DEFAULT_CLUSTER_DIRECTORY: &str = "sandplane-data";
+
+pub(crate) const API_TOKEN: Secret =
+    Secret { flag: "--api-token-file", variable: "SANDPLANE_API_TOKEN" };
+pub(crate) const NODE_TOKEN: Secret =
+    Secret { flag: "--node-token-file", variable: "SANDPLANE_NODE_TOKEN" };
+pub(crate) const STORE_ADMIN_TOKEN: Secret =
+    Secret { flag: "--store-admin-token-file", variable: "SANDPLANE_STORE_ADMIN_TOKEN" };
+const S3_SECRET_KEY: Secret =
+    Secret { flag: "--s3-secret-key-file", variable: "SANDPLANE_S3_SECRET_KEY" };
+pub(crate) const SECRET_VARIABLES: [&str; 4] =
+    [API_TOKEN.variable, NODE_TOKEN.variable, STORE_ADMIN_TOKEN.variable, S3_SECRET_KEY.variable];
+
+/// A secret comes from a file or from the environment, never from the command line.
+pub(crate) struct Secret {
+    flag: &'static str,
+    variable: &'static str,
+}
+
+impl Secret {
+    /// Reads `file`, or the environment variable if there is none.
+    fn read_text(&self, file: Option<&Path>) -> anyhow::Result<String> {
+        match (file, std::env::var(self.variable)) {
+            (Some(path), _) => read_secret_file(path).context(self.flag),
+            (None, Ok(text)) => Ok(text.trim().to_owned()),
+            (None, Err(_)) => bail!("{} or {} is required", self.flag, self.variable),
+        }
+    }
+
+    pub(crate) fn read_token(&self, file: Option<&Path>) -> anyhow::Result<Token> {
+        let source = file.map_or(self.variable.to_owned(), |path| path.display().to_string());
+        self.read_text(file)?.parse().with_context(|| format!("invalid token in {source}"))
+    }
+}
+
+/// Parses a byte count such as `4096`, `100MB` (10^8) or `1MiB` (2^20).
+pub(crate) fn parse_size(text: &str) -> Result<u64, String> {
+    // `ByteSize` parses through `f64`, which would round a large exact count.
+    text.parse()
+        .or_else(|_| text.parse().map(|size: ByteSize| size.0))
+        .map_err(|_| "expected a size such as 4096, 100MB or 2GiB".to_owned())
+}
+
+pub(crate) fn parse_duration(text: &str) -> Result<Duration, String> {
+    humantime::parse_duration(text)
+        .map_err(|error| format!("{error}; expected a duration such as 26ms, 10s or 5m"))
+}
+
+pub(crate) fn parse_positive_duration(text: &str) -> Result<Duration, String> {
+    Some(parse_duration(text)?)
+        .filter(|it| !it.is_zero())
+        .ok_or_else(|| "expected a duration above 0".to_owned())
+}
+
+/// Bytes per second; `None` is unlimited.
+#[derive(Clone, Copy)]
+pub(crate) struct Bandwidth(pub(crate) Option<ByteSize>);
+
+pub(crate) fn parse_bandwidth(text: &str) -> Result<Bandwidth, &'static str> {
+    match parse_size(text) {
+        Ok(bytes @ 1..) => Ok(Bandwidth(Some(ByteSize(bytes)))),
+        _ if text == "unlimited" => Ok(Bandwidth(None)),
+        _ => Err("expected bytes per second above 0, such as 100MB, or `unlimited`"),
+    }
+}
+
+/// Changes to the store's bandwidth and latency.
+#[derive(Args)]
+pub(crate) struct ThrottleArguments {
+    /// Bytes per second of all uploads together, or `unlimited`
+    #[arg(long, env = "SANDPLANE_STORE_UPLOAD_BANDWIDTH", value_name = "SIZE", value_parser = parse_bandwidth)]
+    pub(crate) store_upload_bandwidth: Option<Bandwidth>,
+    /// Bytes per second of all downloads together, or `unlimited`
+    #[arg(long, env = "SANDPLANE_STORE_DOWNLOAD_BANDWIDTH", value_name = "SIZE", value_parser = parse_bandwidth)]
+    pub(crate) store_download_bandwidth: Option<Bandwidth>,
+    /// Bytes per second of each request, or `unlimited`
+    #[arg(long, env = "SANDPLANE_STORE_CONNECTION_BANDWIDTH", value_name = "SIZE", value_parser = parse_bandwidth)]
+    pub(crate) store_connection_bandwidth: Option<Bandwidth>,
+    /// Delay added to each request
+    #[arg(long, env = "SANDPLANE_STORE_LATENCY", value_name = "DURATION", value_parser = parse_duration)]
+    pub(crate) store_latency: Option<Duration>,
+}
+
+impl ThrottleArguments {
+    /// Returns `profile` with the given values replaced.
+    pub(crate) fn update_profile(&self, mut profile: StoreProfile) -> StoreProfile {
+        for (field, value) in [
+            (&mut profile.upload_bandwidth, self.store_upload_bandwidth),
+            (&mut profile.download_bandwidth, self.store_download_bandwidth),
+            (&mut profile.connection_bandwidth, self.store_connection_bandwidth),
+        ] {
+            *field = value.map_or(*field, |bandwidth| bandwidth.0);
+        }
+        if let Some(latency) = self.store_latency.map(Latency::Constant) {
+            (profile.get_latency, profile.put_latency) = (latency, latency);
+        }
+        profile
+    }
+}
+
+/// The cluster's timeouts.
+#[derive(Args)]
+pub(crate) struct TimeoutArguments {
+    /// Evict a sandbox after this long without activity
+    #[arg(long, env = "SANDPLANE_IDLE_TIMEOUT", value_name = "DURATION", value_parser = parse_duration,
+        default_value = format_duration(Timeouts::default().idle_timeout))]
+    idle_timeout: Duration,
+    /// Place no VMs on a host that has been silent for this long
+    #[arg(long, env = "SANDPLANE_SUSPECT_TIMEOUT", value_name = "DURATION", value_parser = parse_duration,
+        default_value = format_duration(Timeouts::default().suspect_timeout))]
+    suspect_timeout: Duration,
+    /// A host freezes its VMs after this long without an answer from the coordinators
+    #[arg(long, env = "SANDPLANE_LEASE_DURATION", value_name = "DURATION", value_parser = parse_duration,
+        default_value = format_duration(Timeouts::default().lease_duration))]
+    lease_duration: Duration,
+    /// Settle the sessions of a host that has been silent for this long
+    #[arg(long, env = "SANDPLANE_HOST_LOST_TIMEOUT", value_name = "DURATION", value_parser = parse_duration,
+        default_value = format_duration(Timeouts::default().host_lost_timeout))]
+    host_lost_timeout: Duration,
+}
+
+impl TimeoutArguments {
+    pub(crate) fn get_timeouts(&self) -> anyhow::Result<Timeouts> {
+        let &Self { idle_timeout, suspect_timeout, lease_duration, host_lost_timeout } = self;
+        let timeouts =
+            Timeouts { idle_timeout, suspect_timeout, lease_duration, host_lost_timeout };
+        timeouts.validate()?;
+        Ok(timeouts)
+    }
+}
+
+pub(crate) fn format_duration(duration: Duration) -> String {
+    humantime::format_duration(duration).to_string()
+}
+
+/// A bucket and its credentials.
+#[derive(Args)]
+pub(crate) struct BucketArguments {
+    /// Bucket that holds the snapshots
+    #[arg(long, env = "SANDPLANE_S3_BUCKET", value_name = "NAME", default_value = BUCKET)]
+    pub(crate) s3_bucket: String,
+    /// S3 access key id
+    #[arg(long, env = "SANDPLANE_S3_ACCESS_KEY_ID", value_name = "ID", default_value = STORE_ACCESS_KEY_ID)]
+    s3_access_key_id: String,
+    /// File with the S3 secret access key; or set SANDPLANE_S3_SECRET_KEY
+    #[arg(long, env = "SANDPLANE_S3_SECRET_KEY_FILE", value_name = "FILE")]
+    s3_secret_key_file: Option<PathBuf>,
+}
+
+impl BucketArguments {
+    pub(crate) fn read_credentials(&self) -> anyhow::Result<S3Credentials> {
+        let secret_key = S3_SECRET_KEY.read_text(self.s3_secret_key_file.as_deref())?;
+        Ok(S3Credentials::new(&self.s3_access_key_id, secret_key))
+    }
+}
+
+/// An S3 service.
+#[derive(Args)]
+pub(crate) struct S3Arguments {
+    /// Base URL of the S3 service
+    #[arg(long, env = "SANDPLANE_S3_ENDPOINT", value_name = "URL", value_parser = parse_base_url)]
+    pub(crate) s3_endpoint: Option<String>,
+    /// Region that S3 requests are signed for
+    #[arg(long, env = "SANDPLANE_S3_REGION", value_name = "NAME", default_value = REGION)]
+    s3_region: String,
+    #[command(flatten)]
+    bucket: BucketArguments,
+}
+
+impl S3Arguments {
+    pub(crate) fn read_config(&self) -> anyhow::Result<S3Config> {
+        let endpoint = self.s3_endpoint.clone().context("--s3-endpoint is required")?;
+        let config =
+            S3Config::new(Some(endpoint), &self.bucket.s3_bucket, self.bucket.read_credentials()?);
+        Ok(S3Config { region: self.s3_region.clone(), ..config })
+    }
+}
+
+/// How a client command finds the cluster.
+#[derive(Args)]
+#[command(next_help_heading = "Connection")]
+pub(crate) struct ConnectionArguments {
+    /// The cluster.json of `sandplane dev`, or its directory
+    #[arg(long, global = true, visible_alias = "data-dir", env = "SANDPLANE_CLUSTER", value_name = "PATH",
+        default_value = DEFAULT_CLUSTER_DIRECTORY)]
+    cluster: PathBuf,
+    /// Comma-separated base URLs of the coordinators, instead of --cluster
+    #[arg(long, global = true, env = "SANDPLANE_COORDINATORS", value_name = "URLS", value_delimiter = ',', value_parser = parse_base_url)]
+    pub(crate) coordinators: Vec<String>,
+    /// File with the API token for --coordinators; or set SANDPLANE_API_TOKEN
+    #[arg(long, global = true, env = "SANDPLANE_API_TOKEN_FILE", value_name = "FILE")]
+    api_token_file: Option<PathBuf>,
+    /// Limit on each request and wait [default: 30s, or 15m while a snapshot is transferred]
+    #[arg(long, global = true, env = "SANDPLANE_TIMEOUT", value_name = "DURATION", value_parser = parse_positive_duration)]
+    timeout: Option<Duration>,
+}
+
+impl ConnectionArguments {
+    pub(crate) fn create_client(&self) -> anyhow::Result<Client> {
+        let mut config = if self.coordinators.is_empty() {
+            self.read_description()?.create_client_config()
+        } else {
+            ClientConfig::new(
+                self.coordinators.clone(),
+                API_TOKEN.read_token(self.api_token_file.as_deref())?,
+            )
+        };
+        if let Some(timeout) = self.timeout {
+            (config.timeout, config.transfer_timeout, config.guest_timeout) =
+                (timeout, timeout, timeout);
+        }
+        Ok(Client::new(create_runtime(), config)?)
+    }
+
+    pub(crate) fn read_description(&self) -> anyhow::Result<ClusterDescription> {
+        ClusterDescription::read(&self.cluster)
+            .context("no cluster found; start `sandplane dev`, or set --cluster or --coordinators")
+    }
+}

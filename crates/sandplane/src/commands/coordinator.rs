@@ -1,0 +1,93 @@
+//! `sandplane coordinator`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use sandplane_client::parse_base_url;
+use sandplane_consensus::{ReplicaConfig, Tuning};
+use sandplane_coordinator::{Coordinator, CoordinatorConfig, DEFAULT_SWEEP_INTERVAL};
+use sandplane_runtime_tokio::{DirectoryDisk, S3Store, create_runtime};
+
+use crate::arguments::{
+    API_TOKEN, NODE_TOKEN, S3Arguments, TimeoutArguments, format_duration, parse_positive_duration,
+};
+use crate::node::NodeProcess;
+
+#[derive(clap::Args)]
+pub(crate) struct CoordinatorArguments {
+    /// This replica's position in --coordinators, from 1
+    #[arg(long, env = "SANDPLANE_ID", value_name = "N")]
+    id: u64,
+    /// Comma-separated base URLs of all replicas, in the same order on each
+    #[arg(long, env = "SANDPLANE_COORDINATORS", value_name = "URLS", required = true, value_delimiter = ',',
+        value_parser = parse_base_url)]
+    coordinators: Vec<String>,
+    /// Address to listen on
+    #[arg(
+        long,
+        env = "SANDPLANE_LISTEN",
+        value_name = "IP:PORT",
+        default_value = "127.0.0.1:7401"
+    )]
+    listen: SocketAddr,
+    /// Directory of the replicated log
+    #[arg(long, env = "SANDPLANE_DATA_DIR", value_name = "DIR")]
+    data_dir: PathBuf,
+    /// File with the token of API clients; or set SANDPLANE_API_TOKEN
+    #[arg(long, env = "SANDPLANE_API_TOKEN_FILE", value_name = "FILE")]
+    api_token_file: Option<PathBuf>,
+    /// File with the token that all nodes share; or set SANDPLANE_NODE_TOKEN
+    #[arg(long, env = "SANDPLANE_NODE_TOKEN_FILE", value_name = "FILE")]
+    node_token_file: Option<PathBuf>,
+    /// Look for unreferenced objects of every session once in this time
+    #[arg(long, env = "SANDPLANE_SWEEP_INTERVAL", value_name = "DURATION", value_parser = parse_positive_duration,
+        default_value = format_duration(DEFAULT_SWEEP_INTERVAL))]
+    sweep_interval: Duration,
+    #[command(flatten)]
+    timeouts: TimeoutArguments,
+    #[command(flatten)]
+    s3: S3Arguments,
+}
+
+pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::Result<()> {
+    let id = arguments.id;
+    let peers: BTreeMap<u64, String> = (1..).zip(arguments.coordinators).collect();
+    ensure!(
+        peers.contains_key(&id),
+        "--id is {id}, but --coordinators lists replicas 1 to {}",
+        peers.len()
+    );
+    ensure!(
+        peers.values().collect::<BTreeSet<_>>().len() == peers.len(),
+        "--coordinators lists a URL twice"
+    );
+    let s3_config = arguments.s3.read_config()?;
+    let config = CoordinatorConfig {
+        replica: ReplicaConfig {
+            id,
+            peers,
+            node_token: NODE_TOKEN.read_token(arguments.node_token_file.as_deref())?,
+            lost_peers: BTreeSet::new(),
+            backup: None,
+            tuning: Tuning::default(),
+        },
+        api_token: API_TOKEN.read_token(arguments.api_token_file.as_deref())?,
+        timeouts: arguments.timeouts.get_timeouts()?,
+        sweep_interval: arguments.sweep_interval,
+        store_location: format!(
+            "{}/{}",
+            s3_config.endpoint.as_deref().unwrap_or_default(),
+            s3_config.bucket
+        ),
+    };
+    let store = Arc::new(S3Store::new(s3_config)?);
+    let disk = Arc::new(DirectoryDisk::open(&arguments.data_dir)?);
+    let process = NodeProcess::bind(arguments.listen)?;
+    let coordinator = Coordinator::start(config, create_runtime(), disk, store).await?;
+    let failure = async { coordinator.wait_for_failure().await.into() };
+    process.serve_router(coordinator.router(), failure, coordinator.shut_down()).await
+}

@@ -1,0 +1,129 @@
+//! `sandplane dev`.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Context;
+use bytesize::ByteSize;
+use sandplane_local_cluster::{ClusterOptions, LocalCluster};
+use sandplane_throttle::{Latency, StoreProfile};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::arguments::{
+    DEFAULT_CLUSTER_DIRECTORY, ThrottleArguments, TimeoutArguments, parse_duration,
+};
+use crate::output::{format_table, print_diagnostic};
+use crate::signals::StopSignals;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "The store's defaults are 100MB up, 1GB down, 85MB for each request and 26ms of latency."
+)]
+pub(crate) struct DevArguments {
+    /// Directory of all data, logs and secrets, and of cluster.json
+    #[arg(long, env = "SANDPLANE_DATA_DIR", value_name = "DIR", default_value = DEFAULT_CLUSTER_DIRECTORY)]
+    data_dir: PathBuf,
+    /// Number of hosts
+    #[arg(long, env = "SANDPLANE_HOSTS", value_name = "N", default_value_t = 3,
+        value_parser = clap::value_parser!(u16).range(1..=1000))]
+    hosts: u16,
+    /// First of the consecutive ports of the coordinators, the store and the hosts; 0 picks free ports
+    #[arg(long, env = "SANDPLANE_PORT", value_name = "P", default_value_t = 7401)]
+    port: u16,
+    /// Maximum number of VMs on each host [default: 64]
+    #[arg(long, env = "SANDPLANE_MAX_VMS", value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    max_vms: Option<u32>,
+    #[command(flatten)]
+    timeouts: TimeoutArguments,
+    #[command(flatten)]
+    throttle: ThrottleArguments,
+    /// How long to wait for running sessions to be saved after SIGINT or SIGTERM
+    #[arg(long, env = "SANDPLANE_SHUTDOWN_TIMEOUT", value_name = "DURATION", default_value = "5s",
+        value_parser = parse_duration)]
+    shutdown_timeout: Duration,
+}
+
+/// Returns the options of a cluster of this executable whose store behaves like a remote one.
+pub(crate) fn create_default_options(data_dir: &Path) -> anyhow::Result<ClusterOptions> {
+    let program = std::env::current_exe().context("cannot find the sandplane executable")?;
+    let latency = Latency::Constant(Duration::from_millis(26));
+    let store_profile = StoreProfile {
+        upload_bandwidth: Some(ByteSize::mb(100)),
+        download_bandwidth: Some(ByteSize::gb(1)),
+        connection_bandwidth: Some(ByteSize::mb(85)),
+        get_latency: latency,
+        put_latency: latency,
+        ..StoreProfile::default()
+    };
+    Ok(ClusterOptions { store_profile, ..ClusterOptions::new(program, data_dir) })
+}
+
+pub(crate) async fn run_dev(arguments: DevArguments) -> anyhow::Result<()> {
+    let mut options = create_default_options(&arguments.data_dir)?;
+    options.host_count = arguments.hosts;
+    options.port = arguments.port;
+    options.timeouts = arguments.timeouts.get_timeouts()?;
+    options.store_profile = arguments.throttle.update_profile(options.store_profile);
+    options
+        .host_settings
+        .extend(arguments.max_vms.map(|count| ("max_vms".to_owned(), count.into())));
+
+    let mut signals = StopSignals::install()?;
+    let mut child_exits = signal(SignalKind::child())?;
+    let Some(cluster) =
+        signals.run_until_signal(LocalCluster::start(&options)).await.transpose()?
+    else {
+        return Ok(());
+    };
+    print_nodes(&cluster, &arguments.data_dir);
+    while signals.run_until_signal(child_exits.recv()).await.is_some() {
+        for (id, status) in cluster.reap_exited_nodes()? {
+            let command = cluster.get_node(&id)?.argv.join(" ");
+            print_diagnostic(format_args!(
+                "node {id} exited ({status}); restart it with: {command}"
+            ));
+        }
+    }
+    save_sessions(&cluster, &mut signals, arguments.shutdown_timeout).await;
+    Ok(())
+}
+
+fn print_nodes(cluster: &LocalCluster, data_dir: &Path) {
+    let description = cluster.get_description();
+    let rows = description.list_nodes().map(|node| {
+        [
+            node.id.clone(),
+            node.url.clone(),
+            node.pid.to_string(),
+            node.log_file.display().to_string(),
+        ]
+    });
+    print_diagnostic(format_table(["NODE", "URL", "PID", "LOG"], rows));
+    print_diagnostic(format_args!(
+        "\nThe cluster is ready. Ctrl-C saves the sessions and stops it. In another shell, try:\n  \
+         sandplane session create --cluster {}",
+        data_dir.display()
+    ));
+}
+
+async fn save_sessions(cluster: &LocalCluster, signals: &mut StopSignals, timeout: Duration) {
+    print_diagnostic("Saving the running sessions; a second signal skips this.");
+    let mut unsaved = None;
+    let saving = tokio::time::timeout(timeout, cluster.save_sessions(&mut unsaved));
+    if let Some(Ok(Err(error))) = signals.run_until_signal(saving).await {
+        print_diagnostic(format_args!("warning: cannot list the sessions: {error}"));
+    }
+    let Some(sessions) = unsaved else {
+        return print_diagnostic(
+            "warning: the coordinators did not answer; running sessions lose their writes since their last snapshot",
+        );
+    };
+    if sessions.is_empty() {
+        return print_diagnostic("All sessions are saved.");
+    }
+    let ids: Vec<_> = sessions.iter().map(|session| session.id.as_str()).collect();
+    print_diagnostic(format_args!(
+        "warning: these sessions are not saved, and lose their writes since their last snapshot: {}",
+        ids.join(", ")
+    ));
+}

@@ -1,0 +1,188 @@
+//! `sandplane fleet`.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::{Args, Subcommand};
+use sandplane_client::{Client, ClientError};
+use sandplane_lifecycle::{Generation, HostId, HostState, Incarnation};
+use sandplane_protocol::api::{Host, HostList};
+use sandplane_runtime_tokio::create_runtime;
+use sandplane_throttle::{Latency, StoreProfile};
+
+use crate::arguments::{
+    Bandwidth, ConnectionArguments, ThrottleArguments, format_duration, parse_bandwidth,
+    parse_duration,
+};
+use crate::output::{OutputFormat, format_table};
+
+#[derive(Args)]
+pub(crate) struct FleetArguments {
+    #[command(subcommand)]
+    command: FleetCommand,
+    #[command(flatten)]
+    format: OutputFormat,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(Subcommand)]
+enum FleetCommand {
+    /// List all hosts
+    Hosts,
+    /// Evict every VM of a host, and place no more on it
+    Drain {
+        #[command(flatten)]
+        target: Target,
+        /// Wait until all of its VMs are saved and destroyed
+        #[arg(long)]
+        wait: bool,
+    },
+    /// Let a host accept VMs again
+    Undrain(Target),
+    /// Attest that a silent host's machine is powered off, so that its sessions settle at once
+    ConfirmLost {
+        /// The host
+        host: HostId,
+        /// The incarnation that `fleet hosts` showed before the machine was powered off
+        #[arg(long, value_name = "N")]
+        incarnation: u64,
+    },
+    /// Show or change the bandwidth and latency of the store of `sandplane dev`
+    Throttle {
+        /// Bytes per second of all uploads together, or `unlimited`
+        #[arg(long, value_name = "SIZE", value_parser = parse_bandwidth)]
+        upload_bandwidth: Option<Bandwidth>,
+        /// Bytes per second of all downloads together, or `unlimited`
+        #[arg(long, value_name = "SIZE", value_parser = parse_bandwidth)]
+        download_bandwidth: Option<Bandwidth>,
+        /// Bytes per second of each request, or `unlimited`
+        #[arg(long, value_name = "SIZE", value_parser = parse_bandwidth)]
+        connection_bandwidth: Option<Bandwidth>,
+        /// Delay added to each request
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+        latency: Option<Duration>,
+    },
+}
+
+#[derive(Args)]
+struct Target {
+    /// The host
+    host: HostId,
+    /// Fail unless the host has this generation [default: its current generation]
+    #[arg(long, value_name = "N")]
+    generation: Option<u64>,
+}
+
+impl Target {
+    async fn resolve_generation(&self, client: &Client) -> Result<Generation, ClientError> {
+        match self.generation {
+            Some(generation) => Ok(Generation(generation)),
+            None => Ok(client.get_host(&self.host).await?.generation),
+        }
+    }
+}
+
+pub(crate) async fn run_fleet_command(arguments: FleetArguments) -> anyhow::Result<()> {
+    let FleetArguments { command, format, connection } = arguments;
+    let client = connection.create_client()?;
+    let host = match command {
+        FleetCommand::Hosts => {
+            let list = HostList { hosts: client.list_hosts().await? };
+            return format.print_result(&list, format_hosts(&list.hosts));
+        }
+        FleetCommand::Drain { target, wait } => {
+            let host =
+                client.drain_host(&target.host, target.resolve_generation(&client).await?).await?;
+            if wait { wait_for_drain(&client, &host).await? } else { host }
+        }
+        FleetCommand::Undrain(target) => {
+            client.undrain_host(&target.host, target.resolve_generation(&client).await?).await?
+        }
+        FleetCommand::ConfirmLost { host, incarnation } => {
+            client.confirm_host_lost(&host, Incarnation(incarnation)).await?
+        }
+        FleetCommand::Throttle {
+            upload_bandwidth,
+            download_bandwidth,
+            connection_bandwidth,
+            latency,
+        } => {
+            let changes = ThrottleArguments {
+                store_upload_bandwidth: upload_bandwidth,
+                store_download_bandwidth: download_bandwidth,
+                store_connection_bandwidth: connection_bandwidth,
+                store_latency: latency,
+            };
+            let profile = update_throttle(&connection, &changes).await?;
+            return format.print_result(&profile, format_profile(&profile));
+        }
+    };
+    format.print_result(&host, format_hosts(std::slice::from_ref(&host)))
+}
+
+async fn wait_for_drain(client: &Client, draining: &Host) -> anyhow::Result<Host> {
+    let has_ended = |host: &Host| {
+        matches!(host.state, HostState::Drained | HostState::Lost)
+            || host.generation != draining.generation
+    };
+    let host =
+        client.wait_for_host(&draining.id, has_ended).await.context("the drain continues")?;
+    ensure!(
+        host.state == HostState::Drained,
+        "the drain did not finish: host {} is {} at generation {}",
+        host.id,
+        host.state,
+        host.generation
+    );
+    Ok(host)
+}
+
+async fn update_throttle(
+    connection: &ConnectionArguments,
+    changes: &ThrottleArguments,
+) -> anyhow::Result<StoreProfile> {
+    ensure!(
+        connection.coordinators.is_empty(),
+        "`fleet throttle` needs --cluster instead of --coordinators"
+    );
+    let admin = connection.read_description()?.create_store_admin(create_runtime())?;
+    let previous = admin.get_profile().await?;
+    let profile = changes.update_profile(previous.clone());
+    if profile != previous {
+        admin.set_profile(&profile).await?;
+    }
+    Ok(profile)
+}
+
+fn format_hosts(hosts: &[Host]) -> String {
+    let rows = hosts.iter().map(|host| {
+        let Host { id, state, vm_count, incarnation, generation } = host;
+        [
+            id.to_string(),
+            state.to_string(),
+            vm_count.to_string(),
+            incarnation.to_string(),
+            generation.to_string(),
+        ]
+    });
+    format_table(["ID", "STATE", "VMS", "INCARNATION", "GENERATION"], rows)
+}
+
+fn format_profile(profile: &StoreProfile) -> String {
+    let [upload, download, connection] =
+        [profile.upload_bandwidth, profile.download_bandwidth, profile.connection_bandwidth].map(
+            |limit| {
+                limit.map_or("unlimited".to_owned(), |size| format!("{}/s", size.display().si()))
+            },
+        );
+    let [get_latency, put_latency] =
+        [profile.get_latency, profile.put_latency].map(|latency| match latency {
+            Latency::Constant(delay) => format_duration(delay),
+            Latency::LogNormal { p50, p99 } => {
+                format!("p50 {}, p99 {}", format_duration(p50), format_duration(p99))
+            }
+        });
+    let header = ["UPLOAD", "DOWNLOAD", "CONNECTION", "GET LATENCY", "PUT LATENCY"];
+    format_table(header, [[upload, download, connection, get_latency, put_latency]])
+}

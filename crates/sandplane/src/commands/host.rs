@@ -1,0 +1,111 @@
+//! `sandplane host`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use sandplane_client::parse_base_url;
+use sandplane_host::{Agent, DEFAULT_EVICTION_GRACE_PERIOD, HostConfig};
+use sandplane_lifecycle::{Capacity, HostId, VmSize};
+use sandplane_runtime_tokio::{S3Store, create_runtime, lock_directory};
+use sandplane_snapshot::EngineConfig;
+use sandplane_vm_process::{ProcessDriver, ProcessDriverConfig};
+
+use crate::arguments::{NODE_TOKEN, S3Arguments, format_duration, parse_duration, parse_size};
+use crate::node::NodeProcess;
+
+#[derive(clap::Args)]
+pub(crate) struct HostArguments {
+    /// The host's name, unique in the cluster
+    #[arg(long, env = "SANDPLANE_ID", value_name = "NAME")]
+    id: HostId,
+    /// Comma-separated base URLs of the coordinators
+    #[arg(long, env = "SANDPLANE_COORDINATORS", value_name = "URLS", required = true, value_delimiter = ',',
+        value_parser = parse_base_url)]
+    coordinators: Vec<String>,
+    /// Address to listen on
+    #[arg(
+        long,
+        env = "SANDPLANE_LISTEN",
+        value_name = "IP:PORT",
+        default_value = "127.0.0.1:7405"
+    )]
+    listen: SocketAddr,
+    /// Base URL at which coordinators and clients reach this host [default: from --listen]
+    #[arg(long, env = "SANDPLANE_ADVERTISE_URL", value_name = "URL", value_parser = parse_base_url)]
+    advertise_url: Option<String>,
+    /// Directory of the VMs' memory and disk files
+    #[arg(long, env = "SANDPLANE_DATA_DIR", value_name = "DIR")]
+    data_dir: PathBuf,
+    /// File with the token that all nodes share; or set SANDPLANE_NODE_TOKEN
+    #[arg(long, env = "SANDPLANE_NODE_TOKEN_FILE", value_name = "FILE")]
+    node_token_file: Option<PathBuf>,
+    /// Maximum number of VMs
+    #[arg(long, env = "SANDPLANE_MAX_VMS", value_name = "N", default_value_t = 64,
+        value_parser = clap::value_parser!(u32).range(1..))]
+    max_vms: u32,
+    /// Maximum sum of the VMs' memory sizes [default: 2GiB for each of --max-vms]
+    #[arg(long, env = "SANDPLANE_MAX_MEMORY", value_name = "SIZE", value_parser = parse_size)]
+    max_memory: Option<u64>,
+    /// Maximum sum of the VMs' disk sizes [default: 10GiB for each of --max-vms]
+    #[arg(long, env = "SANDPLANE_MAX_DISK", value_name = "SIZE", value_parser = parse_size)]
+    max_disk: Option<u64>,
+    /// How long a forced eviction waits for open guest requests
+    #[arg(long, env = "SANDPLANE_EVICTION_GRACE_PERIOD", value_name = "DURATION", value_parser = parse_duration,
+        default_value = format_duration(DEFAULT_EVICTION_GRACE_PERIOD))]
+    eviction_grace_period: Duration,
+    #[command(flatten)]
+    s3: S3Arguments,
+}
+
+impl HostArguments {
+    fn get_capacity(&self) -> anyhow::Result<Capacity> {
+        let get_limit = |flag, limit: Option<u64>, default_vm_bytes: u64| {
+            let bytes = limit.unwrap_or(default_vm_bytes.saturating_mul(self.max_vms.into()));
+            ensure!(
+                bytes >= VmSize::ALIGNMENT_BYTES,
+                "{flag} is {bytes} bytes, which admits no VM"
+            );
+            Ok(bytes)
+        };
+        Ok(Capacity {
+            max_vms: self.max_vms,
+            memory_bytes: get_limit("--max-memory", self.max_memory, VmSize::DEFAULT.memory_bytes)?,
+            disk_bytes: get_limit("--max-disk", self.max_disk, VmSize::DEFAULT.disk_bytes)?,
+        })
+    }
+}
+
+pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
+    ensure!(
+        arguments.advertise_url.is_some() || !arguments.listen.ip().is_unspecified(),
+        "--advertise-url is required with --listen {}",
+        arguments.listen
+    );
+    let capacity = arguments.get_capacity()?;
+    let node_token = NODE_TOKEN.read_token(arguments.node_token_file.as_deref())?;
+    let store = Arc::new(S3Store::new(arguments.s3.read_config()?)?);
+    let _lock = lock_directory(&arguments.data_dir)?;
+    let process = NodeProcess::bind(arguments.listen)?;
+    let driver = ProcessDriver::open(ProcessDriverConfig {
+        data_dir: arguments.data_dir,
+        program: std::env::current_exe().context("cannot find the sandplane executable")?,
+        leading_arguments: vec!["vm".into()],
+    });
+    let driver = Arc::new(driver.await?);
+    let config = HostConfig {
+        id: arguments.id,
+        url: arguments.advertise_url.unwrap_or(format!("http://{}", process.get_address()?)),
+        coordinator_urls: arguments.coordinators,
+        node_token,
+        capacity,
+        eviction_grace_period: arguments.eviction_grace_period,
+        snapshot: EngineConfig::default(),
+    };
+    let agent = Agent::start(config, create_runtime(), driver, store);
+    let failure = async { agent.wait_for_failure().await.into() };
+    // The VMs keep running, and the next agent adopts them.
+    process.serve_router(agent.router(), failure, async {}).await
+}

@@ -1,0 +1,10 @@
+//! One module per subcommand.
+
+pub(crate) mod coordinator;
+pub(crate) mod demo;
+pub(crate) mod dev;
+pub(crate) mod fleet;
+pub(crate) mod host;
+pub(crate) mod session;
+pub(crate) mod store;
+pub(crate) mod template;

@@ -1,0 +1,302 @@
+//! `sandplane session`.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::{Args, Subcommand};
+use sandplane_client::{Client, Device};
+use sandplane_lifecycle::{Epoch, HostId, SessionId, SessionState, TemplateName};
+use sandplane_protocol::ErrorCode;
+use sandplane_protocol::api::{CreateSession, ListSessions, ResumeSession, Session, SessionList};
+use sandplane_protocol::guest::MAX_TRANSFER_BYTES;
+use serde::de::{DeserializeOwned, IntoDeserializer};
+
+use crate::arguments::{ConnectionArguments, parse_size};
+use crate::output::{OutputFormat, format_optional, format_table, write_stdout};
+
+#[derive(Args)]
+pub(crate) struct SessionArguments {
+    #[command(subcommand)]
+    command: SessionCommand,
+    #[command(flatten)]
+    format: OutputFormat,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(Subcommand)]
+enum SessionCommand {
+    /// Create a session and start its VM
+    Create {
+        /// The session's id [default: random]
+        id: Option<SessionId>,
+        /// Base image [default: all zeros]
+        #[arg(long, value_name = "NAME")]
+        template: Option<TemplateName>,
+        /// Memory size [default: the template's, or 2GiB]
+        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+        memory: Option<u64>,
+        /// Disk size [default: the template's, or 10GiB]
+        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+        disk: Option<u64>,
+        /// A label; may be repeated
+        #[arg(long, value_name = "KEY=VALUE", value_parser = parse_label)]
+        metadata: Vec<(String, String)>,
+    },
+    /// Show a session
+    Get {
+        /// The session
+        id: SessionId,
+    },
+    /// List all sessions
+    List {
+        /// Only sessions in this state
+        #[arg(long, value_parser = parse_variant::<SessionState>(SessionState::ALL.iter().map(|it| it.as_str())))]
+        state: Option<SessionState>,
+        /// Only sessions on this host
+        #[arg(long)]
+        host: Option<HostId>,
+    },
+    /// Make a session active
+    Resume {
+        #[command(flatten)]
+        target: Target,
+        /// Accept the loss of all writes since the saved snapshot
+        #[arg(long)]
+        allow_rollback: bool,
+        /// Resume an idle session on this host
+        #[arg(long)]
+        host: Option<HostId>,
+    },
+    /// Save a session and destroy its VM
+    Evict {
+        #[command(flatten)]
+        target: Target,
+        /// Wait until the session is saved
+        #[arg(long)]
+        wait: bool,
+    },
+    /// Save a session and keep it running
+    Checkpoint(Target),
+    /// Delete a session and its snapshots for good
+    Delete(Target),
+    /// Copy bytes from the guest to standard output, resuming the session if needed
+    Read {
+        #[command(flatten)]
+        position: Position,
+        /// Number of bytes
+        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+        length: u64,
+    },
+    /// Copy standard input or a file into the guest, resuming the session if needed
+    Write {
+        #[command(flatten)]
+        position: Position,
+        /// Read this file instead of standard input
+        #[arg(long)]
+        file: Option<PathBuf>,
+    },
+}
+
+#[derive(Args)]
+struct Target {
+    /// The session
+    id: SessionId,
+    /// Fail unless the session has this epoch [default: its current epoch]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).map(Epoch))]
+    epoch: Option<Epoch>,
+}
+
+impl Target {
+    async fn resolve_epoch(&self, client: &Client) -> anyhow::Result<Epoch> {
+        match self.epoch {
+            Some(epoch) => Ok(epoch),
+            None => Ok(client.get_session(&self.id).await?.epoch),
+        }
+    }
+}
+
+#[derive(Args)]
+struct Position {
+    /// The session
+    id: SessionId,
+    /// The device
+    #[arg(long, default_value = "disk", value_parser = parse_variant::<Device>(["memory", "disk"]))]
+    device: Device,
+    /// Offset of the first byte
+    #[arg(long, value_name = "SIZE", default_value = "0", value_parser = parse_size)]
+    offset: u64,
+}
+
+fn parse_variant<T: DeserializeOwned + Clone + Send + Sync + 'static>(
+    names: impl IntoIterator<Item = &'static str>,
+) -> impl TypedValueParser<Value = T> {
+    PossibleValuesParser::new(names).try_map(|name| {
+        T::deserialize(IntoDeserializer::<serde::de::value::Error>::into_deserializer(name))
+    })
+}
+
+fn parse_label(text: &str) -> Result<(String, String), &'static str> {
+    text.split_once('=').map(|(key, value)| (key.into(), value.into())).ok_or("expected KEY=VALUE")
+}
+
+pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::Result<()> {
+    let SessionArguments { command, format, connection } = arguments;
+    let client = connection.create_client()?;
+    let session = match command {
+        SessionCommand::Create { id, template, memory, disk, metadata } => {
+            let request = CreateSession {
+                id: id.unwrap_or_else(|| client.generate_session_id()),
+                template,
+                memory_bytes: memory,
+                disk_bytes: disk,
+                metadata: Some(metadata.into_iter().collect()),
+            };
+            let result = client.create_session(&request).await;
+            result.with_context(|| format!("cannot create session {}", request.id))?
+        }
+        SessionCommand::Get { id } => client.get_session(&id).await?,
+        SessionCommand::List { state, host } => {
+            let query = ListSessions { state, host, limit: Some(1000), cursor: None };
+            let list = SessionList {
+                sessions: client.list_all_sessions(&query).await?,
+                next_cursor: None,
+            };
+            return format.print_result(&list, format_sessions(&list.sessions));
+        }
+        SessionCommand::Resume { target, allow_rollback, host } => {
+            let epoch = if allow_rollback {
+                Some(target.resolve_epoch(&client).await?)
+            } else {
+                target.epoch
+            };
+            match client
+                .resume_session(&target.id, &ResumeSession { allow_rollback, epoch, host })
+                .await
+            {
+                Err(error) if error.code() == Some(ErrorCode::RollbackRequired) => {
+                    return Err(error).context("cannot resume without --allow-rollback");
+                }
+                result => result?,
+            }
+        }
+        SessionCommand::Evict { target, wait } => {
+            let epoch = target.resolve_epoch(&client).await?;
+            let mut session = client.evict_session(&target.id, epoch).await?;
+            if wait {
+                session = client
+                    .wait_for_eviction(&target.id, epoch)
+                    .await
+                    .context("the eviction continues")?;
+                require_saved(&session)?;
+            }
+            session
+        }
+        SessionCommand::Checkpoint(target) => {
+            client.checkpoint_session(&target.id, target.resolve_epoch(&client).await?).await?
+        }
+        SessionCommand::Delete(Target { id, epoch }) => {
+            client.delete_session(&id, epoch).await?;
+            client.get_session(&id).await.context("the session is deleted, but cannot be shown")?
+        }
+        SessionCommand::Read { position, length } => {
+            return read_guest(&client, position, length).await;
+        }
+        SessionCommand::Write { position, file } => {
+            return write_guest(&client, position, file, format).await;
+        }
+    };
+    format.print_result(&session, format_sessions(std::slice::from_ref(&session)))
+}
+
+/// Fails unless an eviction has left `session` idle with all of its writes saved.
+pub(crate) fn require_saved(session: &Session) -> anyhow::Result<()> {
+    let is_saved = session.state == SessionState::Idle && !session.rollback_required;
+    ensure!(
+        is_saved,
+        "the eviction did not finish: session {} is {}",
+        session.id,
+        format_state(session)
+    );
+    Ok(())
+}
+
+async fn read_guest(client: &Client, position: Position, length: u64) -> anyhow::Result<()> {
+    let guest = client.open_guest(&position.id);
+    let end = position.offset.checked_add(length).context("--offset plus --length exceeds 2^64")?;
+    for offset in (position.offset..end).step_by(MAX_TRANSFER_BYTES as usize) {
+        write_stdout(
+            &guest.read(position.device, offset, MAX_TRANSFER_BYTES.min(end - offset)).await?.data,
+        )?;
+    }
+    Ok(())
+}
+
+async fn write_guest(
+    client: &Client,
+    position: Position,
+    file: Option<PathBuf>,
+    format: OutputFormat,
+) -> anyhow::Result<()> {
+    let mut input: Box<dyn Read> = match &file {
+        Some(path) => {
+            Box::new(File::open(path).with_context(|| format!("cannot open {}", path.display()))?)
+        }
+        None => Box::new(io::stdin()),
+    };
+    let guest = client.open_guest(&position.id);
+    let mut written_bytes = 0;
+    let mut write_sequence = None;
+    loop {
+        let mut data = Vec::new();
+        let length = input
+            .by_ref()
+            .take(MAX_TRANSFER_BYTES)
+            .read_to_end(&mut data)
+            .context("cannot read the input")?;
+        if length == 0 {
+            break;
+        }
+        let result =
+            guest.write(position.device, position.offset + written_bytes, data.into()).await;
+        write_sequence = Some(
+            result
+                .with_context(|| format!("the write failed after {written_bytes} bytes"))?
+                .write_sequence,
+        );
+        written_bytes += length as u64;
+    }
+    let result =
+        serde_json::json!({ "written_bytes": written_bytes, "write_sequence": write_sequence });
+    format.print_result(&result, format_args!("wrote {written_bytes} bytes"))
+}
+
+fn format_state(session: &Session) -> String {
+    match session.dead_reason {
+        Some(reason) => format!("{} ({reason})", session.state),
+        None if session.rollback_required => format!("{} (rollback required)", session.state),
+        None => session.state.to_string(),
+    }
+}
+
+fn format_sessions(sessions: &[Session]) -> String {
+    let rows = sessions.iter().map(|session| {
+        [
+            session.id.to_string(),
+            format_state(session),
+            session.epoch.to_string(),
+            format_optional(session.host.as_ref()),
+            ByteSize(session.memory_bytes).to_string(),
+            ByteSize(session.disk_bytes).to_string(),
+            format_optional(
+                session.saved_snapshot.as_ref().map(|it| format!("{:.0}", it.saved_at)),
+            ),
+            session.rollback_count.to_string(),
+        ]
+    });
+    format_table(["ID", "STATE", "EPOCH", "HOST", "MEMORY", "DISK", "SAVED", "ROLLBACKS"], rows)
+}

@@ -1,0 +1,179 @@
+//! `sandplane template`.
+
+use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use clap::{Args, Subcommand};
+use indicatif::{ProgressBar, ProgressStyle};
+use sandplane_client::Client;
+use sandplane_lifecycle::{SnapshotOrigin, TemplateName, VmSize};
+use sandplane_protocol::api::{Template, TemplateList};
+use sandplane_runtime::ObjectStore;
+use sandplane_runtime_tokio::{S3Config, S3Store, create_runtime};
+use sandplane_snapshot::{EngineConfig, ImageCapture, SnapshotEngine, UploadRequest};
+use sandplane_vm::{Capture, Geometry, PAGE_BYTES};
+
+use crate::arguments::{ConnectionArguments, S3Arguments, parse_size};
+use crate::output::{OutputFormat, format_table};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+const MARKER_TIMEOUT: Duration = Duration::from_secs(10);
+/// The upload is abandoned when requests keep failing and none succeeds for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Args)]
+pub(crate) struct TemplateArguments {
+    #[command(subcommand)]
+    command: TemplateCommand,
+    #[command(flatten)]
+    format: OutputFormat,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(Subcommand)]
+enum TemplateCommand {
+    /// Build a template from raw image files, upload it and register it
+    #[command(visible_alias = "upload")]
+    Build(Box<BuildArguments>),
+    /// List all templates
+    List,
+}
+
+#[derive(Args)]
+struct BuildArguments {
+    /// The template's name, which always denotes this image
+    name: TemplateName,
+    /// Raw memory image; the rest of the memory is zeros
+    #[arg(long, value_name = "FILE", required_unless_present = "disk_image")]
+    memory_image: Option<PathBuf>,
+    /// Raw disk image; the rest of the disk is zeros
+    #[arg(long, value_name = "FILE")]
+    disk_image: Option<PathBuf>,
+    /// Memory size
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value_t = VmSize::DEFAULT.memory_bytes)]
+    memory: u64,
+    /// Disk size
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value_t = VmSize::DEFAULT.disk_bytes)]
+    disk: u64,
+    #[command(flatten, next_help_heading = "Object store (with --coordinators)")]
+    s3: S3Arguments,
+}
+
+pub(crate) async fn run_template_command(arguments: TemplateArguments) -> anyhow::Result<()> {
+    let TemplateArguments { command, format, connection } = arguments;
+    let client = connection.create_client()?;
+    let TemplateCommand::Build(build) = command else {
+        let list = TemplateList { templates: client.list_templates().await? };
+        return format.print_result(&list, format_templates(&list.templates));
+    };
+    let size = VmSize { memory_bytes: build.memory, disk_bytes: build.disk };
+    let geometry = Geometry { size, page_bytes: PAGE_BYTES };
+    let capture = ImageCapture::open(
+        create_runtime(),
+        geometry,
+        build.memory_image.as_deref(),
+        build.disk_image.as_deref(),
+    )?;
+    let s3_config = if connection.coordinators.is_empty() {
+        connection.read_description()?.read_s3_config()?
+    } else {
+        build.s3.read_config()?
+    };
+    let template = upload_template(&client, s3_config, build.name, Arc::new(capture)).await?;
+    format.print_result(&template, format_templates(std::slice::from_ref(&template)))
+}
+
+/// Uploads `capture` to the cluster's store and registers it as the new template `name`.
+pub(crate) async fn upload_template(
+    client: &Client,
+    s3_config: S3Config,
+    name: TemplateName,
+    capture: Arc<dyn Capture>,
+) -> anyhow::Result<Template> {
+    let templates = client.list_templates().await?;
+    ensure!(
+        templates.iter().all(|it| it.name != name),
+        "template {name} already exists, and cannot be replaced"
+    );
+    let runtime = create_runtime();
+    let store: Arc<dyn ObjectStore> = Arc::new(S3Store::new(s3_config)?);
+    let engine = SnapshotEngine::new(
+        runtime.clone(),
+        store,
+        client.get_cluster().await?.id,
+        EngineConfig::default(),
+    );
+    wait_for_cluster_marker(&engine).await?;
+
+    let size = capture.info().geometry.size;
+    let total_bytes =
+        capture.info().pages.iter().map(|pages| pages.len() * u64::from(PAGE_BYTES)).sum();
+    // 53 bits are exact in every JSON parser.
+    let origin = SnapshotOrigin::Template { name, upload_id: runtime.random_u64() >> 11 };
+    let request =
+        UploadRequest { origin, capture, parent: None, template: None, reuse_stored_packs: false };
+    let snapshot = watch_upload(&engine, total_bytes, engine.upload(request)).await??;
+    let template =
+        Template::from_snapshot(&snapshot, size).context("the upload is not a template")?;
+    Ok(client.register_template(&template).await?)
+}
+
+/// Fails if the store is unreachable, or is not the one that the cluster's hosts read.
+async fn wait_for_cluster_marker(engine: &SnapshotEngine) -> anyhow::Result<()> {
+    // A cluster that has just started may not have written its marker yet.
+    let start_time = Instant::now();
+    while !engine.has_cluster_marker().await.context("cannot read from the object store")? {
+        ensure!(
+            start_time.elapsed() < MARKER_TIMEOUT,
+            "the bucket does not hold this cluster's marker object; check --s3-endpoint and --s3-bucket"
+        );
+        tokio::time::sleep(PROGRESS_INTERVAL).await;
+    }
+    Ok(())
+}
+
+/// Shows the progress of `upload`, which by itself would retry forever.
+async fn watch_upload<T>(
+    engine: &SnapshotEngine,
+    total_bytes: u64,
+    upload: impl Future<Output = T>,
+) -> anyhow::Result<T> {
+    let style = ProgressStyle::with_template("{wide_bar} {bytes}/{total_bytes} {eta}")?;
+    let bar = ProgressBar::new(total_bytes).with_style(style);
+    let mut upload = pin!(upload);
+    let mut previous = engine.stats();
+    let mut first_failure_time = None;
+    loop {
+        if let Ok(output) = tokio::time::timeout(PROGRESS_INTERVAL, &mut upload).await {
+            return Ok(output);
+        }
+        let stats = engine.stats();
+        bar.set_position(stats.captured_bytes);
+        if stats.uploaded_bytes > previous.uploaded_bytes {
+            first_failure_time = None;
+        } else if stats.retries > previous.retries {
+            let stall_time = first_failure_time.get_or_insert_with(Instant::now).elapsed();
+            ensure!(
+                stall_time < STALL_TIMEOUT,
+                "every upload request has failed for {STALL_TIMEOUT:?}"
+            );
+        }
+        previous = stats;
+    }
+}
+
+fn format_templates(templates: &[Template]) -> String {
+    let rows = templates.iter().map(|template| {
+        [
+            template.name.to_string(),
+            ByteSize(template.memory_bytes).to_string(),
+            ByteSize(template.disk_bytes).to_string(),
+        ]
+    });
+    format_table(["NAME", "MEMORY", "DISK"], rows)
+}

@@ -1,0 +1,137 @@
+//! The `sandplane` command: argument parsing and wiring. `docs/cli.md` is its manual.
+
+#![allow(
+    clippy::disallowed_methods,
+    clippy::disallowed_macros,
+    reason = "this crate never runs under the simulator"
+)]
+
+mod arguments;
+mod commands;
+mod node;
+mod output;
+mod settings;
+mod signals;
+
+use std::ffi::OsString;
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use sandplane_client::{ClientError, Outcome};
+use tracing_subscriber::EnvFilter;
+
+use crate::commands::{coordinator, demo, dev, fleet, host, session, store, template};
+
+/// Exit code of a request that may have been applied. 1 is any other failure, and 2 a usage error.
+const EXIT_OUTCOME_UNKNOWN: u8 = 3;
+
+/// Long-lived sandboxes that are evicted when idle and resume on any host.
+#[derive(Parser)]
+#[command(name = "sandplane", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// TOML file with settings; flags and the environment override it [env: SANDPLANE_CONFIG]
+    #[arg(long, global = true, value_name = "FILE", help_heading = "Global options")]
+    config: Option<PathBuf>,
+    /// Take no settings from SANDPLANE_* environment variables
+    #[arg(long, global = true, help_heading = "Global options")]
+    ignore_environment: bool,
+    /// Log filter, such as `debug` or `info,openraft=debug`
+    #[arg(
+        long,
+        global = true,
+        env = "SANDPLANE_LOG",
+        value_name = "FILTER",
+        default_value = "info,openraft=error,s3s=off",
+        value_parser = |text: &str| EnvFilter::try_new(text).map(|_| text.to_owned()),
+        help_heading = "Global options"
+    )]
+    log: String,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Evict sandboxes and resume them on other hosts, on a temporary cluster
+    Demo(demo::DemoArguments),
+    /// Run a local cluster until SIGINT or SIGTERM
+    Dev(dev::DevArguments),
+    /// Create, inspect, evict and resume sessions, and read and write their guests
+    Session(session::SessionArguments),
+    /// Inspect and drain hosts, and throttle the local store
+    Fleet(fleet::FleetArguments),
+    /// Build, upload and list base images
+    Template(template::TemplateArguments),
+    /// Run one coordinator replica
+    Coordinator(coordinator::CoordinatorArguments),
+    /// Run one host agent
+    Host(host::HostArguments),
+    /// Run the local S3 service with throttled bandwidth
+    Store(store::StoreArguments),
+    /// Run one stand-in VM. Only host agents call this.
+    #[command(hide = true)]
+    Vm {
+        /// The host's data directory and the VM's name, which identify the process
+        #[arg(num_args = 2)]
+        labels: Vec<OsString>,
+    },
+}
+
+fn main() -> ExitCode {
+    let cli = settings::parse_arguments::<Cli>().unwrap_or_else(|error| error.exit());
+    run_command(cli).unwrap_or_else(|error| report_error(&error))
+}
+
+fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
+    let run = |future| run_async(&cli.log, future);
+    match cli.command {
+        Command::Demo(arguments) => run(Box::pin(demo::run_demo(arguments))),
+        Command::Dev(arguments) => run(Box::pin(dev::run_dev(arguments))),
+        Command::Session(arguments) => run(Box::pin(session::run_session_command(arguments))),
+        Command::Fleet(arguments) => run(Box::pin(fleet::run_fleet_command(arguments))),
+        Command::Template(arguments) => run(Box::pin(template::run_template_command(arguments))),
+        Command::Coordinator(arguments) => run(Box::pin(coordinator::run_coordinator(arguments))),
+        Command::Host(arguments) => run(Box::pin(host::run_host(arguments))),
+        Command::Store(arguments) => run(Box::pin(store::run_store(arguments))),
+        Command::Vm { .. } => {
+            sandplane_vm_process::run_vm_process()?;
+            Ok(ExitCode::SUCCESS)
+        }
+    }
+}
+
+/// Runs a command on the main thread of a tokio runtime, with logging to standard error.
+fn run_async(
+    log_filter: &str,
+    command: futures::future::LocalBoxFuture<'_, anyhow::Result<()>>,
+) -> anyhow::Result<ExitCode> {
+    tracing_subscriber::fmt()
+        .with_env_filter(log_filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .log_internal_errors(false)
+        .init();
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the open-file limit");
+    }
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(command);
+    // Dropping the runtime would wait for blocking calls, which can stall.
+    runtime.shutdown_background();
+    result.map(|()| ExitCode::SUCCESS)
+}
+
+fn report_error(error: &anyhow::Error) -> ExitCode {
+    if error.is::<output::StdoutClosed>() {
+        return ExitCode::SUCCESS;
+    }
+    output::print_diagnostic(format_args!("error: {error:#}"));
+    match error.downcast_ref::<ClientError>() {
+        Some(ClientError { outcome: Outcome::Unknown, .. }) => EXIT_OUTCOME_UNKNOWN.into(),
+        _ => ExitCode::FAILURE,
+    }
+}

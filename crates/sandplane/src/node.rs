@@ -1,0 +1,54 @@
+//! What the coordinator, host and store processes have in common.
+
+use std::net::SocketAddr;
+
+use axum::Router;
+use sandplane_runtime_tokio::{bind_listener, serve};
+use tokio::net::TcpListener;
+
+use crate::signals::StopSignals;
+
+/// A node process that has bound its address.
+pub(crate) struct NodeProcess {
+    listener: TcpListener,
+    signals: StopSignals,
+}
+
+impl NodeProcess {
+    /// Binds `address`, and makes any panic abort the process: a node whose task has died would
+    /// otherwise keep answering with a broken invariant.
+    pub(crate) fn bind(address: SocketAddr) -> anyhow::Result<Self> {
+        let print_panic = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |info| {
+            print_panic(info);
+            std::process::abort();
+        }));
+        Ok(Self { listener: bind_listener(address)?, signals: StopSignals::install()? })
+    }
+
+    pub(crate) fn get_address(&self) -> std::io::Result<SocketAddr> {
+        self.listener.local_addr()
+    }
+
+    /// Serves `router` until `failure` completes, or until a signal arrives and `shut_down`
+    /// completes. A second signal skips `shut_down`.
+    pub(crate) async fn serve_router(
+        self,
+        router: Router,
+        failure: impl Future<Output = anyhow::Error>,
+        shut_down: impl Future<Output = ()>,
+    ) -> anyhow::Result<()> {
+        tracing::info!(address = %self.get_address()?, "listening");
+        let Self { listener, mut signals } = self;
+        let mut error = None;
+        let stop = async {
+            error = signals.run_until_signal(failure).await;
+            if error.is_none() {
+                tracing::info!("shutting down");
+                signals.run_until_signal(shut_down).await;
+            }
+        };
+        serve(listener, router, stop).await;
+        error.map_or(Ok(()), Err)
+    }
+}

@@ -1,0 +1,152 @@
+//! `demo`, `session`, `fleet` and `template`.
+
+use std::fs;
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
+use sandplane_client::Device;
+use sandplane_local_cluster::ClusterDescription;
+use sandplane_protocol::api::CreateSession;
+use serde_json::json;
+
+use crate::dev::assert_no_processes;
+use crate::support::{
+    MIB, Sandbox, TestCluster, create_command, generate_bytes, run_command, wait_until,
+};
+
+#[test]
+fn demo_verifies_its_writes_and_cleans_up() {
+    let directory = tempfile::tempdir().unwrap();
+    let output = run_command(create_command("demo").env("TMPDIR", directory.path())).expect_text();
+    assert!(
+        output.contains("demo-3") && output.contains("All 72.0 MiB written matched"),
+        "{output}"
+    );
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn interrupted_demo_fails_and_cleans_up() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = create_command("demo --sessions 8");
+    let mut demo = command.env("TMPDIR", directory.path()).stderr(Stdio::null()).spawn().unwrap();
+    let mut description = None;
+    wait_until("the demo has a VM", async || {
+        let entry = fs::read_dir(&directory).unwrap().next();
+        description = entry.and_then(|entry| ClusterDescription::read(&entry.unwrap().path()).ok());
+        let mut hosts = description.iter().flat_map(|it| &it.hosts);
+        hosts.any(|host| !sandplane_local_cluster::find_vm_pids(&host.data_dir).unwrap().is_empty())
+    })
+    .await;
+    kill_process(Pid::from_child(&demo), Signal::INT).unwrap();
+    assert_eq!(demo.wait().unwrap().code(), Some(1));
+    assert_no_processes(&description.unwrap());
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn session_and_fleet_commands_drive_the_api() {
+    let cluster = TestCluster::start().await;
+    let run = |arguments: &str| cluster.run_cli(arguments);
+    let created = run("session create --memory 8MiB --metadata user=ada --json").expect_json();
+    assert_eq!(
+        (&created["memory_bytes"], &created["metadata"]),
+        (&json!(8 * MIB), &json!({"user": "ada"}))
+    );
+    let (id, host) = (created["id"].as_str().unwrap(), created["host"].as_str().unwrap());
+
+    // Longer than one guest request.
+    let data = [vec![0; 64 * MIB - 100], generate_bytes(1, 5000)].concat();
+    fs::write(cluster.get_directory().join("input"), &data).unwrap();
+    let written = run(&format!("session write {id} --offset 7 --file input --json")).expect_json();
+    assert_eq!(written, json!({"written_bytes": data.len(), "write_sequence": 2}));
+    assert!(
+        run(&format!("session checkpoint {id} --json")).expect_json()["saved_snapshot"].is_object()
+    );
+    assert_eq!(run(&format!("session evict {id} --wait --json")).expect_json()["state"], "idle");
+    assert!(run("session list --state idle").expect_text().contains(id));
+    assert_eq!(run("session list --state active --json").expect_json()["sessions"], json!([]));
+    assert_eq!(
+        run(&format!("session resume {id} --host {host} --json")).expect_json()["host"],
+        host
+    );
+    run(&format!("session evict {id} --epoch 1")).expect_failure(1, &["epoch 1"]);
+
+    assert_eq!(run(&format!("fleet drain {host} --wait --json")).expect_json()["state"], "drained");
+    assert!(
+        run(&format!("session read {id} --offset 7 --length {}", data.len())).expect_bytes()
+            == data
+    );
+    assert_eq!(run(&format!("fleet undrain {host} --json")).expect_json()["state"], "ready");
+    assert_eq!(run("fleet hosts").expect_text().matches("ready").count(), 2);
+    run("fleet throttle --upload-bandwidth 3MB --latency 1ms").expect_text();
+    let profile = run("fleet throttle --json").expect_json();
+    assert_eq!(
+        (&profile["upload_bandwidth"], &profile["put_latency"]),
+        (&json!(3_000_000), &json!("1ms"))
+    );
+
+    run(&format!("session read {id} --device memory --offset 8MiB --length 1"))
+        .expect_failure(1, &["out of range"]);
+    assert!(run(&format!("session delete {id}")).expect_text().contains("dead (deleted)"));
+    run("session get missing").expect_failure(1, &["missing"]);
+    run("session get ../x").expect_failure(2, &["../x"]);
+    run("fleet drain host-9").expect_failure(1, &["host-9"]);
+}
+
+#[tokio::test]
+async fn client_commands_accept_urls_and_report_an_unknown_outcome() {
+    let cluster = TestCluster::start_with(|options| options.host_count = 1).await;
+    let description = cluster.get_description();
+    let token = description.api_token.expose_secret();
+    fs::write(cluster.get_directory().join("token"), format!("\u{feff}{token}\r\n")).unwrap();
+    let url = format!("--coordinators {}/", description.coordinators[0].url);
+    cluster.run_cli(&format!("fleet hosts {url} --api-token-file token")).expect_text();
+    run_command(create_command(&format!("fleet hosts {url}")).env("SANDPLANE_API_TOKEN", token))
+        .expect_text();
+    cluster.run_cli(&format!("fleet hosts {url}")).expect_failure(1, &["--api-token-file"]);
+    cluster
+        .run_cli(&format!("fleet hosts {url} --api-token-file secrets/node-token"))
+        .expect_failure(1, &["token is not valid"]);
+
+    let create = format!("session create late {url} --api-token-file token --timeout 500ms");
+    cluster.pause_node("1").unwrap();
+    cluster.run_cli(&create).expect_failure(3, &["late", "outcome is unknown"]);
+}
+
+#[tokio::test]
+async fn sessions_start_from_a_template_and_store_only_their_changes() {
+    let cluster = TestCluster::start().await;
+    let images = [generate_bytes(1, 5000), generate_bytes(2, 4 * MIB + 1)];
+    fs::write(cluster.get_directory().join("memory.img"), &images[0]).unwrap();
+    fs::write(cluster.get_directory().join("disk.img"), &images[1]).unwrap();
+    let build = "template build base --memory-image memory.img --disk-image disk.img --memory 8MiB";
+    cluster.run_cli(&format!("{build} --disk 4MiB")).expect_failure(1, &["disk.img", "4194305"]);
+    let template = cluster.run_cli(&format!("{build} --disk 16MiB --json")).expect_json();
+    cluster.run_cli(&format!("{build} --disk 16MiB")).expect_failure(1, &["already exists"]);
+    assert_eq!(
+        cluster.run_cli("template list --json").expect_json(),
+        json!({"templates": [template]})
+    );
+
+    let create_sandbox = async |id: &str| {
+        let request = CreateSession {
+            template: Some("base".parse().unwrap()),
+            ..CreateSession::new(id.parse().unwrap())
+        };
+        let mut sandbox = Sandbox::create_empty(&cluster.client, &request).await;
+        for (contents, image) in sandbox.contents.iter_mut().zip(&images) {
+            contents[..image.len()].copy_from_slice(image);
+        }
+        sandbox
+    };
+    let mut sandbox = create_sandbox("changed").await;
+    sandbox.write(Device::Disk, 100, 10_000).await;
+    sandbox.evict().await;
+    let stored_bytes: u64 =
+        cluster.list_objects("/changed/").await.iter().map(|(_, length)| length).sum();
+    assert!((10_000..100_000).contains(&stored_bytes), "{stored_bytes}");
+    sandbox.resume(Some(&cluster.get_other_host(&sandbox.get_host()))).await;
+    sandbox.verify().await;
+    create_sandbox("unchanged").await.verify().await;
+}

@@ -1,0 +1,200 @@
+//! The contract of `sandplane dev`.
+
+use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use sandplane_client::Client;
+use sandplane_lifecycle::{HostState, SessionState};
+use sandplane_local_cluster::{ClusterDescription, NodeDescription, find_vm_pids};
+use sandplane_runtime_tokio::create_runtime;
+
+use crate::support::{Sandbox, create_command, run_command, send_request, wait_until};
+
+/// A process that is asked to stop, twice if needed, when the test ends.
+struct ChildGuard(Child);
+
+impl Drop for ChildGuard {
+    fn drop(&mut self) {
+        while self.0.try_wait().unwrap().is_none() {
+            kill_process(Pid::from_child(&self.0), Signal::TERM).unwrap();
+            std::thread::sleep(std::time::Duration::from_millis(50));
+        }
+    }
+}
+
+struct Dev {
+    process: ChildGuard,
+    log_file: PathBuf,
+    description: ClusterDescription,
+    client: Client,
+}
+
+impl Dev {
+    /// Starts `dev` in `directory`, with the relative data directory `a b`.
+    async fn start(directory: &Path, arguments: &str) -> Self {
+        let log_file = directory.join("dev.log");
+        let mut command = create_command(&format!("dev --port 0 --hosts 2 {arguments}"));
+        command
+            .args(["--data-dir", "a b"])
+            .current_dir(directory)
+            .stderr(File::create(&log_file).unwrap());
+        let mut process = ChildGuard(command.spawn().unwrap());
+        let cluster_file = directory.join("a b/cluster.json");
+        wait_until("cluster.json exists", async || {
+            assert_eq!(
+                process.0.try_wait().unwrap(),
+                None,
+                "{}",
+                fs::read_to_string(&log_file).unwrap()
+            );
+            cluster_file.exists()
+        })
+        .await;
+        assert_eq!(cluster_file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        let description = ClusterDescription::read(&cluster_file).unwrap();
+        let client = Client::new(create_runtime(), description.create_client_config()).unwrap();
+        Self { process, log_file, description, client }
+    }
+
+    fn read_log(&self) -> String {
+        fs::read_to_string(&self.log_file).unwrap()
+    }
+
+    fn send_signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.process.0), signal).unwrap();
+    }
+
+    /// Returns the log once `dev` has exited successfully and left nothing running.
+    async fn wait_for_exit(mut self) -> String {
+        wait_until("dev exits", async || self.process.0.try_wait().unwrap().is_some()).await;
+        assert!(self.process.0.wait().unwrap().success(), "{}", self.read_log());
+        assert_no_processes(&self.description);
+        self.read_log()
+    }
+}
+
+fn signal_node(node: &NodeDescription, signal: Signal) {
+    kill_process(Pid::from_raw(node.pid as i32).unwrap(), signal).unwrap();
+}
+
+/// Returns whether the node's process exists, even as a zombie.
+fn has_process(node: &NodeDescription) -> bool {
+    Path::new("/proc").join(node.pid.to_string()).exists()
+}
+
+pub(crate) fn assert_no_processes(description: &ClusterDescription) {
+    for node in description.list_nodes() {
+        assert!(!has_process(node), "node {} is running", node.id);
+        assert_eq!(find_vm_pids(&node.data_dir).unwrap(), [0_u32; 0]);
+    }
+}
+
+#[tokio::test]
+async fn nodes_restart_from_their_argv_on_an_erased_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let dev = Dev::start(directory.path(), "--suspect-timeout 60s").await;
+    let description = dev.description.clone();
+    let ids: Vec<_> = description.list_nodes().map(|node| node.id.as_str()).collect();
+    assert_eq!(ids, ["store", "1", "2", "3", "host-1", "host-2"]);
+    assert!(
+        dev.client.list_hosts().await.unwrap().iter().all(|host| host.state == HostState::Ready)
+    );
+    let data_dir = directory.path().canonicalize().unwrap().join("a b");
+    for node in description.list_nodes() {
+        assert!(node.url.starts_with("http://127.0.0.1:") && node.data_dir.starts_with(&data_dir));
+        assert!(!node.argv.concat().contains(description.api_token.expose_secret()));
+    }
+    let mut second_dev = create_command("dev --port 0 --data-dir");
+    run_command(second_dev.arg(&data_dir)).expect_failure(1, &["in use"]);
+    assert!(data_dir.join("cluster.json").exists());
+
+    let mut restarted = Vec::new();
+    for node in [&description.coordinators[0], &description.hosts[0]] {
+        let mut command = Command::new(&node.argv[0]);
+        command
+            .args(&node.argv[1..])
+            .current_dir("/")
+            .env_clear()
+            .env("SANDPLANE_LISTEN", "invalid");
+        run_command(&mut command).expect_failure(1, &["in use"]);
+        signal_node(node, Signal::KILL);
+        wait_until("the node is reaped", async || !has_process(node)).await;
+        fs::remove_dir_all(&node.data_dir).unwrap();
+        restarted.push(ChildGuard(command.stderr(Stdio::null()).spawn().unwrap()));
+        let address = node.url.trim_start_matches("http://");
+        wait_until("the node is ready", async || {
+            std::net::TcpStream::connect(address).is_ok()
+                && send_request(&node.url, "GET /readyz", None, "").await.status() == 200
+        })
+        .await;
+    }
+    Sandbox::create(&dev.client, "s").await.verify().await;
+
+    dev.send_signal(Signal::INT);
+    assert!(dev.wait_for_exit().await.contains("node host-1 exited"));
+    for process in &mut restarted {
+        wait_until("the restarted node has exited", async || {
+            process.0.try_wait().unwrap().is_some()
+        })
+        .await;
+    }
+    assert!(!data_dir.join("cluster.json").exists());
+}
+
+#[tokio::test]
+async fn running_sessions_survive_a_restart_of_dev() {
+    let directory = tempfile::tempdir().unwrap();
+    let dev = Dev::start(directory.path(), "--shutdown-timeout 60s").await;
+    let mut sandboxes =
+        [Sandbox::create(&dev.client, "idle").await, Sandbox::create(&dev.client, "running").await];
+    sandboxes[0].evict().await;
+    dev.send_signal(Signal::TERM);
+    assert!(dev.wait_for_exit().await.contains("All sessions are saved"));
+
+    let dev = Dev::start(directory.path(), "").await;
+    for sandbox in &mut sandboxes {
+        sandbox.set_client(&dev.client);
+        sandbox.verify().await;
+    }
+}
+
+#[tokio::test]
+async fn second_signal_stops_paused_nodes_and_names_the_unsaved_sessions() {
+    let directory = tempfile::tempdir().unwrap();
+    let dev = Dev::start(directory.path(), "--shutdown-timeout 1h").await;
+    let sandbox = Sandbox::create(&dev.client, "unsaved").await;
+    signal_node(&dev.description.store, Signal::STOP);
+    dev.send_signal(Signal::TERM);
+    sandbox.wait_for_state(SessionState::Evicting).await;
+    dev.send_signal(Signal::TERM);
+    let log = dev.wait_for_exit().await;
+    assert!(log.contains("not saved") && log.ends_with(": unsaved\n"), "{log}");
+}
+
+#[tokio::test]
+async fn short_lease_alone_works_and_shutdown_needs_no_quorum() {
+    let directory = tempfile::tempdir().unwrap();
+    let dev = Dev::start(directory.path(), "--lease-duration 2s --shutdown-timeout 1h").await;
+    let session = dev.client.create_default_session().await.unwrap();
+    signal_node(dev.description.get_node(session.host.unwrap().as_str()).unwrap(), Signal::STOP);
+    dev.client.wait_for_session_state(&session.id, SessionState::Unreachable).await.unwrap();
+    for node in &dev.description.coordinators[..2] {
+        signal_node(node, Signal::KILL);
+        wait_until("the node is reaped", async || !has_process(node)).await;
+    }
+    dev.send_signal(Signal::TERM);
+    assert!(dev.wait_for_exit().await.contains("the coordinators did not answer"));
+}
+
+#[test]
+fn port_in_use_is_named() {
+    let directory = tempfile::tempdir().unwrap();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let mut command = create_command(&format!("dev --port {}", address.port()));
+    run_command(command.current_dir(&directory))
+        .expect_failure(1, &[&address.to_string(), "in use"]);
+}

@@ -1,0 +1,17 @@
+//! Integration tests on real processes. Each test starts its own cluster on free loopback ports.
+
+#![allow(clippy::unwrap_used, reason = "test helpers")]
+#![allow(
+    clippy::disallowed_methods,
+    clippy::disallowed_macros,
+    reason = "these tests use real time"
+)]
+
+mod api;
+mod bad_input;
+mod commands;
+mod configuration;
+mod dev;
+mod eviction;
+mod failures;
+mod support;
