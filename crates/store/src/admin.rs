@@ -36,7 +36,7 @@ pub struct StoreCounters {
     pub throttled_requests: u64,
     /// Requests failed by `error_probability`.
     pub injected_errors: u64,
-    /// Body bytes read from admitted PUTs, complete or not.
+    /// Body bytes that passed the upload link, whether or not their PUT completed.
     pub uploaded_bytes: u64,
     /// Body bytes sent for GETs.
     pub downloaded_bytes: u64,

@@ -23,6 +23,8 @@ use crate::service::convert_io_error;
 
 /// The unit of file reads and writes.
 const BLOCK_BYTES: usize = 256 << 10;
+/// An upload is written this far ahead of the link, so that its fsync overlaps link time.
+const WRITE_AHEAD_BYTES: u64 = 8 << 20;
 /// However slow a transfer is, its client sees progress this often.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// An upload whose client sends nothing for this long is abandoned.
@@ -41,6 +43,8 @@ impl Upload {
     pub(crate) async fn receive(mut self, state: &Arc<StoreState>) -> S3Result<NamedTempFile> {
         let mut pacer = UploadPacer {
             transfer: state.model.upload_link().start_transfer(self.length),
+            state,
+            counted_bytes: 0,
             reporter: self.reporter.take(),
             next_report_time: Instant::now() + PROGRESS_INTERVAL,
         };
@@ -48,14 +52,12 @@ impl Upload {
         let file = run_blocking(move || job_state.directory.create_upload_file());
         let mut file = file.await.map_err(convert_io_error)?;
         let mut md5 = self.content_md5.is_some().then(Md5::new);
-        let (mut received_bytes, mut is_complete) = (0, false);
+        let (mut received_bytes, mut is_complete) = (0_u64, false);
         while !is_complete {
-            // Stays one block ahead of the link, so that disk time overlaps link time.
-            pacer.wait_for_bytes(received_bytes).await?;
+            pacer.wait_for_bytes(received_bytes.saturating_sub(WRITE_AHEAD_BYTES)).await?;
             let chunks = self.read_block().await?;
             let block_length: usize = chunks.iter().map(Bytes::len).sum();
             received_bytes += block_length as u64;
-            state.counters.lock().uploaded_bytes += block_length as u64;
             is_complete = block_length < BLOCK_BYTES;
             if received_bytes > self.length || (is_complete && received_bytes < self.length) {
                 let length = self.length;
@@ -103,17 +105,23 @@ impl Upload {
 }
 
 /// Waits for the upload link, and reports progress meanwhile.
-struct UploadPacer {
+struct UploadPacer<'a> {
+    state: &'a StoreState,
+    /// The part of this upload that `uploaded_bytes` includes.
+    counted_bytes: u64,
     transfer: Transfer,
     reporter: Option<ProgressReporter>,
     next_report_time: Instant,
 }
 
-impl UploadPacer {
+impl UploadPacer<'_> {
     async fn wait_for_bytes(&mut self, byte_count: u64) -> S3Result<()> {
         loop {
             let wait = timeout_at(self.next_report_time, self.transfer.wait_for_bytes(byte_count));
             let is_reached = wait.await.is_ok();
+            let passed_bytes = self.transfer.get_transferred_bytes().min(byte_count);
+            self.state.counters.lock().uploaded_bytes += passed_bytes - self.counted_bytes;
+            self.counted_bytes = passed_bytes;
             if Instant::now() >= self.next_report_time {
                 self.next_report_time = Instant::now() + PROGRESS_INTERVAL;
                 let report = self.reporter.iter().try_for_each(ProgressReporter::report_progress);
