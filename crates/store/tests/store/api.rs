@@ -147,3 +147,21 @@ async fn counters_report_requests_and_bytes() {
     };
     assert_eq!(store.create_admin_client().get_counters().await.unwrap(), expected);
 }
+
+#[tokio::test]
+async fn body_that_does_not_match_its_checksum_is_not_stored() {
+    let store = TestStore::start().await;
+    let corrupting_client =
+        store.create_modifying_client(|request| *request.body_mut() = b"dada".to_vec().into());
+    let wrong_md5_client = store.create_modifying_client(|request| {
+        request.headers_mut().insert("content-md5", "AAAAAAAAAAAAAAAAAAAAAA==".parse().unwrap());
+    });
+    for (client, cause) in
+        [(corrupting_client, "cannot read the body"), (wrong_md5_client, "BadDigest")]
+    {
+        let error = client.put(&Path::from("key"), "data".into()).await.unwrap_err().to_string();
+        assert!(error.contains(cause), "{error}");
+    }
+    assert!(!store.get_object_path("key").exists());
+    assert_eq!(store.count_upload_files(), 0);
+}

@@ -5,7 +5,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytes::Bytes;
+use object_store::ClientOptions;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService,
+};
+use sandplane_runtime::Body;
 use sandplane_runtime_tokio::{
     S3Config, S3Credentials, S3Store, bind_listener, create_runtime, serve,
 };
@@ -77,13 +82,18 @@ impl TestStore {
 
     /// Returns a client for the operations that `ObjectStore` lacks.
     pub(crate) fn create_full_client(&self) -> AmazonS3 {
+        self.create_modifying_client(|_| {})
+    }
+
+    /// Returns a client that applies `modify` to each request after signing it.
+    pub(crate) fn create_modifying_client(&self, modify: fn(&mut HttpRequest)) -> AmazonS3 {
         let credentials = self.create_client_config().credentials;
         AmazonS3Builder::new()
             .with_endpoint(self.get_url())
             .with_bucket_name(BUCKET)
             .with_access_key_id(credentials.access_key_id)
             .with_secret_access_key(credentials.secret_access_key)
-            .with_http_connector(LoopbackConnector(create_runtime()))
+            .with_http_connector(ModifyingConnector(modify))
             .build()
             .unwrap()
     }
@@ -122,37 +132,23 @@ pub(crate) async fn wait_until(condition: impl Fn() -> bool) {
     tokio::time::timeout(Duration::from_secs(60), poll).await.unwrap();
 }
 
-/// Sends the requests of an `object_store` client through a `Runtime`.
-#[derive(Clone)]
-struct LoopbackConnector(sandplane_runtime::Runtime);
+/// Modifies the requests of an `object_store` client, and sends them through a `Runtime`.
+#[derive(Clone, Debug)]
+struct ModifyingConnector(fn(&mut HttpRequest));
 
-mod connector {
-    use object_store::ClientOptions;
-    use object_store::client::{
-        HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService,
-    };
-    use sandplane_runtime::Body;
-
-    use super::LoopbackConnector;
-
-    impl std::fmt::Debug for LoopbackConnector {
-        fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-            formatter.write_str("LoopbackConnector")
-        }
+impl HttpConnector for ModifyingConnector {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
     }
+}
 
-    impl HttpConnector for LoopbackConnector {
-        fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-            Ok(HttpClient::new(self.clone()))
-        }
-    }
-
-    #[async_trait::async_trait]
-    impl HttpService for LoopbackConnector {
-        async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-            let (parts, body) = self.0.send(request.map(Body::new)).await.unwrap().into_parts();
-            let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
-            Ok(HttpResponse::from_parts(parts, body.into()))
-        }
+#[async_trait::async_trait]
+impl HttpService for ModifyingConnector {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        self.0(&mut request);
+        let (parts, body) =
+            create_runtime().send(request.map(Body::new)).await.unwrap().into_parts();
+        let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+        Ok(HttpResponse::from_parts(parts, body.into()))
     }
 }
