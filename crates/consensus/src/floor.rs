@@ -144,7 +144,8 @@ impl<M: StateMachine> Node<M> {
             return Err(format!("the members are {members:?}, but a peer has {:?}", reply.members));
         }
         let group_ids = || replies.iter().filter_map(|reply| reply.group_id);
-        if group_ids().min() != group_ids().max() {
+        if group_ids().min() != group_ids().max() && !is_bug_planted("r14_accepts_foreign_replica")
+        {
             return Err("the peers belong to different clusters".to_owned());
         }
         if get_log_floor(replies).is_some() {

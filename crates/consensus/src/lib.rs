@@ -11,6 +11,8 @@ mod executor;
 mod floor;
 mod forwarding;
 mod image;
+#[cfg(test)]
+mod image_tests;
 mod log;
 mod machine;
 mod messages;

@@ -94,6 +94,10 @@ async fn handle_vote_request<M: StateMachine>(
         record_coverage("raft_vote_withheld");
         return Err(to_unavailable("the candidate's log does not reach the voter's floor"));
     }
+    // Otherwise each election would preempt the last when a sync outlasts the election timeout.
+    if is_pre_vote && node.log.is_election_in_progress() {
+        return Err(to_unavailable("an earlier election is waiting for a disk"));
+    }
     let response =
         if is_pre_vote { raft.pre_vote(request).await } else { raft.vote(request).await };
     response.map_err(to_unavailable)

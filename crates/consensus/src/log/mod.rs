@@ -7,10 +7,14 @@ mod contents;
 mod files;
 mod segment;
 mod storage;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
+use openraft::Instant as _;
 use parking_lot::Mutex;
 use sandplane_runtime::Disk;
 use tokio::sync::{mpsc, oneshot};
@@ -21,11 +25,14 @@ pub(crate) use self::files::read_file;
 use self::segment::{Record, StoredVote};
 pub(crate) use self::storage::{LogStorage, MAX_BATCH_BYTES};
 use crate::StartError;
-use crate::executor::Watched;
+use crate::executor::{Instant, Watched};
 use crate::image::append_encoded;
 use crate::types::{Leader, Position};
 
 const QUEUE_CAPACITY: usize = 1024;
+/// An election writes votes three times in sequence: on the candidate, on a voter, on the winner.
+const VOTE_WRITES_PER_ELECTION: u32 = 3;
+const MAX_ELECTION_DURATION: Duration = Duration::from_secs(4);
 
 /// Called once a change is durable. After a disk error it is dropped instead.
 type OnDurable = Box<dyn FnOnce() + Send>;
@@ -42,6 +49,8 @@ pub(crate) struct Log {
     replica_id: u64,
     contents: Mutex<Contents>,
     queue: mpsc::Sender<Change>,
+    /// The start of the newest write of a vote, and its end once it is durable.
+    vote_write: Mutex<Option<(Instant, Option<Instant>)>>,
     /// The position of the last durable entry.
     pub(crate) durable_position: Watched<Option<Position>>,
     /// The leader that the vote names, if it is known to have won.
@@ -71,6 +80,7 @@ impl Log {
             leader: Watched::new(leader),
             contents: Mutex::new(contents),
             queue: sender,
+            vote_write: Mutex::new(None),
         });
         Ok((log.clone(), Writer { log, queue: receiver, files }))
     }
@@ -120,7 +130,21 @@ impl Log {
 
     async fn store_vote(&self, vote: StoredVote) -> io::Result<()> {
         self.leader.set(get_leader(vote));
-        self.write(vec![Record::Vote(vote)]).await
+        let start = Instant::now();
+        *self.vote_write.lock() = Some((start, None));
+        self.write(vec![Record::Vote(vote)]).await?;
+        *self.vote_write.lock() = Some((start, Some(Instant::now())));
+        Ok(())
+    }
+
+    /// Returns whether the election that caused the newest vote may still be waiting for disks
+    /// that are as slow as this one.
+    pub(crate) fn is_election_in_progress(&self) -> bool {
+        self.vote_write.lock().is_some_and(|(start, end)| {
+            end.is_none_or(|end| {
+                end.elapsed() < MAX_ELECTION_DURATION.min((end - start) * VOTE_WRITES_PER_ELECTION)
+            })
+        })
     }
 
     /// Applies `records` and waits until they are durable.

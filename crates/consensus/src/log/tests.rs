@@ -1,0 +1,124 @@
+//! Seeded fuzzing of the segment decoder.
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::contents::Contents;
+use super::segment::{Record, StoredVote, decode_segment, encode_first_frame, encode_frame};
+use crate::FormatError;
+use crate::image::append_encoded;
+use crate::image_tests::{create_bytes, mutate};
+use crate::types::{Operation, Position, ProposalId};
+
+const NUMBER: u64 = 7;
+
+fn create_record(rng: &mut ChaCha8Rng) -> Record {
+    let position = Position { term: rng.random(), index: rng.random() };
+    let id = ProposalId { origin: rng.random(), sequence: rng.random() };
+    match rng.random_range(0..6) {
+        0 => Record::Truncate(position.index),
+        1 => Record::Purge(position),
+        2 => {
+            Record::Vote(StoredVote { term: position.term, candidate: 1, is_elected: rng.random() })
+        }
+        3 => Record::Append(position, None),
+        _ => {
+            let command = create_bytes(rng).into();
+            Record::Append(position, Some(Operation::Apply { id, command }))
+        }
+    }
+}
+
+/// Returns a segment with one record in each frame but the first, and the offset of its last frame.
+fn create_segment(rng: &mut ChaCha8Rng) -> (Vec<u8>, Vec<Record>, usize) {
+    let mut bytes = encode_first_frame(NUMBER, 1, &[]);
+    let records: Vec<_> = (0..rng.random_range(1..8)).map(|_| create_record(rng)).collect();
+    let mut offset = 0;
+    for record in &records {
+        let mut payload = Vec::new();
+        append_encoded(&mut payload, record);
+        offset = bytes.len();
+        bytes.extend(encode_frame(NUMBER, offset as u64, &payload));
+    }
+    (bytes, records, offset)
+}
+
+#[test]
+fn any_damage_to_the_last_frame_drops_only_that_frame() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..3000 {
+        let (mut bytes, records, offset) = create_segment(rng);
+        assert_eq!(decode_segment(NUMBER, &bytes).unwrap().records, records);
+        let mut frame = bytes.split_off(offset);
+        mutate(rng, &mut frame);
+        bytes.extend(frame);
+        let segment = decode_segment(NUMBER, &bytes).unwrap();
+        assert_eq!(segment.records, records[..records.len() - 1]);
+        assert_eq!(segment.valid_length, offset);
+    }
+}
+
+#[test]
+fn damage_anywhere_gives_an_error_or_a_prefix() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(2);
+    for _ in 0..3000 {
+        let (mut bytes, records, _) = create_segment(rng);
+        mutate(rng, &mut bytes);
+        if let Ok(segment) = decode_segment(NUMBER, &bytes) {
+            assert!(segment.records.len() < records.len() && records.starts_with(&segment.records));
+        }
+    }
+}
+
+#[test]
+fn arbitrary_payloads_with_valid_checksums_do_not_panic() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(3);
+    let mut decoded_count = 0;
+    for _ in 0..10_000 {
+        let mut payload = Vec::new();
+        (0..2).for_each(|_| append_encoded(&mut payload, &create_record(rng)));
+        mutate(rng, &mut payload);
+        let mut bytes = encode_first_frame(NUMBER, 1, &[]);
+        bytes.extend(encode_frame(NUMBER, bytes.len() as u64, &payload));
+        if let Ok(segment) = decode_segment(NUMBER, &bytes) {
+            let mut contents = Contents::default();
+            segment.records.into_iter().for_each(|record| contents.apply(record));
+            // Random indexes are never consecutive.
+            assert_eq!(contents.is_contiguous(), contents.entries.is_empty());
+            decoded_count += 1;
+        }
+    }
+    assert!((1000..9000).contains(&decoded_count), "{decoded_count}");
+}
+
+#[test]
+fn the_longest_first_frame_may_be_torn() {
+    let position = Position { term: u64::MAX, index: u64::MAX };
+    let vote = StoredVote { term: u64::MAX, candidate: u64::MAX, is_elected: true };
+    let records = [Record::Vote(vote), Record::Purge(position), Record::GroupId(u64::MAX)];
+    let mut bytes = encode_first_frame(NUMBER, u64::MAX, &records);
+    bytes[0] ^= 1;
+    assert_eq!(decode_segment(NUMBER, &bytes).unwrap().valid_length, 0);
+}
+
+#[test]
+fn version_1_is_read_and_other_versions_are_refused() {
+    let records = b"\x03\x02\x01\x01\x02\x00\x00\x04\x09\x00\x02\x01\x01\x01\x05\x06\x01x\x01\x02";
+    let decode = |version: &[u8]| {
+        let payload = [b"SPRAFTLG", version, &1u64.to_le_bytes(), records].concat();
+        decode_segment(NUMBER, &encode_frame(NUMBER, 0, &payload)).map(|segment| segment.records)
+    };
+    let id = ProposalId { origin: 5, sequence: 6 };
+    let expected = vec![
+        Record::Vote(StoredVote { term: 2, candidate: 1, is_elected: true }),
+        Record::Purge(Position::default()),
+        Record::GroupId(9),
+        Record::Append(
+            Position { term: 2, index: 1 },
+            Some(Operation::Apply { id, command: "x".into() }),
+        ),
+        Record::Truncate(2),
+    ];
+    assert_eq!(decode(&[1, 0, 0, 0]), Ok(expected));
+    assert_eq!(decode(&[2, 0, 0, 0]), Err(FormatError::UnsupportedVersion(2)));
+}

@@ -1,0 +1,11 @@
+//! Clusters of replicas on the deterministic runtime.
+
+#![allow(clippy::unwrap_used, reason = "test helpers fail by panicking")]
+
+mod cluster;
+mod operation;
+#[cfg(feature = "planted-bugs")]
+mod planted;
+mod recovery;
+mod storage;
+mod sweep;

@@ -1,0 +1,203 @@
+//! Behavior of a cluster whose disks are intact. Durations are simulated.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use sandplane_consensus::{MAX_COMMAND_BYTES, ReplicaConfig, ReplicaError, StartError, Tuning};
+use sandplane_runtime_sim::{MachineConfig, MessageAction};
+
+use crate::cluster::{Cluster, MILLISECOND, SECOND, create_small_tuning};
+
+fn measure(cluster: &Cluster, operation: impl FnOnce()) -> Duration {
+    let start = cluster.simulation.now();
+    operation();
+    cluster.simulation.now() - start
+}
+
+fn count_requests(cluster: &Cluster) -> Arc<AtomicUsize> {
+    let count = Arc::new(AtomicUsize::new(0));
+    let filter_count = count.clone();
+    cluster.simulation.network().set_filter(move |message| {
+        filter_count.fetch_add(usize::from(!message.is_response), Ordering::SeqCst);
+        None
+    });
+    count
+}
+
+#[test]
+fn a_single_member_commits_and_restarts() {
+    let mut cluster = Cluster::new(1, 1, &create_small_tuning(), &MachineConfig::default());
+    for _ in 0..3 {
+        cluster.start(0);
+        cluster.append(0, 40);
+        cluster.simulation.block_on(cluster.get_member(0).confirm()).unwrap();
+        cluster.check_convergence();
+        cluster.lose_power(0);
+    }
+}
+
+#[test]
+fn a_follower_learns_a_commit_before_the_next_heartbeat() {
+    let cluster = Cluster::start_three(2, &Tuning::default());
+    let [_, follower, _] = cluster.get_roles();
+    let latency = (0..50).map(|_| measure(&cluster, || cluster.append(follower, 1))).max().unwrap();
+    assert!(latency < Tuning::default().heartbeat_interval / 4, "{latency:?}");
+}
+
+#[test]
+fn a_proposal_survives_the_loss_of_the_leader() {
+    let mut stalls: Vec<_> = (0..100)
+        .map(|seed| {
+            let mut cluster = Cluster::start_three(seed, &Tuning::default());
+            let [leader, follower, _] = cluster.get_roles();
+            cluster.lose_power(leader);
+            measure(&cluster, || cluster.append(follower, 1))
+        })
+        .collect();
+    stalls.sort();
+    println!("stalls: min {:?}, median {:?}, max {:?}", stalls[0], stalls[50], stalls[99]);
+    assert!(stalls[99] < SECOND, "{stalls:?}");
+}
+
+#[test]
+fn shutdown_hands_over_to_a_reachable_peer() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::start_three(seed, &Tuning::default());
+        let [leader, first, second] = cluster.get_roles();
+        let (blocked, reachable) = if seed % 2 == 0 { (first, second) } else { (second, first) };
+        cluster.simulation.run_for(SECOND);
+        cluster
+            .simulation
+            .network()
+            .partition(&cluster.machines[leader], &cluster.machines[blocked]);
+        let stall = measure(&cluster, || {
+            cluster.simulation.block_on(cluster.get_replica(leader).shut_down());
+            cluster.append(reachable, 1);
+        });
+        assert!(stall < Tuning::default().election_timeout, "{stall:?}");
+        let result = cluster.simulation.block_on(cluster.get_member(leader).append());
+        assert!(matches!(result, Err(ReplicaError::Stopped(_))));
+        cluster.simulation.network().heal();
+        cluster.start(leader);
+        cluster.check_convergence();
+    }
+}
+
+#[test]
+fn concurrent_operations_share_messages() {
+    let cluster = Cluster::start_three(3, &Tuning::default());
+    let [leader, follower, _] = cluster.get_roles().map(|id| cluster.get_member(id));
+    let count = count_requests(&cluster);
+    let simulation = &cluster.simulation;
+    let mut results = simulation.block_on(join_all((0..800).map(|_| leader.confirm())));
+    results.extend(simulation.block_on(join_all((0..800).map(|_| follower.read()))));
+    results.extend(simulation.block_on(join_all((0..800).map(|_| follower.append()))));
+    assert!(results.iter().all(Result::is_ok));
+    assert!(count.load(Ordering::SeqCst) < 100, "{count:?}");
+    assert_eq!(simulation.block_on(follower.confirm()), Err(ReplicaError::NotLeader));
+}
+
+#[test]
+fn an_idle_cluster_sends_only_heartbeats() {
+    let cluster = Cluster::start_three(4, &Tuning::default());
+    cluster.simulation.run_for(SECOND);
+    let (count, event_count) = (count_requests(&cluster), cluster.simulation.event_count());
+    cluster.simulation.run_for(10 * SECOND);
+    println!("{} events per second", (cluster.simulation.event_count() - event_count) / 10);
+    assert!(count.load(Ordering::SeqCst) <= 202, "{count:?}");
+}
+
+#[test]
+fn an_isolated_leader_confirms_nothing_and_does_not_disrupt_on_return() {
+    let cluster = Cluster::start_three(5, &Tuning::default());
+    let [old_leader, follower, _] = cluster.get_roles();
+    cluster.simulation.network().set_isolated(&cluster.machines[old_leader], true);
+    let member = cluster.get_member(old_leader);
+    assert_eq!(cluster.simulation.block_on(member.confirm()), Err(ReplicaError::NotLeader));
+    cluster.append(follower, 1);
+    assert!(matches!(cluster.simulation.block_on(member.read()), Err(ReplicaError::Timeout(_))));
+    assert!(!member.replica.is_ready());
+    let term = cluster.get_replica(follower).get_status().term;
+    cluster.simulation.network().heal();
+    cluster.check_convergence();
+    assert_eq!(member.replica.get_status().term, term);
+}
+
+#[test]
+pub(crate) fn a_resent_batch_is_applied_once() {
+    let cluster = Cluster::start_three(6, &Tuning::default());
+    let [_, follower, _] = cluster.get_roles();
+    cluster.simulation.network().configure(|config| config.duplicate_probability = 1.0);
+    cluster.append(follower, 10);
+    cluster.simulation.network().set_filter(|message| {
+        (message.is_response && message.path.ends_with("/forward")).then_some(MessageAction::Drop)
+    });
+    cluster.append(follower, 20);
+    cluster.simulation.run_for(60 * SECOND);
+    cluster.check_convergence();
+}
+
+#[test]
+fn limits_are_enforced_before_submission() {
+    let cluster =
+        Cluster::start_three(7, &Tuning { max_pending_operations: 4, ..Tuning::default() });
+    let (simulation, member) = (&cluster.simulation, cluster.get_member(0));
+    let expected = [Ok(()), Ok(()), Ok(()), Ok(()), Err(ReplicaError::Overloaded(4))];
+    assert_eq!(simulation.block_on(join_all((0..5).map(|_| member.append()))), expected);
+    assert_eq!(simulation.block_on(join_all((0..5).map(|_| member.read()))), expected);
+
+    let propose = |value, length| member.replica.propose((value, "x".repeat(length)));
+    let result = simulation.block_on(propose(0, MAX_COMMAND_BYTES));
+    assert!(matches!(result, Err(ReplicaError::TooLarge(_))));
+    let largest = (0..4).map(|ordinal| propose(u64::MAX - ordinal, MAX_COMMAND_BYTES - 16));
+    assert!(simulation.block_on(join_all(largest)).iter().all(Result::is_ok));
+    cluster.check_convergence();
+}
+
+#[test]
+fn a_cluster_with_slow_disks_and_links_makes_progress() {
+    for seed in 0..10 {
+        let mut hardware = MachineConfig::default();
+        hardware.disk.sync_latency = 300 * MILLISECOND;
+        let mut cluster = Cluster::new(seed, 3, &Tuning::default(), &hardware);
+        cluster.simulation.network().configure(|config| config.max_latency = 50 * MILLISECOND);
+        cluster.start_all();
+        cluster.check_convergence();
+    }
+}
+
+#[test]
+fn a_peer_with_the_wrong_token_or_address_does_not_join() {
+    let changes: [fn(&mut ReplicaConfig); 2] = [
+        |config| config.node_token = "another-token-for-tests".parse().unwrap(),
+        |config| drop(config.peers.insert(1, "http://r2".to_owned())),
+    ];
+    for change in changes {
+        let mut cluster = Cluster::start_three(8, &Tuning::default());
+        change(&mut cluster.configs[0]);
+        cluster.start(0);
+        cluster.simulation.run_for(5 * SECOND);
+        assert!(!cluster.get_replica(0).is_ready());
+        cluster.append(1, 1);
+    }
+}
+
+#[test]
+fn an_invalid_configuration_is_named() {
+    type Change = fn(&mut ReplicaConfig);
+    let cases: [(Change, &str); 5] = [
+        (|config| config.lost_peers = [0].into(), "lost_peers"),
+        (|config| config.tuning.snapshot_chunk_bytes = 0, "snapshot_chunk_bytes"),
+        (|config| config.tuning.heartbeat_interval = SECOND, "heartbeat_interval"),
+        (|config| drop(config.peers.remove(&2)), "belongs to a cluster of {0, 1, 2}"),
+        (|config| config.id = 1, "replica 0 wrote"),
+    ];
+    for (change, expected) in cases {
+        let mut cluster = Cluster::start_three(9, &Tuning::default());
+        change(&mut cluster.configs[0]);
+        let Err(StartError::Config(message)) = cluster.try_start(0) else { panic!("{expected}") };
+        assert!(message.contains(expected), "{message}");
+    }
+}
