@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roaring::RoaringBitmap;
+use roaring::{MultiOps, RoaringBitmap};
 use sandplane_lifecycle::{SnapshotId, SnapshotOrigin, SnapshotRef};
 use sandplane_vm::{Device, Geometry};
 use serde::{Deserialize, Serialize};
@@ -72,24 +72,23 @@ impl Manifest {
             self.template.as_ref().is_none_or(|template| template.snapshot_id().is_none()),
             "the template reference names a session's snapshot"
         );
-        let mut defined_pages = self.zero_pages.clone();
+        let mut definition_count = self.zero_pages.len();
         for (index, entry) in self.packs.iter().enumerate() {
             entry.pack.validate()?;
-            let page_bytes = entry.pack.layout.page_bytes;
-            ensure!(page_bytes == self.geometry.page_bytes, "pack {index} has another page size");
-            let live_pages = entry.compute_live_pages();
-            ensure!(defined_pages.is_disjoint(&live_pages), "pack {index} redefines a page");
-            defined_pages |= live_pages;
+            let layout = &entry.pack.layout;
+            let page_bytes = self.geometry.page_bytes;
+            ensure!(layout.page_bytes == page_bytes, "pack {index} has another page size");
+            definition_count += layout.pages.difference_len(&entry.obsolete_pages);
         }
+        let defined_pages = self.compute_stored_pages() | &self.zero_pages;
+        ensure!(defined_pages.len() == definition_count, "a page is defined twice");
         ensure!(is_within(&defined_pages, self.geometry), "a page is beyond the end of its device");
         Ok(())
     }
 
     /// Returns the pages that are live in any pack.
     pub(crate) fn compute_stored_pages(&self) -> RoaringBitmap {
-        let mut pages = RoaringBitmap::new();
-        self.packs.iter().for_each(|entry| pages |= entry.compute_live_pages());
-        pages
+        self.packs.iter().map(PackEntry::compute_live_pages).union()
     }
 
     /// Checks that the snapshot can be the contents of a VM with `geometry`, whose devices may be

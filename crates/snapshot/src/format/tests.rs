@@ -205,8 +205,8 @@ fn mutated_manifests_are_rejected_or_consistent() {
 fn inconsistent_manifests_are_rejected() {
     type Change = fn(&mut Manifest);
     let cases: [(Change, &str); 5] = [
-        (|it| it.packs[0].obsolete_pages.clear(), "pack 1 redefines a page"),
-        (|it| it.zero_pages.extend([0]), "pack 0 redefines a page"),
+        (|it| it.packs[0].obsolete_pages.clear(), "a page is defined twice"),
+        (|it| it.zero_pages.extend([0]), "a page is defined twice"),
         (|it| it.geometry.size.disk_bytes = 80, "beyond the end of its device"),
         (|it| it.geometry.page_bytes = 32, "another page size"),
         (|it| it.geometry.page_bytes = 0, "page_bytes is 0"),
