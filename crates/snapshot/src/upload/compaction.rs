@@ -14,6 +14,9 @@ use crate::format::address::find_index;
 use crate::format::pack::FrameRead;
 use crate::reader::PackPages;
 
+/// Limit on a snapshot's stored bytes relative to its live bytes. Live bytes are estimated, and the
+/// margin keeps the true figure below 200.
+const MAX_STORED_PERCENT: u64 = 190;
 /// A pack is small if its live pages fill less than one in this many of a full pack's.
 const SMALL_PACK_DIVISOR: u64 = 8;
 /// Small packs are merged when a snapshot inherits more than this many.
@@ -44,16 +47,17 @@ impl Upload<'_> {
         Ok(())
     }
 
-    /// Removes the packs to rewrite: the emptiest, until at least half of the stored bytes are
-    /// live, and the small ones if there are too many.
+    /// Removes the packs to rewrite: the emptiest, until [`MAX_STORED_PERCENT`] is met,
+    /// and the small ones if there are too many.
     fn take_victims(&self, packs: &mut Vec<PackPages>) -> Vec<PackPages> {
         let live_bytes: u64 = packs.iter().map(estimate_live_bytes).sum();
+        let max_stored_bytes = live_bytes * MAX_STORED_PERCENT / 100;
         let mut stored_bytes: u64 = packs.iter().map(|source| source.pack.length()).sum();
         packs.sort_by_cached_key(|it| (it.pages.len() << 32) / it.pack.layout.pages.len());
         let is_older = |source: &PackPages| source.writer != self.request.origin;
         let select_victim = |source: &mut PackPages| {
             let is_victim = is_older(source)
-                && (stored_bytes > 2 * live_bytes || buggify("snapshot_compact_pack"));
+                && (stored_bytes > max_stored_bytes || buggify("snapshot_compact_pack"));
             if is_victim {
                 stored_bytes -= source.pack.length() - estimate_live_bytes(source);
             }

@@ -1,10 +1,13 @@
 //! Seeded histories of writes, uploads, interruptions, rollbacks and collection.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use sandplane_snapshot::{DeleteError, EngineConfig};
+use sandplane_testpoint::{Observer, set_observer};
 use sandplane_vm::Device;
 
 use crate::fixture::{Fixture, PACK_BYTES, Session, create_config, run_test};
@@ -47,7 +50,25 @@ fn create_random_config(rng: &mut ChaCha8Rng) -> EngineConfig {
     }
 }
 
+/// Takes each rare branch one time in ten.
+struct RareBranches(RefCell<ChaCha8Rng>);
+
+impl Observer for RareBranches {
+    fn should_take_branch(&self, _: &'static str) -> bool {
+        self.0.borrow_mut().random_bool(0.1)
+    }
+
+    fn record_coverage(&self, name: &'static str) {
+        assert_ne!(name, "snapshot_object_corrupt", "every fault of a history is transient");
+    }
+
+    fn is_bug_enabled(&self, _: &'static str) -> bool {
+        false
+    }
+}
+
 async fn run_history(mut fixture: Fixture) {
+    set_observer(Some(Rc::new(RareBranches(fixture.runtime.create_rng().into()))));
     let mut rng = fixture.runtime.create_rng();
     inject_transient_faults(&fixture);
     let mut session = match rng.random_bool(0.7) {
@@ -93,6 +114,7 @@ async fn run_history(mut fixture: Fixture) {
             fixture.check_restore(snapshot, &saved_vm).await.unwrap();
         }
     }
+    set_observer(None);
 }
 
 #[test]
