@@ -58,24 +58,25 @@ The sandbox above, with uniformly placed runs and collection after each generati
 
 | Generation | Manifest KB | Verify and decode, ms | Packs | Stored MiB | Captured MiB, total | Compacted MiB, total | Upload requests | Restore requests |
 |---|---|---|---|---|---|---|---|---|
-| 1 | 127 | 1.4 | 217 | 708 | 1,729 | 0 | 651 | 667 |
-| 2 | 148 | 1.6 | 233 | 757 | 1,849 | 0 | 397 | 683 |
-| 20 | 439 | 9.3 | 444 | 1,431 | 4,011 | 192 | 649 | 894 |
-| 50 | 592 | 18.8 | 463 | 1,453 | 7,615 | 1,081 | 659 | 913 |
-| 200 | 646 | 13.6 | 458 | 1,452 | 25,633 | 5,532 | 666 | 908 |
+| 1 | 127 | 2.5 | 217 | 708 | 1,729 | 0 | 651 | 667 |
+| 2 | 148 | 1.3 | 233 | 757 | 1,849 | 0 | 397 | 683 |
+| 20 | 423 | 6.5 | 425 | 1,362 | 4,011 | 284 | 626 | 875 |
+| 50 | 561 | 10.7 | 438 | 1,382 | 7,615 | 1,317 | 641 | 888 |
+| 200 | 610 | 14.3 | 443 | 1,383 | 25,633 | 6,515 | 656 | 893 |
 
-- Compaction rewrites the emptiest packs only while less than half of all bytes are live. It adds
-  22% to the uploaded pages. The stored size settles at 2.05 times a freshly written snapshot's,
-  because it estimates a pack's live bytes from its page counts. Rewriting each pack as soon as it
-  is half empty would approach 100% by calculation, and was not built.
+- Compaction rewrites the emptiest packs only while the stored bytes exceed 1.9 times the estimated
+  live bytes. It adds 25% to the uploaded pages, and the stored size settles at 1.95 times the first
+  generation's. A threshold of 2.0 added 22% and settled at 2.05 times, above the target of 2.
+  Rewriting each pack as soon as it is half empty would add up to 100% by calculation, and was not
+  built.
 - Wrong guess: that the manifest's size would follow the live data. It grows fivefold, mostly from
   the page sets of partly obsolete packs, and checking that no page is defined twice makes the
   decode slower still.
 - Replacing one union for each pack with a single multi-way union took generation 200 from 20.9 to
   13.6 ms and generation 2 from 3.5 to 1.6 ms, but left generation 50 at 19 ms (one run of each,
-  side by side).
-- About 600 of an upload's 666 requests read pack indexes to find unchanged pages, because
-  scattered writes touch nearly every pack. Restores take 1.33 times the requests of generation 2,
+  side by side, at the threshold of 2.0).
+- About 600 of an upload's 656 requests read pack indexes to find unchanged pages, because
+  scattered writes touch nearly every pack. Restores take 1.31 times the requests of generation 2,
   and half of them read the template, whose keys share one prefix. A host cache of template data
   and of indexes would remove most of these reads; until then they limit a fleet-wide wave.
 
