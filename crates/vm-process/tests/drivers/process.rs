@@ -1,0 +1,204 @@
+//! What only the process driver does.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use futures::FutureExt;
+use rustix::process::{Pid, Signal, kill_process_group};
+use sandplane_lifecycle::VmSize;
+use sandplane_protocol::guest::ByteRange;
+use sandplane_vm::{Device, VmDriver, VmError};
+use sandplane_vm_process::{ProcessDriver, terminate_all_vms};
+
+use crate::machines::{Machine, ProcessMachine, create_driver_config, get_test_arguments};
+use crate::support::*;
+
+const DATA_DIR_VARIABLE: &str = "SANDPLANE_TEST_DATA_DIR";
+
+/// An agent that starts a VM, reports that, and waits to be killed.
+#[tokio::test]
+#[ignore = "vm_survives_its_agent_and_inherits_nothing runs this in a child process"]
+async fn run_as_agent() {
+    let Some(data_dir) = std::env::var_os(DATA_DIR_VARIABLE) else { return };
+    // `dup` clears `FD_CLOEXEC`.
+    let _inheritable = rustix::io::dup(fs::File::open("/dev/zero").unwrap()).unwrap();
+    let driver = ProcessDriver::open(create_driver_config(data_dir.as_ref())).await.unwrap();
+    let vm = boot_vm(&driver, &create_key(1), SMALL).await;
+    fill_memory_page(&*vm, 1, 1).await;
+    let _uploading = capture(&*vm, 1, None).await;
+    fill_memory_page(&*vm, 2, 2).await;
+    println!("\nready");
+    vm.wait_for_exit().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn vm_survives_its_agent_and_inherits_nothing() {
+    let machine = ProcessMachine::default();
+    let mut agent = Command::new(std::env::current_exe().unwrap())
+        .args(get_test_arguments("process::run_as_agent"))
+        .env(DATA_DIR_VARIABLE, &machine.data_dir)
+        .stdout(Stdio::piped())
+        .process_group(0)
+        .spawn()
+        .unwrap();
+    let mut output = BufReader::new(agent.stdout.take().unwrap()).lines();
+    let is_ready = output.any(|line| line.unwrap() == "ready");
+    kill_process_group(Pid::from_child(&agent), Signal::KILL).unwrap();
+    agent.wait().unwrap();
+    assert!(is_ready);
+    assert_eq!(output.count(), 0, "the VM does not hold the agent's standard output open");
+
+    let pid = machine.find_pid(&create_key(1)).unwrap().as_raw_pid();
+    assert_eq!(fs::read(format!("/proc/{pid}/environ")).unwrap(), b"");
+    for entry in fs::read_dir(format!("/proc/{pid}/fd")).unwrap() {
+        assert_ne!(fs::read_link(entry.unwrap().path()).ok(), Some("/dev/zero".into()));
+    }
+    let driver = machine.open_driver().await;
+    let vm = adopt_vm(&*driver, &create_key(1)).await;
+    assert_eq!(get_write_sequence(&*vm).await, Ok(2));
+    assert_eq!(summarize(&*capture(&*vm, 2, Some(1)).await), (true, vec![2]));
+    destroy_vm(&*driver, &create_key(1)).await;
+    assert_eq!(machine.find_pid(&create_key(1)), None);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn files_are_sparse_and_private_and_destroy_leaves_nothing() {
+    let (machine, key) = (ProcessMachine::default(), create_key(1));
+    let driver = machine.open_driver().await;
+    let vm = boot_vm(&*driver, &key, VmSize::DEFAULT).await;
+    call(&*vm, "PUT", "/disk?offset=10737418239", "x").await.unwrap();
+    let directory = machine.get_vm_directory(&key);
+    for (name, expected_length) in [("memory", 2 << 30), ("disk", 10 << 30)] {
+        let metadata = fs::metadata(directory.join(name)).unwrap();
+        assert_eq!((metadata.len(), metadata.mode() & 0o077), (expected_length, 0));
+        assert!(metadata.blocks() * 512 <= 4 << 20);
+    }
+    let pid = machine.find_pid(&key).unwrap().as_raw_pid();
+    destroy_vm(&*driver, &key).await;
+    assert!(!directory.exists());
+    assert!(!Path::new(&format!("/proc/{pid}")).exists(), "the process is a zombie");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn crashed_vm_is_reaped_without_a_waiter() {
+    let (machine, _, _) = start_machine::<ProcessMachine>().await;
+    let pid = machine.find_pid(&create_key(1)).unwrap().as_raw_pid();
+    machine.crash_vm(&create_key(1));
+    wait_until(async || !Path::new(&format!("/proc/{pid}")).exists()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stopped_vm_blocks_nothing_else() {
+    let (machine, _, vm) = start_machine::<ProcessMachine>().await;
+    fill_memory_page(&*vm, 0, 1).await;
+    let captured = capture(&*vm, 1, None).await;
+    let pid = machine.find_pid(&create_key(1)).unwrap().as_raw_pid();
+    machine.signal_vm(&create_key(1), Signal::STOP);
+    let status_path = format!("/proc/{pid}/status");
+    wait_until(async || fs::read_to_string(&status_path).unwrap().contains("(stopped)")).await;
+    assert_eq!(read_captured(&*captured, Device::Memory).await.unwrap(), vec![1; PAGE]);
+
+    machine.erase_disk();
+    let driver = machine.open_driver().await;
+    let adopted = adopt_vm(&*driver, &create_key(1)).await;
+    let mut freezing = adopted.freeze();
+    assert!(tokio::time::timeout(Duration::from_millis(100), &mut freezing).await.is_err());
+    let other = boot_vm(&*driver, &create_key(2), SMALL).await;
+    assert_eq!(get_write_sequence(&*other).await, Ok(0));
+    assert_eq!(driver.list_vms().await.unwrap(), [1, 2].map(create_key));
+    assert!(adopted.wait_for_exit().now_or_never().is_none());
+    destroy_vm(&*driver, &create_key(1)).await;
+    assert_eq!(freezing.await, Err(VmError::Exited));
+}
+
+/// Copies like `cp -r`: existing files are overwritten in place.
+fn copy_directory(source: &Path, destination: &Path) {
+    fs::create_dir_all(destination).unwrap();
+    for entry in fs::read_dir(source).unwrap() {
+        let entry = entry.unwrap();
+        let target = destination.join(entry.file_name());
+        if entry.file_type().unwrap().is_dir() {
+            copy_directory(&entry.path(), &target);
+        } else {
+            fs::copy(entry.path(), target).unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn older_copy_of_the_data_directory_is_never_read() {
+    let (machine, driver, vm) = start_machine::<ProcessMachine>().await;
+    let (key, copy) = (create_key(1), machine.root.path().join("copy"));
+    fill_memory_page(&*vm, 0, 1).await;
+    copy_directory(&machine.data_dir, &copy);
+    // The copy now describes an ended process of a VM that is alive.
+    destroy_vm(&*driver, &key).await;
+    fill_memory_page(&*boot_vm(&*driver, &key, SMALL).await, 0, 2).await;
+    machine.erase_disk();
+    fs::rename(copy, &machine.data_dir).unwrap();
+
+    let vm = adopt_vm(&*machine.open_driver().await, &key).await;
+    assert_eq!(read_memory(&*vm, PAGE).await, vec![2; PAGE]);
+    let captured = capture(&*vm, 1, None).await;
+    assert_eq!(read_captured(&*captured, Device::Memory).await.unwrap(), vec![2; PAGE]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn vm_exits_if_its_files_are_overwritten_in_place() {
+    let (machine, driver, serving) = start_machine::<ProcessMachine>().await;
+    let uploading = boot_vm(&*driver, &create_key(2), SMALL).await;
+    let copy = machine.root.path().join("copy");
+    copy_directory(&machine.data_dir, &copy);
+    fill_memory_page(&*serving, 0, 1).await;
+    fill_memory_page(&*uploading, 0, 1).await;
+    let captured = capture(&*uploading, 1, None).await;
+    // Older kernels advance file times only every 10 ms.
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    copy_directory(&copy, &machine.data_dir);
+    assert_eq!(call(&*serving, "GET", "/memory?offset=0&length=1", ()).await, Err(VmError::Exited));
+    assert_eq!(read_captured(&*captured, Device::Memory).await, Err(VmError::Exited));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn vms_belong_to_one_data_directory() {
+    let (machine, _, vm) = start_machine::<ProcessMachine>().await;
+    let other_machine = ProcessMachine::default();
+    copy_directory(&machine.data_dir, &other_machine.data_dir);
+    let other_driver = other_machine.open_driver().await;
+    assert_eq!(describe_lookup(&*other_driver, &create_key(1)).await, "unknown");
+    destroy_vm(&*other_driver, &create_key(1)).await;
+    terminate_all_vms(&other_machine.data_dir).await.unwrap();
+    assert_eq!(get_write_sequence(&*vm).await, Ok(0));
+
+    let link = machine.root.path().join("link");
+    std::os::unix::fs::symlink(&machine.data_dir, &link).unwrap();
+    terminate_all_vms(&link).await.unwrap();
+    assert_eq!(get_write_sequence(&*vm).await, Err(VmError::Exited));
+    assert!(!machine.get_vm_directory(&create_key(1)).join("disk").exists());
+    assert_eq!(describe_lookup(&*machine.open_driver().await, &create_key(1)).await, "exited");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn background_writes_reach_the_file_without_requests() {
+    let (machine, _driver, vm) = start_machine::<ProcessMachine>().await;
+    let range = ByteRange { device: Device::Disk, offset: 0, length: PAGE as u64 };
+    set_background_writes(&*vm, range, 1 << 20).await;
+    let path = machine.get_vm_directory(&create_key(1)).join("disk");
+    wait_until(async || fs::read(&path).unwrap()[..PAGE] != [0; PAGE]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn failed_start_names_its_cause() {
+    let machine = ProcessMachine::default();
+    let mut config = create_driver_config(&machine.data_dir);
+    config.program = machine.root.path().join("missing-program");
+    let driver = ProcessDriver::open(config).await.unwrap();
+    assert_failed(driver.create_vm(&create_key(1), SMALL).await, "missing-program");
+    destroy_vm(&driver, &create_key(1)).await;
+    assert_eq!(driver.list_vms().await.unwrap(), []);
+}
