@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -51,8 +51,10 @@ enum Timer {
 }
 
 /// The tasks of one process.
-#[derive(Default)]
-pub(crate) struct TaskGroup(Mutex<GroupState>);
+pub(crate) struct TaskGroup {
+    machine_index: usize,
+    state: Mutex<GroupState>,
+}
 
 #[derive(Default)]
 struct GroupState {
@@ -64,21 +66,25 @@ struct GroupState {
 }
 
 impl TaskGroup {
+    pub(crate) fn new(machine_index: usize) -> Self {
+        Self { machine_index, state: Mutex::default() }
+    }
+
     pub(crate) fn is_alive(&self) -> bool {
-        !self.0.lock().is_killed
+        !self.state.lock().is_killed
     }
 
     pub(crate) fn is_paused(&self) -> bool {
-        self.0.lock().is_paused
+        self.state.lock().is_paused
     }
 
     pub(crate) fn pause(&self) {
-        self.0.lock().is_paused = true;
+        self.state.lock().is_paused = true;
     }
 
     pub(crate) fn resume(&self) {
         let parked = {
-            let mut state = self.0.lock();
+            let mut state = self.state.lock();
             state.is_paused = false;
             mem::take(&mut state.parked)
         };
@@ -97,6 +103,8 @@ pub(crate) struct Executor {
     next_id: AtomicU64,
     trace_hash: AtomicU64,
     event_count: AtomicU64,
+    /// The machine of the running task, or `usize::MAX`.
+    current_machine_index: AtomicUsize,
     ready: Mutex<ReadyQueue>,
     /// Keyed by deadline and id.
     timers: Mutex<BTreeMap<(u64, u64), Timer>>,
@@ -112,6 +120,7 @@ impl Executor {
             next_id: AtomicU64::new(1),
             trace_hash: AtomicU64::new(0),
             event_count: AtomicU64::new(0),
+            current_machine_index: AtomicUsize::new(usize::MAX),
             ready: Mutex::new(ReadyQueue { events: Vec::new(), rng, max_task_delay_nanos: 0 }),
             timers: Mutex::default(),
         }
@@ -127,6 +136,10 @@ impl Executor {
 
     pub(crate) fn event_count(&self) -> u64 {
         self.event_count.load(Relaxed)
+    }
+
+    pub(crate) fn current_machine_index(&self) -> usize {
+        self.current_machine_index.load(Relaxed)
     }
 
     pub(crate) fn timer_count(&self) -> usize {
@@ -159,7 +172,7 @@ impl Executor {
         if !group.is_alive() {
             return;
         }
-        let mut state = group.0.lock();
+        let mut state = group.state.lock();
         let entry = state.tasks.vacant_entry();
         let info = TaskInfo { id: self.allocate_id(), slot: entry.key(), group: group.clone() };
         let executor = self.clone();
@@ -174,7 +187,7 @@ impl Executor {
     /// Drops every future of `group`, except that a running one is dropped when it yields.
     pub(crate) fn kill_group(&self, group: &Arc<TaskGroup>) {
         let killed = GroupState { is_killed: true, ..GroupState::default() };
-        let state = mem::replace(&mut *group.0.lock(), killed);
+        let state = mem::replace(&mut *group.state.lock(), killed);
         // Cancelling a task schedules it, and dropping its `Runnable` drops the future.
         drop(state);
         let is_cancelled = |event: &mut Event| match event {
@@ -254,12 +267,14 @@ impl Executor {
         let info = runnable.metadata();
         let (id, slot, group) = (info.id, info.slot, info.group.clone());
         if group.is_paused() {
-            group.0.lock().parked.push(runnable);
+            group.state.lock().parked.push(runnable);
             return;
         }
         self.record_event(id);
+        self.current_machine_index.store(group.machine_index, Relaxed);
         runnable.run();
-        let mut state = group.0.lock();
+        self.current_machine_index.store(usize::MAX, Relaxed);
+        let mut state = group.state.lock();
         if state.tasks.get(slot).is_some_and(Task::is_finished) {
             let task = state.tasks.remove(slot);
             drop(state);

@@ -125,7 +125,7 @@ impl Machine {
     /// Starts a process without tasks. Boots the machine if it is off, which restarts its boot
     /// clock.
     pub fn start_process(&self) -> Process {
-        let group = Arc::new(TaskGroup::default());
+        let group = Arc::new(TaskGroup::new(self.0.index));
         let mut state = self.0.state.lock();
         if !mem::replace(&mut state.is_powered, true) {
             state.boot_nanos = self.0.executor.now_nanos();

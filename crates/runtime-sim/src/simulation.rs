@@ -208,6 +208,11 @@ impl World {
         machine
     }
 
+    /// Returns the machine of the task that is running, for attributing log messages.
+    pub fn get_current_machine(&self) -> Option<Machine> {
+        self.machines.lock().get(self.executor.current_machine_index()).cloned()
+    }
+
     /// Starts a process on a new machine `name` with the default configuration.
     pub fn start_process(&self, name: &str) -> Process {
         self.add_machine(name, MachineConfig::default()).start_process()
