@@ -25,6 +25,7 @@ use sandplane_protocol::Token;
 use sandplane_protocol::server::finish_router;
 use sandplane_runtime::{Disk, ObjectStore, Runtime, Task};
 
+pub use crate::node::AppliedCommand;
 use crate::node::Node;
 
 /// Default of [`CoordinatorConfig::sweep_interval`].

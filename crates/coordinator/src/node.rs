@@ -10,10 +10,22 @@ use sandplane_lifecycle::{
 use sandplane_protocol::rpc::RpcClient;
 use sandplane_protocol::{ApiError, BindingKey, ErrorCode};
 use sandplane_runtime::{Disk, Runtime};
+use sandplane_testpoint::publish_event;
 use serde::{Deserialize, Serialize};
 
 use crate::CoordinatorConfig;
 use crate::changes::Changes;
+
+/// The event that a replica publishes to the simulator before it applies a committed command.
+#[derive(Debug)]
+pub struct AppliedCommand {
+    /// The term of the log entry.
+    pub term: Term,
+    /// The index of the log entry.
+    pub index: LogIndex,
+    /// The command.
+    pub command: Command,
+}
 
 /// Connects the pure state machine to the consensus library.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -25,6 +37,7 @@ impl StateMachine for ReplicatedState {
     type Effect = Effect;
 
     fn apply(&mut self, term: Term, index: LogIndex, command: Command) -> (Outcome, Effect) {
+        publish_event(|| AppliedCommand { term, index, command: command.clone() });
         self.0.apply(term, index, command)
     }
 }

@@ -3,6 +3,7 @@
 //! The simulator installs an [`Observer`] on its thread. Without one, every function here does
 //! nothing and returns `false`, so production and simulation run the same compiled logic.
 
+use std::any::Any;
 use std::cell::RefCell;
 use std::rc::Rc;
 
@@ -14,6 +15,8 @@ pub trait Observer {
     fn record_coverage(&self, name: &'static str);
     /// Returns whether the planted bug `name` is enabled. The answer is constant during a run.
     fn is_bug_enabled(&self, name: &'static str) -> bool;
+    /// Receives a value passed to [`publish_event`].
+    fn receive_event(&self, _event: Box<dyn Any>) {}
 }
 
 thread_local! {
@@ -37,6 +40,15 @@ pub fn record_coverage(name: &'static str) {
     OBSERVER.with_borrow(|observer| {
         if let Some(observer) = observer {
             observer.record_coverage(name);
+        }
+    });
+}
+
+/// Shows an event to the simulator's checks. `create_event` is called only if there is an observer.
+pub fn publish_event<T: Any>(create_event: impl FnOnce() -> T) {
+    OBSERVER.with_borrow(|observer| {
+        if let Some(observer) = observer {
+            observer.receive_event(Box::new(create_event()));
         }
     });
 }

@@ -297,7 +297,7 @@ impl Session {
     }
 
     /// Returns the assignment of each of its VMs, with the VM's host.
-    pub(super) fn assignments(&self) -> impl Iterator<Item = (&HostId, Assignment)> {
+    pub fn assignments(&self) -> impl Iterator<Item = (&HostId, Assignment)> {
         self.placements().map(|placement| {
             let activated = self.activated.as_deref().filter(|vm| vm.placement == *placement);
             let is_starting = self.starting.as_ref().is_some_and(|vm| vm.placement == *placement);

@@ -1,0 +1,98 @@
+//! What a simulated cluster consists of, and how one run is observed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sandplane_consensus::Tuning;
+use sandplane_lifecycle::{Capacity, MAX_CLOCK_DRIFT_PPM, Timeouts, VmSize};
+use sandplane_runtime_sim::{MachineConfig, NetworkConfig, StoreConfig};
+use sandplane_snapshot::EngineConfig;
+
+use crate::Node;
+
+/// The machines of a cluster and the settings of its nodes. The default has three hosts and
+/// production settings.
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    /// Number of coordinator replicas.
+    pub replica_count: usize,
+    /// Number of hosts.
+    pub host_count: usize,
+    /// The cluster's timeouts.
+    pub timeouts: Timeouts,
+    /// Raft's timing and sizes.
+    pub tuning: Tuning,
+    /// Interval in which each replica examines every session's objects.
+    pub sweep_interval: Duration,
+    /// Limits of each host.
+    pub capacity: Capacity,
+    /// How long a forced eviction waits for open guest requests.
+    pub eviction_grace_period: Duration,
+    /// Settings of each host's snapshot engine.
+    pub engine: EngineConfig,
+    /// Page size of every VM.
+    pub page_bytes: u32,
+    /// Latencies of VM operations.
+    pub vm_latencies: sandplane_vm_sim::Latencies,
+    /// Time for which a guest request is busy for each MiB that it reads, writes or hashes.
+    pub guest_time_per_mib: Duration,
+    /// Hardware of every machine.
+    pub machine: MachineConfig,
+    /// Clock rate errors in parts per million, which replace that of `machine`.
+    pub clock_drifts_ppm: BTreeMap<Node, i32>,
+    /// The network without faults.
+    pub network: NetworkConfig,
+    /// The object store without faults.
+    pub store: StoreConfig,
+    /// See `World::set_max_task_delay`.
+    pub max_task_delay: Duration,
+    /// Share of the `buggify` sites that are enabled.
+    pub buggify_probability: f64,
+}
+
+impl Default for ClusterConfig {
+    fn default() -> Self {
+        let vm = sandplane_vm_sim::MachineConfig::default();
+        let max_vms = 64;
+        Self {
+            replica_count: 3,
+            host_count: 3,
+            timeouts: Timeouts::default(),
+            tuning: Tuning::default(),
+            sweep_interval: sandplane_coordinator::DEFAULT_SWEEP_INTERVAL,
+            capacity: Capacity {
+                max_vms,
+                memory_bytes: u64::from(max_vms) * VmSize::DEFAULT.memory_bytes,
+                disk_bytes: u64::from(max_vms) * VmSize::DEFAULT.disk_bytes,
+            },
+            eviction_grace_period: sandplane_host::DEFAULT_EVICTION_GRACE_PERIOD,
+            engine: EngineConfig::default(),
+            page_bytes: vm.page_bytes,
+            vm_latencies: vm.latencies,
+            guest_time_per_mib: vm.guest_time_per_mib,
+            machine: MachineConfig::default(),
+            clock_drifts_ppm: BTreeMap::new(),
+            network: NetworkConfig::default(),
+            store: StoreConfig::default(),
+            max_task_delay: Duration::ZERO,
+            buggify_probability: 0.0,
+        }
+    }
+}
+
+impl ClusterConfig {
+    /// Returns whether all clocks are within the drift bound, without which P3 and P5 do not hold.
+    pub fn has_bounded_drift(&self) -> bool {
+        let mut drifts = self.clock_drifts_ppm.values().chain([&self.machine.clock_drift_ppm]);
+        drifts.all(|drift| drift.unsigned_abs() <= MAX_CLOCK_DRIFT_PPM)
+    }
+}
+
+/// Settings of one run that are not part of its scenario.
+#[derive(Clone, Debug, Default)]
+pub struct RunOptions {
+    /// The deliberate bug to enable. It has no effect without the `planted-bugs` feature.
+    pub planted_bug: Option<String>,
+    /// Whether to record `RunReport::timeline`, which does not change the run.
+    pub records_timeline: bool,
+}

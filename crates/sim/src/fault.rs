@@ -1,0 +1,233 @@
+//! Faults as data, so that a list of them can be printed and shrunk.
+
+use std::fmt;
+use std::time::Duration;
+
+use sandplane_vm_sim::DiskLoss;
+
+/// A machine of the cluster. Numbers start at 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Node {
+    /// A coordinator replica.
+    Replica(usize),
+    /// The replica that leads when the fault starts.
+    Leader,
+    /// A host.
+    Host(usize),
+    /// The machine of all clients.
+    Clients,
+}
+
+impl Node {
+    /// Returns the base URL of a replica or host.
+    pub fn to_url(self) -> String {
+        format!("http://{self}")
+    }
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Replica(number) => write!(formatter, "replica-{number}"),
+            Self::Leader => formatter.write_str("leader"),
+            Self::Host(number) => write!(formatter, "host-{number}"),
+            Self::Clients => formatter.write_str("clients"),
+        }
+    }
+}
+
+/// An event that opens a short window which random timing would rarely hit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trigger {
+    /// A VM was restored, and is not yet active.
+    Restore,
+    /// A VM applied a write, and has not acknowledged it.
+    Write,
+    /// A VM was captured, and its upload begins.
+    Capture,
+    /// A manifest was stored, and is not yet recorded.
+    Manifest,
+    /// A snapshot was recorded, which its host does not know yet.
+    Record,
+}
+
+/// What happens to a node's disk while the node is down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskFault {
+    /// All files are removed.
+    Emptied,
+    /// All files return to their state this long before the fault's start.
+    RolledBack(Duration),
+}
+
+/// What happens to selected messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MessageFault {
+    /// Requests are lost.
+    DropRequest,
+    /// Responses are lost, so their requests take effect and are retried.
+    DropResponse,
+    /// Requests arrive this much later.
+    DelayRequest(Duration),
+    /// Responses arrive this much later.
+    DelayResponse(Duration),
+    /// Requests arrive again this much later.
+    DuplicateRequest(Duration),
+}
+
+/// A fault's effect, which lasts for its duration unless it is instantaneous.
+#[derive(Clone, Debug, PartialEq)]
+pub enum FaultKind {
+    /// Each message is lost with this probability.
+    MessageLoss(f64),
+    /// Each request is duplicated with this probability.
+    MessageDuplication(f64),
+    /// Each message is late with this probability.
+    LateMessages(f64),
+    /// Affects every message whose request path contains the text.
+    Messages(String, MessageFault),
+    /// Blocks all messages from `sources` to `destinations`.
+    Partition {
+        /// One side.
+        sources: Vec<Node>,
+        /// The other side.
+        destinations: Vec<Node>,
+        /// `false`: the opposite direction is blocked as well.
+        is_one_way: bool,
+    },
+    /// Kills a replica or host agent, and restarts it at the end. A host's VMs keep running.
+    Crash {
+        /// The replica or host.
+        node: Node,
+        /// Whether the machine loses power, with its VMs and unsynced writes.
+        is_power_loss: bool,
+        /// Skipped on a replica while another has not caught up after its own disk fault.
+        disk: Option<DiskFault>,
+        /// What a host's surviving VMs lose with `disk`.
+        vm_loss: DiskLoss,
+    },
+    /// Cuts a host's power, which an operator then confirms.
+    ConfirmedHostLoss(usize),
+    /// Shuts a replica down gracefully, and restarts it at the end.
+    Shutdown(Node),
+    /// Pauses a replica or host agent. A host's VMs keep running.
+    Pause(Node),
+    /// Pauses a host's agent and VMs. Its clock keeps running.
+    Suspend(usize),
+    /// Kills one of a host's VMs. Instantaneous.
+    VmCrash(usize),
+    /// A host's VM operations fail, and stall for up to 15 s, each with this probability.
+    VmErrors(usize, f64),
+    /// A replica's syncs wait until the end.
+    StalledSync(Node),
+    /// A replica or host cannot allocate disk space.
+    FullDisk(Node),
+    /// Moves a wall clock by this many seconds. Instantaneous.
+    WallClockStep(Node, i64),
+    /// Store requests fail with this probability, before or after they were accepted.
+    StoreErrors(f64),
+    /// Store reads are corrupt, and are truncated, each with this probability.
+    DamagedReads(f64),
+    /// Limits the store to this many reads and writes per second on each prefix.
+    StoreThrottling(u32),
+    /// Limits the store to this many bytes per second in each direction.
+    StoreCongestion(u64),
+    /// Every store request stalls and then fails.
+    StoreOutage,
+    /// A store outage for these nodes only.
+    StorePartition(Vec<Node>),
+}
+
+impl FaultKind {
+    /// Returns the name under which the fault is counted in a run's coverage.
+    pub fn get_coverage_name(&self) -> &'static str {
+        match self {
+            Self::MessageLoss(_) => "fault_message_loss",
+            Self::MessageDuplication(_) => "fault_message_duplication",
+            Self::LateMessages(_) => "fault_late_messages",
+            Self::Messages(..) => "fault_selected_messages",
+            Self::Partition { is_one_way: true, .. } => "fault_one_way_partition",
+            Self::Partition { .. } => "fault_partition",
+            Self::Crash { is_power_loss: true, .. } => "fault_power_loss",
+            Self::Crash { .. } => "fault_crash",
+            Self::ConfirmedHostLoss(_) => "fault_confirmed_host_loss",
+            Self::Shutdown(_) => "fault_shutdown",
+            Self::Pause(_) => "fault_pause",
+            Self::Suspend(_) => "fault_suspend",
+            Self::VmCrash(_) => "fault_vm_crash",
+            Self::VmErrors(..) => "fault_vm_errors",
+            Self::StalledSync(_) => "fault_stalled_sync",
+            Self::FullDisk(_) => "fault_full_disk",
+            Self::WallClockStep(..) => "fault_wall_clock_step",
+            Self::StoreErrors(_) => "fault_store_errors",
+            Self::DamagedReads(_) => "fault_damaged_reads",
+            Self::StoreThrottling(_) => "fault_store_throttling",
+            Self::StoreCongestion(_) => "fault_store_congestion",
+            Self::StoreOutage => "fault_store_outage",
+            Self::StorePartition(_) => "fault_store_partition",
+        }
+    }
+
+    /// Returns every [`Node`] that the fault names.
+    pub(crate) fn list_nodes_mut(&mut self) -> Vec<&mut Node> {
+        match self {
+            Self::Partition { sources, destinations, .. } => {
+                sources.iter_mut().chain(destinations).collect()
+            }
+            Self::StorePartition(nodes) => nodes.iter_mut().collect(),
+            Self::Crash { node, .. }
+            | Self::Shutdown(node)
+            | Self::Pause(node)
+            | Self::StalledSync(node)
+            | Self::FullDisk(node)
+            | Self::WallClockStep(node, _) => vec![node],
+            _ => Vec::new(),
+        }
+    }
+
+    /// Returns the host that the fault names first.
+    pub(crate) fn find_host(&mut self) -> Option<usize> {
+        match *self {
+            Self::ConfirmedHostLoss(number)
+            | Self::Suspend(number)
+            | Self::VmCrash(number)
+            | Self::VmErrors(number, _) => Some(number),
+            _ => match self.list_nodes_mut().first() {
+                Some(Node::Host(number)) => Some(*number),
+                _ => None,
+            },
+        }
+    }
+
+    /// Returns the node that is down during the fault.
+    pub(crate) fn get_stopped_node(&self) -> Option<Node> {
+        match *self {
+            Self::Crash { node, .. } | Self::Shutdown(node) => Some(node),
+            Self::ConfirmedHostLoss(number) => Some(Node::Host(number)),
+            _ => None,
+        }
+    }
+}
+
+/// One fault of a run.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Fault {
+    /// Time from the start of the fault phase.
+    pub start: Duration,
+    /// Delays the fault until the next such event: on the host that it names first, or else on any.
+    pub trigger: Option<Trigger>,
+    /// How long it lasts, unless the fault phase ends earlier.
+    pub duration: Duration,
+    /// Its effect.
+    pub kind: FaultKind,
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "at {:.3} s", self.start.as_secs_f64())?;
+        if let Some(trigger) = self.trigger {
+            write!(formatter, " on the next {trigger:?}")?;
+        }
+        write!(formatter, " for {:.3} s: {:?}", self.duration.as_secs_f64(), self.kind)
+    }
+}

@@ -1,0 +1,77 @@
+//! Connects the checker of what clients saw to a run.
+
+use std::convert::Infallible;
+use std::io::{self, LineWriter, Write};
+use std::time::Duration;
+
+use sandplane_workload::history::{Event, HistoryWriter};
+use sandplane_workload::{Promise, Recorder, Violation};
+
+use crate::timeline::Timeline;
+use crate::{Cluster, Invariant};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Cluster {
+    /// Runs `load` with a recorder for its requests, and fails the run if their history breaks a
+    /// promise.
+    pub async fn check_history(&self, load: impl AsyncFnOnce(&Recorder)) {
+        let timeline = self.monitor().timeline.clone();
+        let writer = timeline.is_enabled().then(|| {
+            HistoryWriter::new(LineWriter::with_capacity(1 << 16, TimelineWriter(timeline)))
+                .expect("writing to the timeline cannot fail")
+        });
+        let recorder = Recorder::new(self.operator_runtime(), writer);
+        let watch = Box::pin(self.watch_history(&recorder));
+        futures::future::select(Box::pin(load(&recorder)), watch).await;
+        let report = recorder.finish().expect("writing to the timeline cannot fail");
+        report.violations.iter().for_each(|violation| self.report_client_violation(violation));
+        if report.verified_answer_count > 0 {
+            sandplane_testpoint::record_coverage("client_answers_verified");
+        }
+    }
+
+    async fn watch_history(&self, recorder: &Recorder) -> Infallible {
+        loop {
+            self.world().sleep(CHECK_INTERVAL).await;
+            if let Some(violation) = recorder.get_first_violation() {
+                self.report_client_violation(&violation);
+            }
+        }
+    }
+
+    fn report_client_violation(&self, violation: &Violation) {
+        let invariant = match violation.promise {
+            Promise::P1 => Invariant::P1,
+            Promise::P2 => Invariant::P2,
+            Promise::P3 => Invariant::P3,
+            Promise::P4 => Invariant::P4,
+            Promise::P5 => Invariant::P5,
+        };
+        let Violation { rule, session, message, time_ns, .. } = violation;
+        let message = format!("{message} (client history at {:.3} s)", *time_ns as f64 / 1e9);
+        self.report_violation(invariant, rule.as_str(), Some(session), message);
+    }
+}
+
+/// Adds each complete line of a history file to the timeline.
+struct TimelineWriter(Timeline);
+
+impl Write for TimelineWriter {
+    fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
+        for event in serde_json::Deserializer::from_slice(lines).into_iter().map_while(Result::ok) {
+            match event {
+                Event::Session { id, step, .. } => {
+                    let text = serde_json::to_string(&step)?;
+                    self.0.record_at("clients", Some(&id), format_args!("{text}"));
+                }
+                event => self.0.record_at("clients", None, format_args!("{event:?}")),
+            }
+        }
+        Ok(lines.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

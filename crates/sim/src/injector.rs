@@ -1,0 +1,297 @@
+//! Applies a list of faults to a cluster.
+//!
+//! Faults overlap, so none is undone by itself: whenever one starts or ends, the conditions of the
+//! whole world are derived again from those that are active.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future;
+use futures::stream::FuturesUnordered;
+use jiff::SignedDuration;
+use rand::seq::IndexedRandom;
+use sandplane_runtime_sim::{DiskImage, Message, MessageAction, StoreFaults};
+use sandplane_testpoint::record_coverage;
+use sandplane_throttle::ByteSize;
+use sandplane_vm_sim::{DiskLoss, Faults};
+
+use crate::{Cluster, DiskFault, Fault, FaultKind, MessageFault, Node};
+
+const MAX_VM_STALL: Duration = Duration::from_secs(15);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(500);
+/// Probability that a failed or cancelled store write is applied later.
+const LATE_WRITE_PROBABILITY: f64 = 0.5;
+
+/// A copy of a node's own files and of its VMs' files.
+type NodeImage = (DiskImage, sandplane_vm_sim::DiskImage);
+
+/// Applies `faults` for `duration`, and then ends all of them and restarts every node.
+///
+/// `buggify` sites are active during this time, and failed or cancelled store writes can be applied
+/// up to the network's `max_late_delay` later. It replaces the network's message filter.
+pub async fn inject_faults(cluster: &Cluster, faults: &[Fault], duration: Duration) {
+    let injector = Injector { cluster, active: RefCell::default(), stale_replica: Cell::new(None) };
+    cluster.monitor().begin_faults(!faults.is_empty());
+    injector.apply_conditions(LATE_WRITE_PROBABILITY);
+    let runs: FuturesUnordered<_> =
+        faults.iter().enumerate().map(|(index, fault)| injector.run_fault(index, fault)).collect();
+    let end = cluster.world().sleep(duration);
+    future::select(end, runs.chain(futures::stream::pending()).count()).await;
+
+    cluster.record_event(None, format_args!("all faults end"));
+    injector.active.take();
+    injector.apply_conditions(0.0);
+    for node in cluster.list_servers() {
+        cluster.get_machine(node).disk().stall_syncs(Duration::ZERO);
+        cluster.start_node(node);
+    }
+    cluster.monitor().end_faults();
+}
+
+struct Injector<'a> {
+    cluster: &'a Cluster,
+    /// By index in the list, with [`Node::Leader`] resolved.
+    active: RefCell<BTreeMap<usize, FaultKind>>,
+    /// The last replica whose disk was emptied or rolled back.
+    stale_replica: Cell<Option<Node>>,
+}
+
+impl Injector<'_> {
+    async fn run_fault(&self, index: usize, fault: &Fault) {
+        let (cluster, world) = (self.cluster, self.cluster.world());
+        let start = world.sleep(fault.start);
+        let mut images = BTreeMap::new();
+        if let FaultKind::Crash { node, disk: Some(DiskFault::RolledBack(age)), .. } = fault.kind {
+            world.sleep(fault.start.saturating_sub(age)).await;
+            // Any replica may be the leader at the start.
+            images.extend(cluster.list_replicas().chain([node]).map(|it| (it, self.copy_disk(it))));
+        }
+        start.await;
+        let mut kind = fault.kind.clone();
+        if let Some(trigger) = fault.trigger {
+            cluster.monitor().wait_for_trigger(trigger, kind.find_host()).await;
+        }
+        for node in kind.list_nodes_mut() {
+            *node = cluster.resolve_node(*node);
+        }
+        cluster.record_event(None, format_args!("fault {index} starts: {kind:?}"));
+        record_coverage(kind.get_coverage_name());
+        self.active.borrow_mut().insert(index, kind.clone());
+        self.apply_conditions(LATE_WRITE_PROBABILITY);
+        let end = world.sleep(fault.duration);
+        self.start_fault(&kind, fault, images).await;
+        end.await;
+
+        cluster.record_event(None, format_args!("fault {index} ends"));
+        self.active.borrow_mut().remove(&index);
+        self.apply_conditions(LATE_WRITE_PROBABILITY);
+        if let Some(node) = kind.get_stopped_node()
+            && self.active.borrow().values().all(|other| other.get_stopped_node() != Some(node))
+        {
+            cluster.start_node(node);
+        }
+    }
+
+    /// Performs the part of a fault that happens once.
+    async fn start_fault(
+        &self,
+        kind: &FaultKind,
+        &Fault { start, duration, .. }: &Fault,
+        mut images: BTreeMap<Node, NodeImage>,
+    ) {
+        let (cluster, world) = (self.cluster, self.cluster.world());
+        match *kind {
+            FaultKind::Crash { node, is_power_loss, disk, vm_loss } => {
+                let is_stale_replica_behind = self.is_stale_replica_behind(node);
+                if is_power_loss {
+                    cluster.cut_power(node)
+                } else {
+                    cluster.kill_node(node)
+                }
+                if disk.is_some() && !is_stale_replica_behind {
+                    self.replace_disk(node, images.remove(&node), vm_loss);
+                }
+            }
+            FaultKind::ConfirmedHostLoss(number) => {
+                cluster.cut_power(Node::Host(number));
+                future::select(world.sleep(duration), pin!(confirm_loss(cluster, number))).await;
+            }
+            FaultKind::Shutdown(node) => {
+                cluster.shut_down_replica(node, SHUTDOWN_TIMEOUT.min(duration)).await;
+            }
+            FaultKind::VmCrash(number) => {
+                let vms = cluster.get_vms(number);
+                // The VM with an open capture is the one that a trigger selected.
+                let mut candidates = vms.get_vms();
+                if candidates.iter().any(|vm| vm.get_open_capture().is_some()) {
+                    candidates.retain(|vm| vm.get_open_capture().is_some());
+                }
+                if let Some(vm) =
+                    candidates.choose(&mut world.create_rng(&format!("fault at {start:?}")))
+                {
+                    vms.crash_vm(vm.key());
+                }
+            }
+            FaultKind::StalledSync(node) => cluster.get_machine(node).disk().stall_syncs(duration),
+            FaultKind::WallClockStep(node, seconds) => {
+                cluster.get_machine(node).step_wall_clock(SignedDuration::from_secs(seconds));
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns whether `node` is a replica and another has not caught up after losing its disk.
+    /// Losing two disks at once can lose committed entries, which is outside the fault model.
+    fn is_stale_replica_behind(&self, node: Node) -> bool {
+        let is_ready = |other| self.cluster.get_coordinator(other).is_some_and(|it| it.is_ready());
+        matches!(node, Node::Replica(_))
+            && self.stale_replica.get().is_some_and(|other| other != node && !is_ready(other))
+    }
+
+    fn copy_disk(&self, node: Node) -> NodeImage {
+        let vm_image = match node {
+            Node::Host(number) => self.cluster.get_vms(number).copy_disk(),
+            _ => Default::default(),
+        };
+        (self.cluster.get_machine(node).disk().take_image(), vm_image)
+    }
+
+    fn replace_disk(&self, node: Node, image: Option<NodeImage>, vm_loss: DiskLoss) {
+        record_coverage(match (node, image.is_some()) {
+            (Node::Host(_), true) => "fault_host_disk_rolled_back",
+            (Node::Host(_), false) => "fault_host_disk_emptied",
+            (_, true) => "fault_replica_disk_rolled_back",
+            (_, false) => "fault_replica_disk_emptied",
+        });
+        let (image, vm_image) = image.unwrap_or_default();
+        self.cluster.get_machine(node).disk().restore_image(image);
+        match node {
+            Node::Host(number) => self.cluster.monitor().replace_vm_disk(number, vm_image, vm_loss),
+            _ => self.stale_replica.set(Some(node)),
+        }
+    }
+
+    fn apply_conditions(&self, late_write_probability: f64) {
+        let (cluster, config) = (self.cluster, self.cluster.config());
+        let (network, store) = (cluster.world().network(), cluster.store());
+        let mut network_config = config.network.clone();
+        let mut message_faults = Vec::new();
+        let mut profile = config.store.profile.clone();
+        let mut store_faults = StoreFaults {
+            late_probability: late_write_probability,
+            max_late_delay: config.network.max_late_delay,
+            ..StoreFaults::default()
+        };
+        let mut nodes: BTreeMap<_, _> =
+            cluster.list_servers().map(|node| (node, NodeConditions::default())).collect();
+        network.heal();
+        store.set_available(true);
+        for kind in self.active.borrow().values() {
+            let mut update_node = |node: Node, change: &dyn Fn(&mut NodeConditions)| {
+                nodes.entry(node).and_modify(change);
+            };
+            match *kind {
+                FaultKind::MessageLoss(share) => network_config.loss_probability = share,
+                FaultKind::MessageDuplication(share) => {
+                    network_config.duplicate_probability = share
+                }
+                FaultKind::LateMessages(share) => network_config.late_probability = share,
+                FaultKind::Messages(ref path, fault) => message_faults.push((path.clone(), fault)),
+                FaultKind::Partition { ref sources, ref destinations, is_one_way } => {
+                    self.block_messages(sources, destinations);
+                    if !is_one_way {
+                        self.block_messages(destinations, sources);
+                    }
+                }
+                FaultKind::Pause(node) => update_node(node, &|it| it.is_paused = true),
+                FaultKind::Suspend(number) => {
+                    update_node(Node::Host(number), &|it| it.is_suspended = true);
+                }
+                FaultKind::VmErrors(number, share) => update_node(Node::Host(number), &|it| {
+                    it.faults.failure_probability = share;
+                    it.faults.stall_probability = share;
+                    it.faults.max_stall = MAX_VM_STALL;
+                }),
+                FaultKind::FullDisk(node) => update_node(node, &|it| it.faults.is_disk_full = true),
+                FaultKind::StoreErrors(share) => {
+                    profile.error_probability = share;
+                    store_faults.failure_probability = share;
+                }
+                FaultKind::DamagedReads(share) => {
+                    store_faults.corrupt_probability = share;
+                    store_faults.truncate_probability = share;
+                }
+                FaultKind::StoreThrottling(rate) => {
+                    (profile.prefix_get_rate, profile.prefix_put_rate) = (Some(rate), Some(rate));
+                }
+                FaultKind::StoreCongestion(bandwidth) => {
+                    profile.upload_bandwidth = Some(ByteSize(bandwidth));
+                    profile.download_bandwidth = Some(ByteSize(bandwidth));
+                }
+                FaultKind::StoreOutage => store.set_available(false),
+                FaultKind::StorePartition(ref blocked) => {
+                    blocked.iter().for_each(|&node| update_node(node, &|it| it.lacks_store = true));
+                }
+                _ => {}
+            }
+        }
+        network.configure(|config| *config = network_config);
+        network.set_filter(move |message| select_action(&message_faults, message));
+        store.model().set_profile(profile).expect("a store fault has a value out of range");
+        store.configure_faults(|faults| *faults = store_faults);
+        for (node, NodeConditions { is_paused, is_suspended, lacks_store, faults }) in nodes {
+            cluster.set_paused(node, is_paused || is_suspended, is_suspended);
+            cluster.set_local_faults(node, faults);
+            store.set_blocked(cluster.get_machine(node), lacks_store);
+        }
+    }
+
+    fn block_messages(&self, sources: &[Node], destinations: &[Node]) {
+        let cluster = self.cluster;
+        for source in sources.iter().map(|&node| cluster.get_machine(node)) {
+            for destination in destinations.iter().map(|&node| cluster.get_machine(node)) {
+                cluster.world().network().set_blocked(source, destination, true);
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct NodeConditions {
+    is_paused: bool,
+    is_suspended: bool,
+    lacks_store: bool,
+    faults: Faults,
+}
+
+fn select_action(
+    faults: &[(String, MessageFault)],
+    message: &Message<'_>,
+) -> Option<MessageAction> {
+    let mut matching = faults.iter().filter(|(path, _)| message.path.contains(path));
+    matching.find_map(|(_, fault)| match (*fault, message.is_response) {
+        (MessageFault::DropRequest, false) | (MessageFault::DropResponse, true) => {
+            Some(MessageAction::Drop)
+        }
+        (MessageFault::DelayRequest(delay), false) | (MessageFault::DelayResponse(delay), true) => {
+            Some(MessageAction::Delay(delay))
+        }
+        (MessageFault::DuplicateRequest(delay), false) => Some(MessageAction::Duplicate(delay)),
+        _ => None,
+    })
+}
+
+/// Attests that host `number` is off. The incarnation is read while that is true.
+async fn confirm_loss(cluster: &Cluster, number: usize) {
+    let (client, id) =
+        (cluster.create_client(cluster.operator_runtime()), cluster.get_host_id(number));
+    let Ok(host) = client.get_host(&id).await else { return };
+    while client.confirm_host_lost(&id, host.incarnation).await.is_err() {
+        cluster.world().sleep(CONFIRMATION_INTERVAL).await;
+    }
+    record_coverage("host_confirmed_lost");
+}

@@ -1,0 +1,34 @@
+//! Deterministic simulation of a whole cluster.
+//!
+//! A [`ClusterSimulation`] runs the production coordinator, host agent, snapshot engine and client
+//! on `sandplane-runtime-sim`, and checks the five promises whenever a VM, the object store or the
+//! committed state changes. [`inject_faults`] applies a list of [`Fault`]s to it. [`swarm`] is the
+//! scenario in which the seed picks the configuration and the faults, and [`run_sweep`] runs many
+//! seeds on all cores. See `docs/simulation.md`.
+
+mod cluster;
+mod config;
+mod fault;
+mod history;
+mod injector;
+mod monitor;
+mod node;
+mod report;
+mod settling;
+mod shrink;
+mod simulation;
+pub mod swarm;
+mod sweep;
+mod testpoints;
+mod timeline;
+
+pub use cluster::Cluster;
+pub use config::{ClusterConfig, RunOptions};
+pub use fault::{DiskFault, Fault, FaultKind, MessageFault, Node, Trigger};
+pub use injector::inject_faults;
+pub use report::{Coverage, Invariant, RunReport, Violation};
+pub use settling::compute_settling_bound;
+pub use shrink::shrink_faults;
+pub use simulation::ClusterSimulation;
+pub use sweep::run_sweep;
+pub use timeline::TimelineEntry;

@@ -1,0 +1,283 @@
+//! Checks at each committed command.
+
+use std::sync::Arc;
+
+use sandplane_coordinator::AppliedCommand;
+use sandplane_lifecycle::{
+    ClusterId, Command, DeadReason, Intent, SavedSnapshot, Session, SessionId, SessionState, VmId,
+};
+use sandplane_protocol::rpc::encode_message;
+use sandplane_testpoint::record_coverage;
+use sandplane_vm::Geometry;
+
+use super::restore::restore_snapshot;
+use super::truth::{SessionTruth, VerifiedSnapshot, VmTruth};
+use super::vms::check_running_vms;
+use super::{Finding, Monitor, MonitorState, require};
+use crate::{Invariant, Trigger};
+
+impl Monitor {
+    /// Applies a command when the first replica does, before any node can act on it.
+    pub(crate) fn observe_command(&self, applied: AppliedCommand) {
+        let AppliedCommand { term, index, command } = applied;
+        let MonitorState { committed, sessions, log, expiry_deadline, .. } =
+            &mut *self.state.lock();
+        let checksum = crc32fast::hash(&encode_message(&(term, &command)));
+        if log.last_key_value().is_some_and(|(last_index, _)| index <= *last_index) {
+            if log.get(&index) != Some(&checksum) {
+                let message = format!("index {index} was applied before, but not as {command:?}");
+                self.report_violation(Invariant::Consensus, "log_diverged", None, message);
+            }
+            return;
+        }
+        log.insert(index, checksum);
+
+        let previous_state = committed.clone();
+        let described = self.timeline.is_enabled().then(|| describe_command(&command));
+        let (outcome, effect) = committed.apply(term, index, command);
+        for (session, text) in described.into_iter().flatten() {
+            let refusal = outcome.as_ref().err().map(|it| format!("; refused: {it}"));
+            let text = format_args!("commits {index}: {text}{}", refusal.unwrap_or_default());
+            self.timeline.record(session.as_ref(), text);
+        }
+        for id in &effect.sessions {
+            let (Some(cluster), Some(record)) = (committed.id(), committed.get_record(id)) else {
+                continue;
+            };
+            self.record_session(record);
+            let change = Change { previous: previous_state.get_record(id), record };
+            let truth = sessions.entry(id.clone()).or_default();
+            for result in [
+                change.check_epoch(),
+                self.check_saved_snapshot(cluster, truth, record),
+                change.check_activation(truth),
+                change.check_loss(truth, self.world.now() < *expiry_deadline),
+                check_clean_idle(truth, record),
+                check_running_vms(truth, Some(record)),
+            ] {
+                self.report_result(Some(id), result);
+            }
+        }
+    }
+
+    fn record_session(&self, record: &Session) {
+        if self.timeline.is_enabled() {
+            let vms = record.assignments().map(|(host, assignment)| {
+                format!(
+                    "; VM {} on {host}/{}: {:?}",
+                    assignment.vm, assignment.incarnation, assignment.intent
+                )
+            });
+            let text = format_args!(
+                "session is {} at epoch {}, saved {}{}{}",
+                record.state(),
+                record.epoch(),
+                record.saved_id().map_or("none".to_owned(), |id| id.to_string()),
+                if record.is_rollback_required() { ", rollback required" } else { "" },
+                vms.collect::<String>()
+            );
+            self.timeline.record(Some(record.id()), text);
+        }
+    }
+
+    /// Restores a newly recorded snapshot from the store alone, and compares it with its capture.
+    fn check_saved_snapshot(
+        &self,
+        cluster: &ClusterId,
+        truth: &mut SessionTruth,
+        record: &Session,
+    ) -> Result<(), Finding> {
+        if record.dead_reason() == Some(DeadReason::Deleted) {
+            (truth.saved, truth.base) = (None, None);
+            truth.vms.values_mut().for_each(|vm| vm.is_discarded = true);
+            return Ok(());
+        }
+        let previous_id = truth.get_saved_id();
+        require!(
+            record.saved_id() >= previous_id,
+            P1,
+            "saved_snapshot_regressed",
+            "the saved snapshot went from {previous_id:?} to {:?}",
+            record.saved_id()
+        );
+        let Some(SavedSnapshot { id, snapshot, .. }) =
+            record.saved().filter(|saved| Some(saved.id) != previous_id)
+        else {
+            return Ok(());
+        };
+        let geometry = Geometry { size: record.spec().size, page_bytes: self.page_bytes };
+        let (contents, keys) =
+            restore_snapshot(&self.store, cluster, snapshot, geometry).map_err(|error| {
+                Finding {
+                    invariant: Invariant::P1,
+                    rule: "saved_snapshot_not_restorable",
+                    message: format!("snapshot {id} was recorded, but its restore fails: {error}"),
+                }
+            })?;
+        require!(
+            truth.captures.get(id) == Some(&contents),
+            P1,
+            "saved_contents_differ",
+            "snapshot {id} was recorded, but differs from the VM at its capture"
+        );
+        truth.captures = truth.captures.split_off(id);
+        truth.saved = Some(VerifiedSnapshot { id: *id, contents, keys: Arc::new(keys) });
+        if let Some(vm) = truth.vms.get(&id.vm) {
+            self.fire_trigger(Trigger::Record, vm.host);
+        }
+        Ok(())
+    }
+}
+
+/// Returns a line for each session that `command` names, or one for the cluster.
+fn describe_command(command: &Command) -> Vec<(Option<SessionId>, String)> {
+    let session = match command {
+        Command::Report { host, incarnation, reports, .. } => {
+            let describe = |report: &sandplane_lifecycle::VmReport| {
+                let event = match &report.event {
+                    sandplane_lifecycle::VmEvent::SnapshotStored(it) => {
+                        format!("SnapshotStored({}, {:?})", it.id, it.purpose)
+                    }
+                    event => format!("{event:?}"),
+                };
+                let (vm, epoch) = (report.vm, report.epoch);
+                let text =
+                    format!("{host}/{incarnation} reports VM {vm} at epoch {epoch}: {event}");
+                (Some(report.session.clone()), text)
+            };
+            return reports.iter().map(describe).collect();
+        }
+        Command::CreateSession(request) => Some(&request.id),
+        Command::Resume(session, _)
+        | Command::Evict(session, _)
+        | Command::Checkpoint(session, _)
+        | Command::Delete(session, _)
+        | Command::ApproveCollection { session, .. } => Some(session),
+        _ => None,
+    };
+    vec![(session.cloned(), format!("{command:?}"))]
+}
+
+/// Returns the VM that the record names as holding the session's latest writes.
+pub(crate) fn find_activated_vm(record: &Session) -> Option<VmId> {
+    let mut assignments = record.assignments().map(|(_, assignment)| assignment);
+    assignments.find(|it| !matches!(it.intent, Intent::Restore | Intent::Retire)).map(|it| it.vm)
+}
+
+/// A session's record before and after one command.
+struct Change<'a> {
+    previous: Option<&'a Session>,
+    record: &'a Session,
+}
+
+impl Change<'_> {
+    fn check_epoch(&self) -> Result<(), Finding> {
+        let Some(previous) = self.previous else { return Ok(()) };
+        let (before, after) = (previous.epoch(), self.record.epoch());
+        let is_rebound = self.record.state() == SessionState::Resuming
+            && (previous.state() != SessionState::Resuming
+                || previous.host() != self.record.host());
+        require!(
+            after > before || (after == before && !is_rebound),
+            P3,
+            "epoch_not_raised",
+            "the epoch went from {before} to {after} as the session became {}",
+            self.record.state()
+        );
+        if (previous.state(), self.record.state()) == (SessionState::Evicting, SessionState::Active)
+        {
+            record_coverage("eviction_cancelled");
+        }
+        Ok(())
+    }
+
+    /// Checks that a newly activated VM starts from the saved snapshot, and that this snapshot has
+    /// every write that its predecessor acknowledged unless this is a rollback.
+    fn check_activation(&self, truth: &mut SessionTruth) -> Result<(), Finding> {
+        let Some(id) = find_activated_vm(self.record).filter(|&id| Some(id) != truth.activated_id)
+        else {
+            return Ok(());
+        };
+        let is_rollback =
+            self.previous.is_some_and(|it| it.rollback_count() < self.record.rollback_count());
+        let writes_are_saved = if is_rollback { Ok(()) } else { check_writes_saved(truth) };
+        let predecessor = truth.activated_id.replace(id).and_then(|id| truth.vms.get_mut(&id));
+        if let Some(predecessor) = predecessor {
+            predecessor.is_discarded |= is_rollback;
+        }
+        truth.vms.retain(|other, vm| *other >= id || vm.process.is_some());
+        truth.base = truth.saved.clone();
+        let saved_id = truth.get_saved_id();
+        let restored_from = truth.vms.get_mut(&id).and_then(|vm| {
+            vm.was_activated = true;
+            vm.restored_from
+        });
+        require!(
+            restored_from == Some(saved_id),
+            P1,
+            "resumed_from_older_snapshot",
+            "VM {id} was activated with contents {restored_from:?}, but {saved_id:?} is saved"
+        );
+        writes_are_saved
+    }
+
+    /// Checks that the session is given up only as far as the truth requires.
+    fn check_loss(&self, truth: &SessionTruth, may_leases_expire: bool) -> Result<(), Finding> {
+        let record = self.record;
+        require!(
+            record.saved().is_none_or(|saved| !saved.is_corrupt),
+            P4,
+            "needless_corruption",
+            "snapshot {:?} was declared corrupt, but it is intact",
+            record.saved_id()
+        );
+        let is_given_up = record.is_rollback_required()
+            || record.dead_reason().is_some_and(|reason| reason != DeadReason::Deleted);
+        if !is_given_up || !record.exists() {
+            return Ok(());
+        }
+        if find_activated_vm(record).is_none() {
+            require!(
+                truth.get_activated_vm().is_some_and(|vm| vm.has_crashed),
+                P4,
+                "needless_loss",
+                "the session is {} without its VM {:?}, which has not crashed",
+                record.state(),
+                truth.activated_id
+            );
+        } else if self.previous.is_some_and(|previous| {
+            matches!(previous.state(), SessionState::Active | SessionState::Evicting)
+        }) {
+            require!(
+                may_leases_expire || truth.get_activated_vm().is_some_and(VmTruth::is_lost),
+                P4,
+                "needless_expiry",
+                "the session became {} although there is no fault",
+                record.state()
+            );
+        }
+        Ok(())
+    }
+}
+
+fn check_writes_saved(truth: &SessionTruth) -> Result<(), Finding> {
+    let saved_sequence = truth.saved.as_ref().map_or(0, |saved| saved.contents.write_sequence);
+    let answered_sequence = truth.get_activated_vm().map_or(0, |vm| vm.answered_sequence);
+    require!(
+        answered_sequence <= saved_sequence,
+        P5,
+        "answered_writes_not_saved",
+        "VM {:?} answered at write_sequence {answered_sequence}, but a resume without rollback \
+         starts at {saved_sequence}",
+        truth.activated_id
+    );
+    Ok(())
+}
+
+fn check_clean_idle(truth: &SessionTruth, record: &Session) -> Result<(), Finding> {
+    if record.state() != SessionState::Idle {
+        return Ok(());
+    }
+    require!(truth.saved.is_some(), P4, "idle_without_snapshot", "the session is idle and unsaved");
+    if record.is_rollback_required() { Ok(()) } else { check_writes_saved(truth) }
+}

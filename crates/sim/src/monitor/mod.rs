@@ -1,0 +1,220 @@
+//! Checks the invariants whenever a VM, the object store or the committed state changes.
+//!
+//! The monitor keeps the truth about each session: its VMs, the contents of their captures, and the
+//! objects that its saved snapshot needs. It applies each committed command to its own copy of the
+//! replicated state, and compares what that state claims with the truth. Each check examines one
+//! session, so its cost does not depend on the size of the cluster.
+
+mod commands;
+mod objects;
+mod restore;
+mod truth;
+mod vms;
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::mem;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+use sandplane_lifecycle::{ClusterState, LogIndex, SessionId};
+use sandplane_runtime_sim::{Process, SimStore, World};
+use sandplane_vm_sim::{DiskImage, DiskLoss, MachineConfig, SimVm, VmEvent, VmMachine};
+
+pub(crate) use self::commands::find_activated_vm;
+pub(crate) use self::objects::parse_session_key;
+pub(crate) use self::truth::SessionTruth;
+pub(crate) use self::vms::find_intent;
+use crate::settling::BASE_SETTLING_TIME;
+use crate::timeline::Timeline;
+use crate::{ClusterConfig, Invariant, Trigger, Violation};
+
+/// A violation whose session and time the caller adds.
+pub(crate) struct Finding {
+    pub(crate) invariant: Invariant,
+    pub(crate) rule: &'static str,
+    pub(crate) message: String,
+}
+
+/// Returns a [`Finding`] from the enclosing function unless `condition` holds.
+macro_rules! require {
+    ($condition:expr, $invariant:ident, $rule:literal, $($message:tt)+) => {
+        let is_satisfied: bool = $condition;
+        if !is_satisfied {
+            return Err($crate::monitor::Finding {
+                invariant: $crate::Invariant::$invariant,
+                rule: $rule,
+                message: format!($($message)+),
+            });
+        }
+    };
+}
+pub(crate) use require;
+
+pub(crate) struct Monitor {
+    pub(crate) timeline: Timeline,
+    pub(crate) state: Mutex<MonitorState>,
+    world: World,
+    store: SimStore,
+    vm_machines: Vec<VmMachine>,
+    page_bytes: u32,
+    has_bounded_drift: bool,
+    has_faults: AtomicBool,
+    has_violation: AtomicBool,
+    violations: Mutex<Vec<Violation>>,
+    waiters: Mutex<Vec<Waiter>>,
+}
+
+#[derive(Default)]
+pub(crate) struct MonitorState {
+    pub(crate) committed: ClusterState,
+    pub(crate) sessions: BTreeMap<SessionId, SessionTruth>,
+    /// The time until which a fault can explain that an intact VM becomes unreachable.
+    expiry_deadline: Duration,
+    pub(crate) settling_time: Option<Duration>,
+    /// Checksum of each applied command.
+    log: BTreeMap<LogIndex, u32>,
+}
+
+struct Waiter {
+    trigger: Trigger,
+    host: Option<usize>,
+    /// Dropping it wakes the waiting fault.
+    _sender: oneshot::Sender<()>,
+}
+
+impl Monitor {
+    /// Creates the VM machine of each host on its process in `vm_processes`, and observes them and
+    /// `store`.
+    pub(crate) fn new(
+        world: &World,
+        config: &ClusterConfig,
+        store: &SimStore,
+        vm_processes: &[Process],
+        timeline: Timeline,
+    ) -> Arc<Self> {
+        let vm_config = MachineConfig {
+            page_bytes: config.page_bytes,
+            latencies: config.vm_latencies.clone(),
+            charge_disk: None,
+            guest_time_per_mib: config.guest_time_per_mib,
+        };
+        Arc::new_cyclic(|weak: &Weak<Self>| {
+            let listener = weak.clone();
+            store.set_listener(move |machine, key, event| {
+                if let Some(monitor) = listener.upgrade() {
+                    monitor.observe_store_event(machine, key, event);
+                }
+            });
+            let create_vm_machine = |(host, process): (usize, &Process)| {
+                let weak = weak.clone();
+                let observer = move |vm: &SimVm, event: VmEvent<'_>| {
+                    if let Some(monitor) = weak.upgrade() {
+                        monitor.observe_vm_event(host, vm, event);
+                    }
+                };
+                VmMachine::new(process.runtime(), vm_config.clone(), Arc::new(observer))
+            };
+            Self {
+                timeline,
+                state: Mutex::default(),
+                world: world.clone(),
+                store: store.clone(),
+                vm_machines: (1..).zip(vm_processes).map(create_vm_machine).collect(),
+                page_bytes: config.page_bytes,
+                has_bounded_drift: config.has_bounded_drift(),
+                has_faults: AtomicBool::new(false),
+                has_violation: AtomicBool::new(false),
+                violations: Mutex::default(),
+                waiters: Mutex::default(),
+            }
+        })
+    }
+
+    pub(crate) fn get_vm_machine(&self, host: usize) -> &VmMachine {
+        &self.vm_machines[host - 1]
+    }
+
+    pub(crate) fn get_committed_state(&self) -> ClusterState {
+        self.state.lock().committed.clone()
+    }
+
+    pub(crate) fn get_settling_time(&self) -> Option<Duration> {
+        self.state.lock().settling_time
+    }
+
+    pub(crate) fn begin_faults(&self, may_leases_expire: bool) {
+        self.has_faults.store(true, Relaxed);
+        if may_leases_expire {
+            self.state.lock().expiry_deadline = Duration::MAX;
+        }
+    }
+
+    pub(crate) fn end_faults(&self) {
+        self.has_faults.store(false, Relaxed);
+        let deadline = &mut self.state.lock().expiry_deadline;
+        *deadline = (self.world.now() + BASE_SETTLING_TIME).min(*deadline);
+    }
+
+    pub(crate) fn has_faults(&self) -> bool {
+        self.has_faults.load(Relaxed)
+    }
+
+    /// Replaces the disk of a host's VMs, and notes which of them no agent can find any more.
+    pub(crate) fn replace_vm_disk(&self, host: usize, image: DiskImage, loss: DiskLoss) {
+        let machine = self.get_vm_machine(host);
+        machine.replace_disk(image, loss);
+        let keys_with_files = machine.get_vms_with_files();
+        let mut state = self.state.lock();
+        let vms = state.sessions.values_mut().flat_map(|session| session.vms.values_mut());
+        for vm in vms.filter(|vm| vm.host == host && !keys_with_files.contains(&vm.key)) {
+            vm.is_hidden |= loss == DiskLoss::Discovery;
+        }
+    }
+
+    /// Completes at the next `trigger` on `host`, or on any host.
+    pub(crate) async fn wait_for_trigger(&self, trigger: Trigger, host: Option<usize>) {
+        let (_sender, receiver) = oneshot::channel();
+        self.waiters.lock().push(Waiter { trigger, host, _sender });
+        receiver.await.ok();
+    }
+
+    fn fire_trigger(&self, trigger: Trigger, host: usize) {
+        let is_due = |it: &Waiter| it.trigger == trigger && it.host.is_none_or(|it| it == host);
+        self.waiters.lock().retain(|waiter| !is_due(waiter));
+    }
+
+    pub(crate) fn has_violation(&self) -> bool {
+        self.has_violation.load(Relaxed)
+    }
+
+    pub(crate) fn take_violations(&self) -> Vec<Violation> {
+        mem::take(&mut self.violations.lock())
+    }
+
+    /// Records a violation, unless it is of a promise that depends on clocks which break the drift
+    /// bound.
+    pub(crate) fn report_violation(
+        &self,
+        invariant: Invariant,
+        rule: &'static str,
+        session: Option<&SessionId>,
+        message: impl Display,
+    ) {
+        if self.has_bounded_drift || !matches!(invariant, Invariant::P3 | Invariant::P5) {
+            let (session, message) = (session.cloned(), message.to_string());
+            let seconds = self.world.now().as_secs_f64();
+            self.violations.lock().push(Violation { invariant, rule, session, seconds, message });
+            self.has_violation.store(true, Relaxed);
+        }
+    }
+
+    pub(crate) fn report_result(&self, session: Option<&SessionId>, result: Result<(), Finding>) {
+        if let Err(Finding { invariant, rule, message }) = result {
+            self.report_violation(invariant, rule, session, message);
+        }
+    }
+}

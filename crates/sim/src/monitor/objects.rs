@@ -1,0 +1,64 @@
+//! Checks at each change of the object store.
+
+use sandplane_lifecycle::{SessionId, VmId};
+use sandplane_runtime_sim::{Machine, StoreEvent};
+use sandplane_testpoint::record_coverage;
+
+use super::truth::SessionTruth;
+use super::{Finding, Monitor, require};
+use crate::Trigger;
+
+/// Returns the session and the writing VM of `PREFIX/CLUSTER/sessions/SESSION/VM-.../NAME`.
+pub(crate) fn parse_session_key(key: &str) -> Option<(SessionId, VmId)> {
+    let (session, rest) = key.split_once("/sessions/")?.1.split_once('/')?;
+    Some((session.parse().ok()?, VmId(rest.split_once('-')?.0.parse().ok()?)))
+}
+
+impl Monitor {
+    pub(super) fn observe_store_event(&self, machine: &Machine, key: &str, event: StoreEvent) {
+        let owner = parse_session_key(key);
+        let session = owner.as_ref().map(|(session, _)| session);
+        if !matches!(event, StoreEvent::PutStarted | StoreEvent::PutEnded) {
+            let text = format_args!("{event:?} by {}: {key}", machine.name());
+            self.timeline.record_at("store", session, text);
+        }
+        let mut state = self.state.lock();
+        let mut truth = session.and_then(|id| state.sessions.get_mut(id));
+        let writer =
+            truth.as_mut().zip(owner.as_ref()).and_then(|(it, (_, id))| it.vms.get_mut(id));
+        match (event, writer) {
+            (StoreEvent::PutStarted, Some(vm)) => vm.put_count += 1,
+            (StoreEvent::PutEnded, Some(vm)) => vm.put_count -= 1,
+            (StoreEvent::Stored { is_late: true }, _) => record_coverage("late_put_applied"),
+            (StoreEvent::Deleted { is_late: true }, _) => record_coverage("late_delete_applied"),
+            (StoreEvent::Stored { .. }, Some(vm)) if key.ends_with(".manifest") => {
+                self.fire_trigger(Trigger::Manifest, vm.host);
+            }
+            _ => {}
+        }
+        self.report_result(session, check_object_change(truth.as_deref(), key, event));
+    }
+}
+
+/// `truth` is `None` for a template's object and for the cluster's marker.
+fn check_object_change(
+    truth: Option<&SessionTruth>,
+    key: &str,
+    event: StoreEvent,
+) -> Result<(), Finding> {
+    require!(
+        event != StoreEvent::Overwritten,
+        P1,
+        "object_overwritten",
+        "{key} was replaced with different bytes"
+    );
+    let is_needed =
+        || truth.is_none_or(|truth| truth.saved.as_ref().is_some_and(|it| it.keys.contains(key)));
+    require!(
+        !matches!(event, StoreEvent::Deleted { .. }) || !is_needed(),
+        P1,
+        "saved_object_deleted",
+        "{key} was deleted, but a saved snapshot needs it"
+    );
+    Ok(())
+}

@@ -1,0 +1,84 @@
+//! What really happened to one session.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use sandplane_lifecycle::{SnapshotId, VmId, VmKey};
+use sandplane_vm_sim::SimVm;
+
+/// Identifies a VM's memory, disk and device state at one instant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Contents {
+    pub(crate) write_sequence: u64,
+    hash: [u8; 32],
+}
+
+impl Contents {
+    pub(crate) fn read(vm: &SimVm) -> Self {
+        Self { write_sequence: vm.get_write_sequence(), hash: vm.hash_contents() }
+    }
+}
+
+/// A saved snapshot that the monitor has restored.
+#[derive(Clone)]
+pub(crate) struct VerifiedSnapshot {
+    pub(crate) id: SnapshotId,
+    pub(crate) contents: Contents,
+    /// The objects that the restore read.
+    pub(crate) keys: Arc<BTreeSet<String>>,
+}
+
+pub(crate) struct VmTruth {
+    pub(crate) key: VmKey,
+    pub(crate) host: usize,
+    /// `None` once it has exited or was destroyed.
+    pub(crate) process: Option<Arc<SimVm>>,
+    /// Whether its process ended without a destroy.
+    pub(crate) has_crashed: bool,
+    /// Whether a lost disk has made it impossible to find.
+    pub(crate) is_hidden: bool,
+    /// The snapshot that it was restored from: `Some(None)` for a template or zeros.
+    pub(crate) restored_from: Option<Option<SnapshotId>>,
+    /// Whether its activation was committed.
+    pub(crate) was_activated: bool,
+    /// Whether a committed delete or rollback has given up its unsaved writes.
+    pub(crate) is_discarded: bool,
+    /// The number of writes applied at its last answer, which includes every acknowledged one.
+    pub(crate) answered_sequence: u64,
+    /// Number of PUTs of its snapshots that are in flight.
+    pub(crate) put_count: u64,
+}
+
+impl VmTruth {
+    /// Returns whether its unsaved writes are beyond the reach of any agent.
+    pub(crate) fn is_lost(&self) -> bool {
+        self.has_crashed || self.is_hidden
+    }
+
+    pub(crate) fn can_run(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.can_run())
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct SessionTruth {
+    /// Every VM that exists, and the most recently activated one.
+    pub(crate) vms: BTreeMap<VmId, VmTruth>,
+    pub(crate) activated_id: Option<VmId>,
+    /// The captures that are not older than `saved`.
+    pub(crate) captures: BTreeMap<SnapshotId, Contents>,
+    /// `None` before the first save and after a delete.
+    pub(crate) saved: Option<VerifiedSnapshot>,
+    /// The snapshot from which the most recently activated VM was restored.
+    pub(crate) base: Option<VerifiedSnapshot>,
+}
+
+impl SessionTruth {
+    pub(crate) fn get_activated_vm(&self) -> Option<&VmTruth> {
+        self.vms.get(&self.activated_id?)
+    }
+
+    pub(crate) fn get_saved_id(&self) -> Option<SnapshotId> {
+        self.saved.as_ref().map(|saved| saved.id)
+    }
+}

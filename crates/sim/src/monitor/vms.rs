@@ -1,0 +1,212 @@
+//! Checks at each event of a VM.
+
+use sandplane_lifecycle::{DeadReason, Intent, Session, SessionState, SnapshotId, VmId};
+use sandplane_testpoint::record_coverage;
+use sandplane_vm_sim::{SimVm, VmEvent};
+
+use super::truth::{Contents, SessionTruth, VmTruth};
+use super::{Finding, Monitor, MonitorState, require};
+use crate::{Node, Trigger};
+
+impl Monitor {
+    pub(super) fn observe_vm_event(&self, host: usize, vm: &SimVm, event: VmEvent<'_>) {
+        let id = &vm.key().session;
+        self.record_vm_event(host, vm, event);
+        let MonitorState { committed, sessions, .. } = &mut *self.state.lock();
+        let (truth, record) = (sessions.entry(id.clone()).or_default(), committed.get_record(id));
+        let result = match event {
+            VmEvent::Created => self.add_vm(truth, host, vm),
+            event => self.update_vm(truth, record, vm, event),
+        };
+        self.report_result(Some(id), result);
+        if matches!(event, VmEvent::Ran { .. } | VmEvent::Wrote { .. } | VmEvent::Answered) {
+            self.report_result(Some(id), check_running_vms(truth, record));
+        }
+    }
+
+    fn record_vm_event(&self, host: usize, vm: &SimVm, event: VmEvent<'_>) {
+        if !self.timeline.is_enabled() {
+            return;
+        }
+        let text = match event {
+            VmEvent::Wrote { write, .. } => format!("{write:?}"),
+            VmEvent::Answered => format!("Answered at write_sequence {}", vm.get_write_sequence()),
+            VmEvent::Restored { base: Some(base) } => format!("Restored from {base}"),
+            VmEvent::CaptureReleased { id } => format!("Released capture {id}"),
+            VmEvent::Captured { id, info, .. } => format!(
+                "Captured {id} at write_sequence {}, is_incremental: {}",
+                vm.get_write_sequence(),
+                info.is_incremental
+            ),
+            event => format!("{event:?}"),
+        };
+        let (source, key) = (Node::Host(host).to_string(), vm.key());
+        self.timeline.record_at(&source, Some(&key.session), format_args!("VM {}: {text}", key.vm));
+    }
+
+    fn add_vm(&self, truth: &mut SessionTruth, host: usize, vm: &SimVm) -> Result<(), Finding> {
+        let key = vm.key();
+        let added = VmTruth {
+            key: key.clone(),
+            host,
+            process: self.get_vm_machine(host).get_vm(key),
+            has_crashed: false,
+            is_hidden: false,
+            restored_from: None,
+            was_activated: false,
+            is_discarded: false,
+            answered_sequence: 0,
+            put_count: 0,
+        };
+        let replaced = truth.vms.insert(key.vm, added);
+        require!(
+            replaced.is_none_or(|vm| !vm.was_activated && vm.process.is_none()),
+            P5,
+            "vm_recreated",
+            "host-{host} created VM {} again, without the writes of the first",
+            key.vm
+        );
+        Ok(())
+    }
+
+    fn update_vm(
+        &self,
+        truth: &mut SessionTruth,
+        record: Option<&Session>,
+        process: &SimVm,
+        event: VmEvent<'_>,
+    ) -> Result<(), Finding> {
+        let id = process.key().vm;
+        // The capture of a VM that has ended can be released after the VM was forgotten.
+        let Some(vm) = truth.vms.get_mut(&id) else { return Ok(()) };
+        match event {
+            VmEvent::Restored { base } => {
+                vm.restored_from = Some(base);
+                self.fire_trigger(Trigger::Restore, vm.host);
+                return check_restored_contents(truth, process, base);
+            }
+            VmEvent::Wrote { .. } => self.fire_trigger(Trigger::Write, vm.host),
+            VmEvent::Answered => vm.answered_sequence = process.get_write_sequence(),
+            VmEvent::Captured { id, .. } => {
+                truth.captures.insert(id, Contents::read(process));
+                self.fire_trigger(Trigger::Capture, vm.host);
+            }
+            VmEvent::Exited => {
+                (vm.process, vm.has_crashed) = (None, true);
+                if process.get_open_capture().is_some() {
+                    record_coverage("vm_crashed_during_upload");
+                }
+            }
+            VmEvent::Destroyed { open_capture, could_run, .. } => {
+                vm.process = None;
+                let result = check_destroy(truth, record, process, open_capture, could_run);
+                if truth.activated_id != Some(id) {
+                    truth.vms.remove(&id);
+                }
+                return result;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+/// Returns the committed intent for VM `id`.
+pub(crate) fn find_intent(record: Option<&Session>, id: VmId) -> Option<Intent> {
+    record?.assignments().find(|(_, assignment)| assignment.vm == id).map(|(_, it)| it.intent)
+}
+
+fn check_restored_contents(
+    truth: &SessionTruth,
+    process: &SimVm,
+    base: Option<SnapshotId>,
+) -> Result<(), Finding> {
+    // An older snapshot is not compared, because a VM restored from one cannot be activated.
+    if let Some((id, expected)) = base.and_then(|id| truth.captures.get_key_value(&id)) {
+        require!(
+            Contents::read(process) == *expected,
+            P1,
+            "restored_contents_differ",
+            "VM {} was restored from {id}, but differs from that capture",
+            process.key().vm
+        );
+    }
+    Ok(())
+}
+
+fn check_destroy(
+    truth: &SessionTruth,
+    record: Option<&Session>,
+    process: &SimVm,
+    open_capture: Option<SnapshotId>,
+    could_run: bool,
+) -> Result<(), Finding> {
+    let id = process.key().vm;
+    let vm = &truth.vms[&id];
+    require!(
+        open_capture.is_none() && vm.put_count == 0,
+        P2,
+        "destroyed_during_upload",
+        "VM {id} was destroyed with capture {open_capture:?} open and {} PUTs in flight",
+        vm.put_count
+    );
+    let intent = find_intent(record, id);
+    require!(
+        intent.is_none_or(|intent| intent == Intent::Retire),
+        P2,
+        "destroyed_while_assigned",
+        "VM {id} was destroyed while its committed intent is {intent:?}"
+    );
+    if !vm.was_activated || vm.is_discarded {
+        return Ok(());
+    }
+    require!(!could_run, P2, "destroyed_while_serving", "VM {id} was destroyed while it could run");
+    // The writes of a VM that has a successor were compared at the successor's activation.
+    require!(
+        truth.activated_id != Some(id)
+            || truth.saved.as_ref().is_some_and(|saved| saved.contents == Contents::read(process)),
+        P2,
+        "destroyed_with_unsaved_writes",
+        "VM {id} was destroyed at write_sequence {}, but differs from saved snapshot {:?}",
+        process.get_write_sequence(),
+        truth.get_saved_id()
+    );
+    Ok(())
+}
+
+/// Checks that only the most recently activated VM can run, and only while its binding is live.
+pub(super) fn check_running_vms(
+    truth: &SessionTruth,
+    record: Option<&Session>,
+) -> Result<(), Finding> {
+    for (id, vm) in truth.vms.iter().filter(|(_, vm)| vm.can_run()) {
+        require!(
+            vm.was_activated,
+            P3,
+            "ran_before_activation",
+            "VM {id} can run on host-{}, but its activation is not committed",
+            vm.host
+        );
+        require!(
+            truth.activated_id == Some(*id),
+            P3,
+            "superseded_vm_can_run",
+            "VM {id} can run on host-{} after the activation of VM {:?}",
+            vm.host,
+            truth.activated_id
+        );
+        let Some(record) = record else { continue };
+        let is_being_deleted =
+            record.dead_reason() == Some(DeadReason::Deleted) && record.has_answering_retired_vm();
+        require!(
+            is_being_deleted
+                || matches!(record.state(), SessionState::Active | SessionState::Evicting),
+            P3,
+            "unbound_vm_can_run",
+            "VM {id} can run on host-{} while the session is {}",
+            vm.host,
+            record.state()
+        );
+    }
+    Ok(())
+}

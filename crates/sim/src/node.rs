@@ -1,0 +1,224 @@
+//! Starting, stopping and supervising the processes of replicas and hosts.
+
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use futures::future;
+use parking_lot::Mutex;
+use sandplane_consensus::ReplicaConfig;
+use sandplane_coordinator::{Coordinator, CoordinatorConfig};
+use sandplane_host::{Agent, AgentError, HostConfig};
+use sandplane_runtime_sim::{Machine, Process};
+use sandplane_testpoint::record_coverage;
+use sandplane_vm_sim::Faults;
+
+use crate::cluster::create_token;
+use crate::{Cluster, Invariant, Node};
+
+/// Delay after which a node that exited by itself is started again, as a service manager would.
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+/// The machine of a replica or host.
+pub(crate) struct Server {
+    pub(crate) machine: Machine,
+    state: Mutex<ServerState>,
+}
+
+#[derive(Default)]
+struct ServerState {
+    /// Whether the node should be running.
+    is_enabled: bool,
+    /// The coordinator or the agent.
+    process: Option<Process>,
+    /// On a host, the process that runs the VMs, which outlives agents.
+    vm_process: Option<Process>,
+    coordinator: Option<Coordinator>,
+    faults: Faults,
+    /// Whether a full disk or a shutdown since the start of `process` explains its exit.
+    may_exit: bool,
+}
+
+impl Server {
+    pub(crate) fn new(machine: Machine, vm_process: Option<Process>) -> Self {
+        Self { machine, state: Mutex::new(ServerState { vm_process, ..ServerState::default() }) }
+    }
+}
+
+/// Why a node's process ended by itself.
+struct Exit {
+    cause: String,
+    is_expected: bool,
+}
+
+impl Cluster {
+    /// Returns a running replica's coordinator, once it has loaded its disk.
+    pub fn get_coordinator(&self, node: Node) -> Option<Coordinator> {
+        self.get_server(node).state.lock().coordinator.clone()
+    }
+
+    /// Returns `false` between [`Self::kill_node`] and [`Self::start_node`].
+    pub fn is_enabled(&self, node: Node) -> bool {
+        self.get_server(node).state.lock().is_enabled
+    }
+
+    /// Starts a replica or host agent unless it is running, and boots its machine if it is off.
+    pub fn start_node(&self, node: Node) {
+        let server = self.get_server(node);
+        let mut state = server.state.lock();
+        state.is_enabled = true;
+        if state.process.is_some() {
+            return;
+        }
+        if let Node::Host(number) = node
+            && !server.machine.is_powered()
+        {
+            let vm_process = state.vm_process.insert(server.machine.start_process());
+            self.get_vms(number).set_runtime(vm_process.runtime());
+        }
+        state.may_exit = state.faults.is_disk_full;
+        let process = state.process.insert(server.machine.start_process()).clone();
+        process.runtime().spawn_detached(self.clone().supervise_node(node, process.clone()));
+    }
+
+    /// Kills a replica or host agent until [`Self::start_node`]. A host's VMs keep running.
+    pub fn kill_node(&self, node: Node) {
+        let server = self.get_server(node);
+        server.state.lock().is_enabled = false;
+        kill_process(server);
+    }
+
+    /// Like [`Self::kill_node`], but also kills the VMs and damages unsynced writes.
+    pub fn cut_power(&self, node: Node) {
+        let node = self.resolve_node(node);
+        self.get_machine(node).lose_power();
+        self.kill_node(node);
+        if let Node::Host(number) = node {
+            self.get_vms(number).lose_power();
+        }
+    }
+
+    /// Pauses or resumes a replica or host agent, and separately a host's VMs.
+    pub fn set_paused(&self, node: Node, is_paused: bool, are_vms_paused: bool) {
+        let state = self.get_server(node).state.lock();
+        for (process, is_paused) in
+            [(&state.process, is_paused), (&state.vm_process, are_vms_paused)]
+        {
+            match process {
+                Some(process) if is_paused => process.pause(),
+                Some(process) => process.resume(),
+                None => {}
+            }
+        }
+    }
+
+    /// Replaces the faults of a host's VM driver. Only `is_disk_full` applies to a replica.
+    pub fn set_local_faults(&self, node: Node, faults: Faults) {
+        let server = self.get_server(node);
+        let mut state = server.state.lock();
+        state.faults = faults;
+        state.may_exit |= faults.is_disk_full;
+        server.machine.disk().set_full(faults.is_disk_full);
+        if let Node::Host(number) = node {
+            self.get_vms(number).set_faults(faults);
+        }
+    }
+
+    /// Shuts a replica down as SIGTERM does, and kills it after at most `timeout`.
+    pub async fn shut_down_replica(&self, node: Node, timeout: Duration) {
+        let shutdown = {
+            let state = &mut *self.get_server(node).state.lock();
+            (state.is_enabled, state.may_exit) = (false, true);
+            state.process.as_ref().zip(state.coordinator.clone()).map(|(process, coordinator)| {
+                let (sender, finished) = oneshot::channel::<()>();
+                process.runtime().spawn_detached(async move {
+                    coordinator.shut_down().await;
+                    drop(sender);
+                });
+                finished
+            })
+        };
+        if let Some(finished) = shutdown {
+            future::select(finished, self.world().sleep(timeout)).await;
+        }
+        self.kill_node(node);
+    }
+
+    async fn supervise_node(self, node: Node, process: Process) {
+        self.record_event(None, format_args!("starts"));
+        let Exit { cause, is_expected } = match node {
+            Node::Host(number) => self.run_agent(number, &process).await,
+            _ => {
+                let cause = self.run_coordinator(node, &process).await;
+                Exit { cause, is_expected: self.get_server(node).state.lock().may_exit }
+            }
+        };
+        self.record_event(None, format_args!("exits: {cause}"));
+        record_coverage("node_exited_after_error");
+        if !is_expected {
+            let message = format!("{node} exited although no fault explains it: {cause}");
+            self.report_violation(Invariant::Process, "unexpected_exit", None, message);
+        }
+        kill_process(self.get_server(node));
+        self.operator_runtime().spawn_detached(async move {
+            self.world().sleep(RESTART_DELAY).await;
+            if self.is_enabled(node) {
+                self.start_node(node);
+            }
+        });
+    }
+
+    /// Returns the error that ended the coordinator.
+    async fn run_coordinator(&self, node: Node, process: &Process) -> String {
+        let settings = self.config();
+        let peers = (1..).zip(self.list_replicas().map(Node::to_url)).collect();
+        let id = self.list_replicas().take_while(|&other| other != node).count() as u64 + 1;
+        let replica = ReplicaConfig::new(id, peers, create_token("node"));
+        let config = CoordinatorConfig {
+            replica: ReplicaConfig { tuning: settings.tuning.clone(), ..replica },
+            api_token: create_token("api"),
+            timeouts: settings.timeouts,
+            sweep_interval: settings.sweep_interval,
+            store_location: "simulated".to_owned(),
+        };
+        let machine = process.machine();
+        let (disk, store) = (Arc::new(machine.disk()), self.store().connect(machine));
+        let coordinator = match Coordinator::start(config, process.runtime(), disk, store).await {
+            Ok(coordinator) => coordinator,
+            Err(error) => return error.to_string(),
+        };
+        process.serve(&node.to_url(), coordinator.router());
+        self.get_server(node).state.lock().coordinator = Some(coordinator.clone());
+        coordinator.wait_for_failure().await.to_string()
+    }
+
+    async fn run_agent(&self, number: usize, process: &Process) -> Exit {
+        let (settings, url) = (self.config(), Node::Host(number).to_url());
+        let config = HostConfig {
+            id: self.get_host_id(number),
+            url: url.clone(),
+            coordinator_urls: self.list_replicas().map(Node::to_url).collect(),
+            node_token: create_token("node"),
+            capacity: settings.capacity,
+            eviction_grace_period: settings.eviction_grace_period,
+            snapshot: settings.engine.clone(),
+        };
+        let driver = self.get_vms(number).create_driver(process.runtime());
+        let store = self.store().connect(process.machine());
+        let agent = Agent::start(config, process.runtime(), driver, store);
+        process.serve(&url, agent.router());
+        let error = agent.wait_for_failure().await;
+        Exit { is_expected: matches!(error, AgentError::ListVms(_)), cause: error.to_string() }
+    }
+}
+
+fn kill_process(server: &Server) {
+    let (process, _coordinator) = {
+        let state = &mut *server.state.lock();
+        (mem::take(&mut state.process), mem::take(&mut state.coordinator))
+    };
+    if let Some(process) = process {
+        process.kill();
+    }
+}

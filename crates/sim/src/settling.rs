@@ -1,0 +1,178 @@
+//! The checks of P4 that follow the faults: every session settles, and nothing leaks.
+
+use std::time::Duration;
+
+use sandplane_lifecycle::{DeadReason, HostState, LeaseState, Session, SessionId, SessionState};
+
+use crate::monitor::{
+    Finding, MonitorState, SessionTruth, find_activated_vm, find_intent, parse_session_key, require,
+};
+use crate::{Cluster, ClusterConfig, Node};
+
+/// The part of the settling bound that covers elections, retries and reports.
+pub(crate) const BASE_SETTLING_TIME: Duration = Duration::from_secs(30);
+
+type CheckResult = Result<(), (Option<SessionId>, Finding)>;
+
+/// Returns the time after the end of all faults within which every session settles.
+///
+/// `pending_bytes` remain to be uploaded or restored. `has_lost_host` says that a host, or the disk
+/// through which it finds its VMs, never returns.
+pub fn compute_settling_bound(
+    config: &ClusterConfig,
+    pending_bytes: u64,
+    has_lost_host: bool,
+) -> Duration {
+    let profile = &config.store.profile;
+    let limits =
+        [profile.upload_bandwidth, profile.download_bandwidth, profile.connection_bandwidth];
+    let bandwidth = limits
+        .iter()
+        .flatten()
+        .map(|limit| limit.0)
+        .fold(config.machine.network_bandwidth, u64::min);
+    let transfer_time = (pending_bytes * config.store.byte_scale) as f64 / bandwidth as f64;
+    let lost_time = has_lost_host.then(|| config.timeouts.silence_before(LeaseState::Lost));
+    BASE_SETTLING_TIME + Duration::from_secs_f64(transfer_time) + lost_time.unwrap_or_default()
+}
+
+impl Cluster {
+    /// Waits until every enabled replica is ready, and every enabled host is registered and sends
+    /// heartbeats. Reports a violation at true time `deadline`.
+    pub async fn wait_until_ready(&self, deadline: Duration) {
+        self.require_by(deadline, || self.check_nodes_ready().map_err(|it| (None, it))).await;
+    }
+
+    /// Waits until the nodes are ready and all sessions are settled: active with a running VM, idle
+    /// or dead, and given up only if their VM is lost. Reports a violation `bound` after
+    /// `healed_at`.
+    pub async fn wait_until_settled(&self, healed_at: Duration, bound: Duration) {
+        self.require_by(healed_at + bound, || self.check_all_settled()).await;
+        self.record_event(None, format_args!("all sessions are settled"));
+        self.monitor().state.lock().settling_time = Some(self.world().now() - healed_at);
+    }
+
+    /// Waits until all sessions are settled and no VM or object remains that none needs. Reports a
+    /// violation at true time `deadline`.
+    pub async fn wait_until_collected(&self, deadline: Duration) {
+        let check = || {
+            self.check_all_settled()?;
+            self.check_vm_leaks()?;
+            self.check_object_leaks()
+        };
+        self.require_by(deadline, check).await;
+    }
+
+    async fn require_by(&self, deadline: Duration, check: impl FnMut() -> CheckResult) {
+        if let Err((session, finding)) = self.wait_until(deadline, check).await {
+            self.monitor().report_result(session.as_ref(), Err(finding));
+            // Yielding ends the event, and with it the run.
+            self.world().sleep(Duration::from_nanos(1)).await;
+        }
+    }
+
+    fn check_nodes_ready(&self) -> Result<(), Finding> {
+        let committed = self.monitor().get_committed_state();
+        for node in self.list_servers().filter(|&node| self.is_enabled(node)) {
+            let is_ready = match node {
+                Node::Host(number) => {
+                    committed.get_host(&self.get_host_id(number)).is_some_and(|it| {
+                        matches!(
+                            it.state(),
+                            HostState::Ready | HostState::Draining | HostState::Drained
+                        )
+                    })
+                }
+                _ => self.get_coordinator(node).is_some_and(|coordinator| coordinator.is_ready()),
+            };
+            require!(is_ready, P4, "node_not_ready", "{node} is not ready at the settling bound");
+        }
+        Ok(())
+    }
+
+    fn check_all_settled(&self) -> CheckResult {
+        self.check_nodes_ready().map_err(|finding| (None, finding))?;
+        let MonitorState { committed, sessions, .. } = &*self.monitor().state.lock();
+        committed.list_sessions(None, None, None).try_for_each(|record| {
+            self.check_settled(record, &sessions[record.id()])
+                .map_err(|finding| (Some(record.id().clone()), finding))
+        })
+    }
+
+    fn check_settled(&self, record: &Session, truth: &SessionTruth) -> Result<(), Finding> {
+        let (state, vm) = (record.state(), truth.get_activated_vm());
+        let is_settled = match state {
+            SessionState::Active => {
+                record.is_binding_confirmed() && vm.is_some_and(|vm| vm.can_run() && !vm.is_hidden)
+            }
+            SessionState::Idle | SessionState::Dead => true,
+            _ => false,
+        };
+        require!(
+            is_settled,
+            P4,
+            "not_settled",
+            "the session is {state} at the settling bound, and its VM {}",
+            if vm.is_some_and(|vm| vm.can_run()) { "can run" } else { "cannot run" }
+        );
+        let is_given_up =
+            record.is_rollback_required() || record.dead_reason() == Some(DeadReason::HostLost);
+        require!(
+            !is_given_up || vm.is_some_and(|vm| vm.is_lost()),
+            P4,
+            "needless_loss",
+            "the session is {state} without its VM at the settling bound, but the VM is intact"
+        );
+        Ok(())
+    }
+
+    fn check_vm_leaks(&self) -> CheckResult {
+        let MonitorState { committed, sessions, .. } = &*self.monitor().state.lock();
+        for number in (1..=self.config().host_count).filter(|&it| self.is_enabled(Node::Host(it))) {
+            let machine = self.get_vms(number);
+            let processes = machine.get_vms().into_iter().map(|vm| vm.key().clone());
+            for key in processes.chain(machine.get_vms_with_files()) {
+                let intent = find_intent(committed.get_record(&key.session), key.vm);
+                let is_hidden =
+                    sessions[&key.session].vms.get(&key.vm).is_some_and(|vm| vm.is_hidden);
+                let check = || {
+                    require!(
+                        is_hidden
+                            || intent.is_some_and(|it| it != sandplane_lifecycle::Intent::Retire),
+                        P4,
+                        "vm_leaked",
+                        "host-{number} still has VM {}, whose intent is {intent:?}",
+                        key.vm
+                    );
+                    Ok(())
+                };
+                check().map_err(|finding| (Some(key.session.clone()), finding))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_object_leaks(&self) -> CheckResult {
+        let MonitorState { committed, sessions, .. } = &*self.monitor().state.lock();
+        for key in self.store().list_keys() {
+            if let Some((id, writer)) = parse_session_key(&key) {
+                let (truth, record) = (&sessions[&id], committed.get_record(&id));
+                let activated_id = record.and_then(find_activated_vm);
+                // An unretired VM keeps its base snapshot and the packs that it has not recorded.
+                let roots = truth.saved.iter().chain(activated_id.and(truth.base.as_ref()));
+                let check = || {
+                    require!(
+                        activated_id == Some(writer)
+                            || roots.clone().any(|it| it.keys.contains(&key)),
+                        P4,
+                        "object_leaked",
+                        "{key} remains, but no saved snapshot or VM needs it"
+                    );
+                    Ok(())
+                };
+                check().map_err(|finding| (Some(id), finding))?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,177 @@
+//! Drawing a cluster and a load from a seed.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use sandplane_consensus::Tuning;
+use sandplane_lifecycle::{MAX_CLOCK_DRIFT_PPM, Timeouts, VmSize};
+use sandplane_runtime_sim::{NetworkConfig, StoreConfig};
+use sandplane_snapshot::EngineConfig;
+use sandplane_throttle::{ByteSize, Latency, StoreProfile};
+use sandplane_workload::RandomLoadConfig;
+
+use super::Plan;
+use super::faults::generate_faults;
+use crate::{ClusterConfig, Node};
+
+const FAULT_PHASE_DURATION: Duration = Duration::from_secs(45);
+/// Clock rate error in the runs that break the drift bound.
+const UNBOUNDED_DRIFT_PPM: i32 = 400_000;
+
+/// Draws from small sets and from ranges that span orders of magnitude.
+pub(super) trait Draw: RngExt {
+    fn draw_one<T: Copy>(&mut self, values: &[T]) -> T {
+        values[self.random_range(0..values.len())]
+    }
+
+    /// Draws a log-uniform number with integer arithmetic, which is the same on every platform.
+    fn draw_magnitude(&mut self, range: RangeInclusive<u64>) -> u64 {
+        let (min, max) = range.into_inner();
+        let low = min << self.random_range(0..=((max - 1) / min).max(1).ilog2());
+        self.random_range(low..=max.min(low * 2))
+    }
+
+    fn draw_millis(&mut self, range: RangeInclusive<u64>) -> Duration {
+        Duration::from_millis(self.draw_magnitude(range))
+    }
+}
+
+impl Draw for ChaCha8Rng {}
+
+impl Plan {
+    /// Draws the plan of `seed`.
+    pub fn generate(seed: u64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let host_count = rng.random_range(1..=4);
+        let dead_host_count =
+            if rng.random_bool(0.2) { rng.random_range(0..host_count) } else { 0 };
+        let mut cluster = generate_cluster(rng, host_count);
+        let load = generate_load(rng, seed, cluster.timeouts.idle_timeout);
+        // The surviving hosts have room for every session, and for one rollback.
+        let max_vms =
+            load.session_count.div_ceil(host_count - dead_host_count) + rng.draw_one(&[1, 2, 16]);
+        cluster.capacity.max_vms = max_vms as u32;
+        let dead_replica = rng.draw_one(&[Node::Leader, Node::Replica(1), Node::Replica(3)]);
+        Self {
+            seed,
+            load,
+            client_count: rng.random_range(1..=5),
+            client_timeout: rng.draw_millis(500..=16_000),
+            duration: FAULT_PHASE_DURATION,
+            dead_hosts: (1..=dead_host_count).collect(),
+            dead_replica: rng.random_bool(0.15).then_some(dead_replica),
+            faults: generate_faults(seed, &cluster, FAULT_PHASE_DURATION),
+            cluster,
+        }
+    }
+}
+
+fn generate_cluster(rng: &mut ChaCha8Rng, host_count: usize) -> ClusterConfig {
+    let mut config = ClusterConfig { host_count, ..ClusterConfig::default() };
+    let lease_duration = rng.draw_millis(1000..=24_000);
+    config.timeouts = Timeouts {
+        idle_timeout: rng.draw_millis(500..=16_000),
+        suspect_timeout: rng.draw_millis(1000..=10_000),
+        lease_duration,
+        host_lost_timeout: lease_duration + rng.draw_millis(250..=16_000),
+    };
+    config.tuning = generate_tuning(rng);
+    config.sweep_interval = rng.draw_millis(2000..=16_000);
+    config.eviction_grace_period = rng.draw_millis(1..=5000);
+    config.page_bytes = rng.draw_one(&[512, 4096]);
+    config.engine = generate_engine(rng, config.page_bytes);
+    config.guest_time_per_mib = rng.draw_one(&[1, 1000, 50_000]) * Duration::from_millis(1);
+    config.vm_latencies.control = Duration::from_micros(50)..=rng.draw_millis(1..=32);
+    config.vm_latencies.request = Duration::from_micros(100)..=rng.draw_millis(1..=128);
+    config.machine.disk.sync_latency = Duration::from_micros(rng.draw_magnitude(250..=16_000));
+    config.network = NetworkConfig {
+        max_latency: Duration::from_micros(rng.draw_magnitude(300..=16_000)),
+        max_late_delay: rng.draw_millis(1000..=30_000),
+        retransmit_probability: rng.draw_one(&[0.0, 0.3, 1.0]),
+        cancel_probability: rng.draw_one(&[0.0, 0.5, 1.0]),
+        ..NetworkConfig::default()
+    };
+    config.store = generate_store(rng);
+    config.max_task_delay = Duration::from_micros(rng.draw_one(&[0, 200, 2000]));
+    config.buggify_probability = rng.draw_one(&[0.0, 0.25, 0.75]);
+    let bound = MAX_CLOCK_DRIFT_PPM as i32;
+    let max_drift =
+        rng.draw_one(&[0, 0, 0, 100, 100, bound, bound, bound, bound, UNBOUNDED_DRIFT_PPM]);
+    let replicas = (1..=config.replica_count).map(Node::Replica);
+    for node in replicas.chain((1..=host_count).map(Node::Host)) {
+        let drift = rng.random_range(-max_drift..=max_drift);
+        config.clock_drifts_ppm.insert(node, rng.draw_one(&[-max_drift, drift, max_drift]));
+    }
+    config
+}
+
+fn generate_tuning(rng: &mut ChaCha8Rng) -> Tuning {
+    let defaults = Tuning::default();
+    let slowdown = rng.draw_one(&[1, 2]);
+    Tuning {
+        heartbeat_interval: defaults.heartbeat_interval * slowdown,
+        election_timeout: defaults.election_timeout * slowdown,
+        max_pending_operations: rng.draw_one(&[8, 64, defaults.max_pending_operations]),
+        snapshot_threshold: rng.draw_one(&[8, 40, defaults.snapshot_threshold]),
+        retained_entry_count: rng.draw_one(&[0, 4, 100]),
+        segment_bytes: rng.draw_one(&[512, 8192, defaults.segment_bytes]),
+        snapshot_chunk_bytes: rng.draw_one(&[500, defaults.snapshot_chunk_bytes]),
+        ..defaults
+    }
+}
+
+fn generate_engine(rng: &mut ChaCha8Rng, page_bytes: u32) -> EngineConfig {
+    if rng.random_bool(0.2) {
+        return EngineConfig::default();
+    }
+    let pack_bytes = rng.draw_one(&[4096, 8192, 32_768]);
+    EngineConfig {
+        frame_bytes: pack_bytes.min(page_bytes * rng.draw_one(&[1, 2, 8])),
+        pack_bytes,
+        upload_buffer_bytes: pack_bytes * rng.draw_one(&[2, 8, 1024]),
+        restore_buffer_bytes: pack_bytes * rng.draw_one(&[2, 8, 1024]),
+        max_requests: rng.draw_one(&[2, 8, 128]),
+        operation_concurrency: rng.draw_one(&[1, 4, 16]),
+        stall_timeout: rng.draw_millis(2000..=30_000),
+        ..EngineConfig::default()
+    }
+}
+
+/// Slow stores make transfers last for seconds, so that other events fall within them.
+fn generate_store(rng: &mut ChaCha8Rng) -> StoreConfig {
+    let p50 = rng.draw_millis(1..=70);
+    let latency = Latency::LogNormal { p50, p99: p50 * 3 };
+    let bandwidth = Some(ByteSize(rng.draw_one(&[16_000, 100_000, 100_000_000])));
+    let profile = StoreProfile {
+        upload_bandwidth: bandwidth,
+        download_bandwidth: bandwidth.map(|size| ByteSize(size.0 * 4)),
+        get_latency: latency,
+        put_latency: latency,
+        stall_probability: rng.draw_one(&[0.0, 0.01]),
+        stall_duration: Duration::from_secs(1),
+        ..StoreProfile::default()
+    };
+    StoreConfig {
+        profile,
+        list_page_size: rng.draw_one(&[2, 7, 1000]),
+        stall_timeout: rng.draw_millis(500..=10_000),
+        ..StoreConfig::default()
+    }
+}
+
+fn generate_load(rng: &mut ChaCha8Rng, seed: u64, idle_timeout: Duration) -> RandomLoadConfig {
+    let mut draw_size = || VmSize::ALIGNMENT_BYTES * rng.random_range(1..=8);
+    let size = VmSize { memory_bytes: draw_size(), disk_bytes: draw_size() };
+    RandomLoadConfig {
+        session_count: rng.random_range(1..=6),
+        popularity_skew: rng.draw_one(&[0.0, 1.0, 2.0]),
+        size,
+        max_transfer_bytes: rng.draw_one(&[100, 6000, 20_000]),
+        max_think_time: rng.draw_millis(125..=2000),
+        rollback_probability: rng.draw_one(&[0.0, 0.3, 1.0]),
+        drains_hosts: rng.random(),
+        ..RandomLoadConfig::new(seed, idle_timeout)
+    }
+}
