@@ -23,7 +23,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sandplane_client::{ClientError, Outcome};
 use tracing_subscriber::EnvFilter;
 
-use crate::commands::{coordinator, demo, dev, fleet, host, session, store, template};
+use crate::commands::{coordinator, demo, dev, fleet, host, session, sim, store, template};
 
 /// Exit code of a request that may have been applied. 1 is any other failure, and 2 a usage error.
 const EXIT_OUTCOME_UNKNOWN: u8 = 3;
@@ -65,6 +65,8 @@ enum Command {
     Fleet(fleet::FleetArguments),
     /// Build, upload and list base images
     Template(template::TemplateArguments),
+    /// Simulate a cluster under faults, deterministically, and check its promises
+    Sim(sim::SimArguments),
     /// Run one coordinator replica
     Coordinator(coordinator::CoordinatorArguments),
     /// Run one host agent
@@ -96,6 +98,7 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
         Command::Coordinator(arguments) => run(Box::pin(coordinator::run_coordinator(arguments))),
         Command::Host(arguments) => run(Box::pin(host::run_host(arguments))),
         Command::Store(arguments) => run(Box::pin(store::run_store(arguments))),
+        Command::Sim(arguments) => sim::run_sim(&arguments),
         Command::Vm { .. } => {
             sandplane_vm_process::run_vm_process()?;
             Ok(ExitCode::SUCCESS)

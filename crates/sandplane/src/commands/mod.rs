@@ -6,5 +6,6 @@ pub(crate) mod dev;
 pub(crate) mod fleet;
 pub(crate) mod host;
 pub(crate) mod session;
+pub(crate) mod sim;
 pub(crate) mod store;
 pub(crate) mod template;
