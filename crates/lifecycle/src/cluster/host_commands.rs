@@ -129,8 +129,9 @@ impl Transaction<'_> {
                 vm.contact = vm.contact.max(contact);
             }
             if contact != Contact::Leased {
-                // A later incarnation that finds such a VM reports it as unassigned.
-                session.retired.retain(|vm| is_current || !vm.placement.follows(id));
+                // Any other retirement stays until it is reported: the host may not have received
+                // it, and would follow the VM's previous assignment for ever.
+                session.retired.retain(|vm| !vm.is_reported_absent || !vm.placement.follows(id));
                 for vm in session.retired.iter_mut().filter(|vm| vm.placement.follows(id)) {
                     vm.may_answer = false;
                 }

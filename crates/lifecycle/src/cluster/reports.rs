@@ -68,9 +68,13 @@ impl Transaction<'_> {
                     session.retire(reporter, false);
                 }
             }
-            VmEvent::Destroyed { was_found } => session.retired.retain(|vm| {
-                let may_run_elsewhere = vm.may_answer && !was_found && vm.placement != reporter;
-                !vm.placement.is_same_vm(&reporter) || may_run_elsewhere
+            VmEvent::Destroyed { was_found } => session.retired.retain_mut(|vm| {
+                if !vm.placement.is_same_vm(&reporter) {
+                    return true;
+                }
+                vm.is_reported_absent = true;
+                // It may still run under the lease of an earlier incarnation.
+                vm.may_answer && !was_found && vm.placement != reporter
             }),
             event if is_current => self.apply_binding_event(session, &reporter, event, unix_millis),
             _ => record_coverage("stale_report_rejected"),

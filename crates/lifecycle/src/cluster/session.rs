@@ -138,6 +138,8 @@ pub(super) struct RetiredVm {
     pub(super) placement: Placement,
     /// Whether it was deleted under a lease that is still valid.
     pub(super) may_answer: bool,
+    /// Whether a later incarnation did not find it, so that the record ends with its lease.
+    pub(super) is_reported_absent: bool,
 }
 
 /// The replicated record of one session.
@@ -358,6 +360,6 @@ impl Session {
     }
 
     pub(super) fn retire(&mut self, placement: Placement, may_answer: bool) {
-        self.retired.push(RetiredVm { placement, may_answer });
+        self.retired.push(RetiredVm { placement, may_answer, is_reported_absent: false });
     }
 }

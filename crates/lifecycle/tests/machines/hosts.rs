@@ -148,6 +148,18 @@ fn absence_from_a_new_disk_does_not_confirm_a_delete() {
 }
 
 #[test]
+fn retirement_outlasts_the_earlier_lease_until_the_host_reports_it() {
+    let mut fixture = Fixture::with_saved_session();
+    let lease = fixture.get_lease_id("a");
+    fixture.register_host("a");
+    fixture.report("a", VmEvent::Exited);
+    fixture.commit(Command::DegradeLease { lease, term: TERM, state: LeaseState::Expired });
+    assert_eq!(fixture.get_assignment("a").intent, Intent::Retire);
+    fixture.report("a", VmEvent::Destroyed { was_found: true });
+    assert_eq!(fixture.get_host("a").vm_count(), 0);
+}
+
+#[test]
 fn drain_ends_although_the_user_returns() {
     let mut fixture = Fixture::with_active_session();
     fixture.commit(create_drain(0, true));
