@@ -165,17 +165,37 @@ impl Host {
     }
 
     pub(super) fn has_capacity_for(&self, size: VmSize) -> bool {
+        let (vm_count, used) = self.compute_usage();
         self.state() == HostState::Ready
-            && self.vm_count() < u64::from(self.capacity.max_vms)
-            && self.used.memory_bytes + size.memory_bytes <= self.capacity.memory_bytes
-            && self.used.disk_bytes + size.disk_bytes <= self.capacity.disk_bytes
+            && vm_count < u64::from(self.capacity.max_vms)
+            && used.memory_bytes + size.memory_bytes <= self.capacity.memory_bytes
+            && used.disk_bytes + size.disk_bytes <= self.capacity.disk_bytes
+    }
+
+    /// Returns the number and total size of the VMs that occupy the host.
+    ///
+    /// A VM that no later incarnation reported within `host_lost_timeout` keeps its assignment, in
+    /// case it is found. It takes no capacity, or a host that returns with an empty disk could stay
+    /// full for ever.
+    fn compute_usage(&self) -> (u64, VmSize) {
+        let (mut vm_count, mut used) = (self.vm_count(), self.used);
+        for (incarnation, _) in self.leases().filter(|(_, lease)| lease.state == LeaseState::Lost) {
+            let assignments = self.assignments.values().map(|(_, assignment)| assignment);
+            for lost in assignments.filter(|assignment| assignment.incarnation == incarnation) {
+                vm_count -= 1;
+                used.memory_bytes -= lost.size.memory_bytes;
+                used.disk_bytes -= lost.size.disk_bytes;
+            }
+        }
+        (vm_count, used)
     }
 
     /// Returns its key in the placement order, or `None` if it accepts no VM. Hosts with the
     /// smallest share of their VM slots in use come first.
     pub(super) fn placement_key(&self) -> Option<(u64, HostId)> {
-        self.has_capacity_for(VmSize { memory_bytes: 1, disk_bytes: 1 })
-            .then(|| ((self.vm_count() << 32) / u64::from(self.capacity.max_vms), self.id.clone()))
+        self.has_capacity_for(VmSize { memory_bytes: 1, disk_bytes: 1 }).then(|| {
+            ((self.compute_usage().0 << 32) / u64::from(self.capacity.max_vms), self.id.clone())
+        })
     }
 
     /// Inserts or replaces an assignment. Returns whether it changed.

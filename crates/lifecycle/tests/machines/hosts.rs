@@ -160,6 +160,21 @@ fn retirement_outlasts_the_earlier_lease_until_the_host_reports_it() {
 }
 
 #[test]
+fn vms_lost_with_a_disk_take_no_capacity_on_the_returned_host() {
+    let mut fixture = Fixture::with_saved_session();
+    for id in ["t", "u", "v"] {
+        fixture.commit(Command::CreateSession(create_request(id)));
+        let host = fixture.state.get_session(&parse_name(id)).unwrap().host().unwrap().clone();
+        fixture.report(host.as_str(), VmEvent::Restored);
+    }
+    let lease = fixture.get_lease_id("a");
+    fixture.register_host("a");
+    fixture.commit(Command::DegradeLease { lease, term: TERM, state: LeaseState::Lost });
+    fixture.commit(create_rollback(1));
+    assert_eq!(fixture.get_session().host(), Some(&parse_name("a")));
+}
+
+#[test]
 fn drain_ends_although_the_user_returns() {
     let mut fixture = Fixture::with_active_session();
     fixture.commit(create_drain(0, true));
