@@ -20,3 +20,6 @@ pub use pages::{CaptureNumber, read_page_runs};
 pub use platform::{AppliedWrite, Area, Lease, Platform, Storage};
 pub use request::{MAX_DIGEST_BYTES, MAX_DIGEST_RANGES};
 pub use serve::MAX_OPEN_REQUESTS;
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,199 @@
+//! States that the drivers' contract tests cannot reach: they need a manual clock, storage that
+//! fails even to overwrite, or exact control over polling.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::task::Poll;
+
+use bytes::Bytes;
+use futures::{FutureExt, future, stream};
+use http::StatusCode;
+use http_body_util::BodyExt;
+use sandplane_lifecycle::{Incarnation, Instant, LeasePeriod, SnapshotId, VmId, VmSize};
+use sandplane_runtime::{Body, Request, Response};
+use sandplane_vm::{Geometry, VmError};
+
+use crate::{Area, DriverInstance, Guest, Lease, MAX_OPEN_REQUESTS, Platform, Storage};
+
+const DEVICE_BYTES: u64 = 64 << 20;
+const INSTANCE: DriverInstance = DriverInstance(1);
+const SECOND: u64 = 1_000_000_000;
+
+#[derive(Clone, Default)]
+struct TestMachine {
+    now_nanos: Arc<AtomicU64>,
+    /// Number of further bytes that storage accepts.
+    writable_bytes: Arc<AtomicU64>,
+}
+
+struct TestStorage {
+    areas: [Vec<u8>; 4],
+    machine: TestMachine,
+}
+
+impl Storage for TestStorage {
+    fn read_at(&self, area: Area, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        buffer.copy_from_slice(&self.areas[area.index()][offset as usize..][..buffer.len()]);
+        Ok(())
+    }
+
+    fn write_at(&mut self, area: Area, offset: u64, data: &[u8]) -> io::Result<usize> {
+        let length = data.len().min(self.machine.writable_bytes.load(SeqCst) as usize);
+        if length == 0 {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.machine.writable_bytes.fetch_sub(length as u64, SeqCst);
+        self.areas[area.index()][offset as usize..][..length].copy_from_slice(&data[..length]);
+        Ok(length)
+    }
+
+    fn clear(&mut self, area: Area) -> io::Result<()> {
+        self.areas[area.index()].fill(0);
+        Ok(())
+    }
+}
+
+impl Platform for TestMachine {
+    type Storage = TestStorage;
+
+    fn now(&self) -> Instant {
+        Instant::from_nanos(self.now_nanos.load(SeqCst))
+    }
+
+    /// Returns `Pending` once.
+    async fn yield_after_io(&self, _byte_count: u64) {
+        let mut states = [Poll::Pending, Poll::Ready(())].into_iter();
+        future::poll_fn(|context| {
+            context.waker().wake_by_ref();
+            states.next().unwrap()
+        })
+        .await;
+    }
+}
+
+struct MinuteLease;
+
+impl Lease for MinuteLease {
+    fn get_deadline(&self, _period: LeasePeriod) -> Option<Instant> {
+        Some(Instant::from_nanos(60 * SECOND))
+    }
+}
+
+fn start_guest() -> Guest<TestMachine> {
+    let machine = TestMachine::default();
+    machine.writable_bytes.store(u64::MAX, SeqCst);
+    let areas = Area::ALL.map(|_| vec![0; DEVICE_BYTES as usize]);
+    let size = VmSize { memory_bytes: DEVICE_BYTES, disk_bytes: DEVICE_BYTES };
+    let geometry = Geometry { size, page_bytes: 16 };
+    let guest = Guest::new(machine.clone(), TestStorage { areas, machine }, geometry);
+    guest.lock_control(INSTANCE).unwrap().finish_restore(&[], None).unwrap();
+    run_guest(&guest);
+    guest
+}
+
+fn run_guest(guest: &Guest<TestMachine>) {
+    guest.lock_control(INSTANCE).unwrap().run(Arc::new(MinuteLease), LeasePeriod(1)).unwrap();
+}
+
+fn create_request(method: &str, uri: &str, body: impl Into<Body>) -> Request {
+    http::Request::builder().method(method).uri(uri).body(body.into()).unwrap()
+}
+
+fn serve(guest: &Guest<TestMachine>, method: &str, uri: &str, body: &'static str) -> Response {
+    futures::executor::block_on(guest.serve_request(create_request(method, uri, body))).unwrap()
+}
+
+fn count_dirty_pages(guest: &Guest<TestMachine>) -> Result<u64, VmError> {
+    let id = SnapshotId { vm: VmId(1), incarnation: Incarnation(1), sequence: 1 };
+    let (_, info) = guest.lock_control(INSTANCE)?.capture(id, None, false)?;
+    Ok(info.pages[0].len())
+}
+
+#[test]
+fn half_a_write_is_hidden_until_it_can_be_undone() {
+    let guest = start_guest();
+    serve(&guest, "PUT", "/memory?offset=0", "old data");
+    guest.platform().writable_bytes.store(3, SeqCst);
+    for (method, uri) in [("PUT", "/memory?offset=0"), ("GET", "/memory?offset=0&length=8")] {
+        assert_eq!(
+            serve(&guest, method, uri, "new data").status(),
+            StatusCode::SERVICE_UNAVAILABLE
+        );
+    }
+    assert!(matches!(count_dirty_pages(&guest), Err(VmError::Failed(_))));
+
+    guest.platform().writable_bytes.store(3, SeqCst);
+    let body = serve(&guest, "GET", "/memory?offset=0&length=8", "").into_body().collect();
+    assert_eq!(body.now_or_never().unwrap().unwrap().to_bytes(), "old data");
+    assert_eq!(guest.get_write_sequence(), 1);
+}
+
+#[test]
+fn queued_write_is_not_applied_after_a_freeze_and_a_thaw() {
+    let guest = start_guest();
+    let [mut applied, mut queued] = ["a", "b"]
+        .map(|body| guest.serve_request(create_request("PUT", "/disk?offset=0", body)).boxed());
+    assert!((&mut applied).now_or_never().is_none() && (&mut queued).now_or_never().is_none());
+    guest.lock_control(INSTANCE).unwrap().freeze();
+    run_guest(&guest);
+    assert_eq!(applied.now_or_never().unwrap().unwrap().status(), StatusCode::SERVICE_UNAVAILABLE);
+    assert_eq!(queued.now_or_never().unwrap().unwrap_err(), VmError::Frozen);
+    assert_eq!(guest.get_write_sequence(), 1);
+}
+
+#[test]
+fn open_requests_are_limited() {
+    let guest = start_guest();
+    let open_request = |_| {
+        let body = Body::from_stream(stream::pending::<io::Result<Bytes>>());
+        let mut request =
+            guest.serve_request(create_request("PUT", "/disk?offset=0", body)).boxed();
+        assert!((&mut request).now_or_never().is_none());
+        request
+    };
+    let mut requests: Vec<_> = (0..MAX_OPEN_REQUESTS).map(open_request).collect();
+    assert_eq!(serve(&guest, "GET", "/status", "").status(), StatusCode::TOO_MANY_REQUESTS);
+    requests.pop();
+    assert_eq!(serve(&guest, "GET", "/status", "").status(), StatusCode::OK);
+}
+
+#[test]
+fn unread_responses_delay_only_large_transfers() {
+    let guest = start_guest();
+    let uri = "/disk?offset=0&length=67108864";
+    let mut unread: Vec<_> = (0..4).map(|_| serve(&guest, "GET", uri, "")).collect();
+    let mut waiting = guest.serve_request(create_request("GET", uri, "")).boxed();
+    assert!((0..3).all(|_| (&mut waiting).now_or_never().is_none()));
+    assert_eq!(serve(&guest, "PUT", "/disk?offset=0", "small").status(), StatusCode::OK);
+    unread.pop();
+    assert_eq!(futures::executor::block_on(waiting).unwrap().status(), StatusCode::OK);
+}
+
+#[test]
+fn background_writes_follow_the_rate_and_wait_for_requests() {
+    let guest = start_guest();
+    let set_time = |seconds| guest.platform().now_nanos.store(seconds * SECOND, SeqCst);
+    let one_page_per_second =
+        r#"{"range":{"device":"memory","offset":0,"length":67108864},"bytes_per_minute":960}"#;
+    serve(&guest, "PUT", "/background-writes", one_page_per_second);
+    set_time(10);
+    assert_eq!(count_dirty_pages(&guest), Ok(10));
+
+    let digest = create_request("POST", "/digest", r#"{"nonce":"","ranges":[]}"#);
+    let mut executing = guest.serve_request(digest).boxed();
+    assert!((&mut executing).now_or_never().is_none());
+    set_time(15);
+    assert_eq!(count_dirty_pages(&guest), Ok(10));
+    drop(executing);
+    assert_eq!(count_dirty_pages(&guest), Ok(15));
+
+    guest.lock_control(INSTANCE).unwrap().freeze();
+    set_time(50);
+    run_guest(&guest);
+    set_time(51);
+    assert_eq!(count_dirty_pages(&guest), Ok(16));
+    set_time(60);
+    assert_eq!(count_dirty_pages(&guest), Ok(16));
+}
