@@ -83,9 +83,11 @@ impl Request {
         request.headers_mut().insert(header::AUTHORIZATION, token.to_header_value());
 
         let exchange = async {
-            let (head, body) = runtime.send(request).await?.into_parts();
+            let response = runtime.send(request).await;
+            let (head, body) = response.map_err(|error| add_url(error, base_url))?.into_parts();
             let body = read_body(body, MAX_RESPONSE_BYTES).await;
-            let body = body.map_err(|error| TransportError::Interrupted(error.message))?;
+            let body = body
+                .map_err(|error| add_url(TransportError::Interrupted(error.message), base_url))?;
             Ok(Response::from_parts(head, body))
         };
         let response =
@@ -98,6 +100,12 @@ impl Request {
             None => Ok(response),
         }
     }
+}
+
+fn add_url(mut error: TransportError, base_url: &str) -> TransportError {
+    let (TransportError::NotSent(cause) | TransportError::Interrupted(cause)) = &mut error;
+    *cause = format!("{base_url}: {cause}");
+    error
 }
 
 fn parse_api_error(response: &Response) -> Option<ApiError> {

@@ -91,12 +91,15 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
     let run = |future| run_async(&cli.log, future);
     match cli.command {
         Command::Demo(arguments) => run(Box::pin(demo::run_demo(arguments))),
-        Command::Dev(arguments) => run(Box::pin(dev::run_dev(arguments))),
+        Command::Dev(arguments) => run(Box::pin(dev::run_dev(arguments, cli.log.clone()))),
         Command::Session(arguments) => run(Box::pin(session::run_session_command(arguments))),
         Command::Fleet(arguments) => run(Box::pin(fleet::run_fleet_command(arguments))),
         Command::Template(arguments) => run(Box::pin(template::run_template_command(arguments))),
         Command::Coordinator(arguments) => run(Box::pin(coordinator::run_coordinator(arguments))),
-        Command::Host(arguments) => run(Box::pin(host::run_host(arguments))),
+        Command::Host(arguments) => {
+            host::limit_malloc_arenas();
+            run(Box::pin(host::run_host(arguments)))
+        }
         Command::Store(arguments) => run(Box::pin(store::run_store(arguments))),
         Command::Sim(arguments) => sim::run_sim(&arguments),
         Command::Vm { .. } => {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use bytesize::ByteSize;
 use sandplane_local_cluster::{ClusterOptions, LocalCluster};
+use sandplane_runtime_tokio::create_runtime;
 use sandplane_throttle::{Latency, StoreProfile};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -58,7 +59,7 @@ pub(crate) fn create_default_options(data_dir: &Path) -> anyhow::Result<ClusterO
     Ok(ClusterOptions { store_profile, ..ClusterOptions::new(program, data_dir) })
 }
 
-pub(crate) async fn run_dev(arguments: DevArguments) -> anyhow::Result<()> {
+pub(crate) async fn run_dev(arguments: DevArguments, log_filter: String) -> anyhow::Result<()> {
     let mut options = create_default_options(&arguments.data_dir)?;
     options.host_count = arguments.hosts;
     options.port = arguments.port;
@@ -67,6 +68,9 @@ pub(crate) async fn run_dev(arguments: DevArguments) -> anyhow::Result<()> {
     options
         .host_settings
         .extend(arguments.max_vms.map(|count| ("max_vms".to_owned(), count.into())));
+    for settings in [&mut options.coordinator_settings, &mut options.host_settings] {
+        settings.insert("log".to_owned(), log_filter.as_str().into());
+    }
 
     let mut signals = StopSignals::install()?;
     let mut child_exits = signal(SignalKind::child())?;
@@ -106,10 +110,23 @@ fn print_nodes(cluster: &LocalCluster, data_dir: &Path) {
     ));
 }
 
+/// Lets the final uploads run at full speed. After a failure they run at the throttled speed.
+async fn remove_throttle(cluster: &LocalCluster) {
+    if let Ok(admin) = cluster.get_description().create_store_admin(create_runtime()) {
+        admin.set_profile(&StoreProfile::default()).await.ok();
+    }
+}
+
 async fn save_sessions(cluster: &LocalCluster, signals: &mut StopSignals, timeout: Duration) {
     print_diagnostic("Saving the running sessions; a second signal skips this.");
     let mut unsaved = None;
-    let saving = tokio::time::timeout(timeout, cluster.save_sessions(&mut unsaved));
+    let saving = async {
+        tokio::select! {
+            result = cluster.save_sessions(&mut unsaved) => result,
+            never = async { remove_throttle(cluster).await; std::future::pending().await } => never,
+        }
+    };
+    let saving = tokio::time::timeout(timeout, saving);
     if let Some(Ok(Err(error))) = signals.run_until_signal(saving).await {
         print_diagnostic(format_args!("warning: cannot list the sessions: {error}"));
     }

@@ -55,10 +55,10 @@ struct BuildArguments {
     #[arg(long, value_name = "FILE")]
     disk_image: Option<PathBuf>,
     /// Memory size
-    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value_t = VmSize::DEFAULT.memory_bytes)]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = ByteSize(VmSize::DEFAULT.memory_bytes).to_string())]
     memory: u64,
     /// Disk size
-    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value_t = VmSize::DEFAULT.disk_bytes)]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = ByteSize(VmSize::DEFAULT.disk_bytes).to_string())]
     disk: u64,
     #[command(flatten, next_help_heading = "Object store (with --coordinators)")]
     s3: S3Arguments,

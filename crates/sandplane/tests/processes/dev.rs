@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
-use sandplane_client::Client;
+use sandplane_client::{Client, Device};
 use sandplane_lifecycle::{HostState, SessionState};
 use sandplane_local_cluster::{ClusterDescription, NodeDescription, find_vm_pids};
-use sandplane_runtime_tokio::create_runtime;
+use sandplane_runtime_tokio::{create_runtime, lock_directory};
 
 use crate::support::{Sandbox, create_command, run_command, send_request, wait_until};
 
@@ -151,9 +151,22 @@ async fn running_sessions_survive_a_restart_of_dev() {
     let mut sandboxes =
         [Sandbox::create(&dev.client, "idle").await, Sandbox::create(&dev.client, "running").await];
     sandboxes[0].evict().await;
+    let mut throttle = create_command("fleet throttle --upload-bandwidth 1 --cluster");
+    run_command(throttle.arg(directory.path().join("a b"))).expect_text();
     dev.send_signal(Signal::TERM);
     assert!(dev.wait_for_exit().await.contains("All sessions are saved"));
 
+    let mut dev = Dev::start(directory.path(), "").await;
+    sandboxes[1].set_client(&dev.client);
+    sandboxes[1].write(Device::Disk, 0, 5000).await;
+
+    // After SIGKILL nothing is saved, and the next start adopts the VM.
+    dev.send_signal(Signal::KILL);
+    dev.process.0.wait().unwrap();
+    for node in dev.description.list_nodes() {
+        wait_until("the node has exited", async || lock_directory(&node.data_dir).is_ok()).await;
+    }
+    fs::remove_file(directory.path().join("a b/cluster.json")).unwrap();
     let dev = Dev::start(directory.path(), "").await;
     for sandbox in &mut sandboxes {
         sandbox.set_client(&dev.client);

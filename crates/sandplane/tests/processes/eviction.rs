@@ -8,7 +8,9 @@ use sandplane_lifecycle::{DeadReason, HostState, SessionState, Timeouts};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::ResumeSession;
 
-use crate::support::{MIB, SECOND, Sandbox, TestCluster, assert_refused, wait_until};
+use crate::support::{
+    MIB, SECOND, Sandbox, TestCluster, assert_fenced, assert_refused, wait_until,
+};
 
 /// At this rate the upload of a [`Sandbox`] takes longer than any test may run.
 const SLOW_UPLOAD: Option<ByteSize> = Some(ByteSize::kb(20));
@@ -126,9 +128,7 @@ async fn every_action_with_an_old_epoch_is_rejected() {
         sandbox.resume(Some(&host)).await;
     }
     let id = &sandbox.id;
-    for ((epoch, guest), guest_code) in
-        old_bindings.into_iter().zip([ErrorCode::StaleEpoch, ErrorCode::NotServing])
-    {
+    for (epoch, guest) in old_bindings {
         assert_refused(client.evict_session(id, epoch).await, ErrorCode::StaleEpoch);
         assert_refused(client.checkpoint_session(id, epoch).await, ErrorCode::StaleEpoch);
         assert_refused(client.delete_session(id, Some(epoch)).await, ErrorCode::StaleEpoch);
@@ -136,8 +136,8 @@ async fn every_action_with_an_old_epoch_is_rejected() {
             let request = ResumeSession { allow_rollback, epoch: Some(epoch), host: None };
             assert_refused(client.resume_session(id, &request).await, ErrorCode::StaleEpoch);
         }
-        assert_refused(guest.write(Device::Disk, 0, "stale".into()).await, guest_code);
-        assert_refused(guest.read(Device::Disk, 0, 5).await, guest_code);
+        assert_fenced(guest.write(Device::Disk, 0, "stale".into()).await);
+        assert_fenced(guest.read(Device::Disk, 0, 5).await);
     }
     assert_eq!(sandbox.fetch_session().await, sandbox.session);
     sandbox.verify().await;
@@ -211,7 +211,7 @@ async fn obsolete_objects_are_collected_and_delete_removes_the_rest() {
 
     let (id, epoch) = (&sandbox.id, sandbox.session.epoch);
     client.delete_session(id, Some(epoch)).await.unwrap();
-    assert_refused(sandbox.open_bound_guest().get_status().await, ErrorCode::NotServing);
+    assert_fenced(sandbox.open_bound_guest().get_status().await);
     client.delete_session(id, Some(epoch)).await.unwrap();
     let dead = sandbox.fetch_session().await;
     assert_eq!((dead.state, dead.dead_reason), (SessionState::Dead, Some(DeadReason::Deleted)));

@@ -8,7 +8,9 @@ use sandplane_lifecycle::{DeadReason, HostState, SessionState};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::ResumeSession;
 
-use crate::support::{MIB, SECOND, Sandbox, TestCluster, assert_refused, wait_until};
+use crate::support::{
+    MIB, SECOND, Sandbox, TestCluster, assert_fenced, assert_refused, wait_until,
+};
 
 #[tokio::test]
 async fn restarted_agent_adopts_its_vms_and_finishes_their_uploads() {
@@ -138,8 +140,7 @@ async fn requested_rollback_restores_the_checkpoint_and_fences_the_old_vm() {
     assert_eq!(cluster.list_vm_pids(&origin).len(), 1);
 
     cluster.continue_node(origin.as_str()).unwrap();
-    let error = sandbox.open_bound_guest().get_status().await.unwrap_err();
-    assert_eq!(error.code().map(|code| code.status().as_u16()), Some(409), "{error}");
+    assert_fenced(sandbox.open_bound_guest().get_status().await);
     wait_until("the old VM is destroyed", async || cluster.list_vm_pids(&origin).is_empty()).await;
     saved.verify().await;
 }

@@ -40,3 +40,11 @@ pub(crate) async fn wait_until(description: &str, mut condition: impl AsyncFnMut
 pub(crate) fn assert_refused<T: Debug>(result: Result<T, ClientError>, expected: ErrorCode) {
     assert_eq!(result.as_ref().err().and_then(ClientError::code), Some(expected), "{result:?}");
 }
+
+/// Checks that a host refused an outdated token. It answers `stale_epoch` while it has a VM of the
+/// session, and `not_serving` once that VM is destroyed.
+#[track_caller]
+pub(crate) fn assert_fenced<T: Debug>(result: Result<T, ClientError>) {
+    let code = result.as_ref().err().and_then(ClientError::code);
+    assert!(matches!(code, Some(ErrorCode::StaleEpoch | ErrorCode::NotServing)), "{result:?}");
+}
