@@ -1,5 +1,6 @@
 //! Flags and value parsers that several commands share.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use clap::Args;
 use sandplane_client::{Client, ClientConfig, parse_base_url};
 use sandplane_lifecycle::Timeouts;
 use sandplane_local_cluster::{
-    BUCKET, ClusterDescription, REGION, STORE_ACCESS_KEY_ID, read_secret_file,
+    BUCKET, ClusterDescription, ClusterError, REGION, STORE_ACCESS_KEY_ID, read_secret_file,
 };
 use sandplane_protocol::Token;
 use sandplane_runtime_tokio::{S3Config, S3Credentials, create_runtime};
@@ -231,7 +232,12 @@ impl ConnectionArguments {
     }
 
     pub(crate) fn read_description(&self) -> anyhow::Result<ClusterDescription> {
-        ClusterDescription::read(&self.cluster)
-            .context("no cluster found; start `sandplane dev`, or set --cluster or --coordinators")
+        match ClusterDescription::read(&self.cluster) {
+            Err(ClusterError::Io(error)) if error.kind() == io::ErrorKind::NotFound => Err(error)
+                .context(
+                    "no cluster found; start `sandplane dev`, or set --cluster or --coordinators",
+                ),
+            result => Ok(result?),
+        }
     }
 }
