@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU16;
 use std::ops::Range;
 
-use sandplane_protocol::guest::{ByteRange, Device};
+use sandplane_protocol::guest::ByteRange;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -135,20 +135,9 @@ impl Image {
         image
     }
 
-    /// Generates the bytes of `range`.
-    pub fn read(&self, range: ByteRange) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        self.append(to_addresses(range), &mut bytes);
-        bytes
-    }
-
-    /// Returns the disjoint ranges that were written, in ascending order.
-    pub fn list_written_ranges(&self) -> impl Iterator<Item = ByteRange> {
-        self.segments.iter().map(|(&start, &(end, _))| ByteRange {
-            device: Device::ALL[(start >> DEVICE_SHIFT) as usize],
-            offset: start & ((1 << DEVICE_SHIFT) - 1),
-            length: end - start,
-        })
+    /// Appends the bytes of `range` to `output`.
+    pub fn read(&self, range: ByteRange, output: &mut Vec<u8>) {
+        self.append(to_addresses(range), output);
     }
 
     /// Returns what the guest's `POST digest` answers for these contents.
@@ -225,6 +214,7 @@ impl Image {
 mod tests {
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
+    use sandplane_vm::Device;
 
     use super::*;
 
@@ -248,7 +238,9 @@ mod tests {
 
             let expected =
                 &devices[read.device as usize][read.offset as usize..][..read.length as usize];
-            assert_eq!(image.read(read), expected);
+            let mut actual = Vec::new();
+            image.read(read, &mut actual);
+            assert_eq!(actual, expected);
             let expected_digest = hex::encode(Sha256::digest([b"nonce", expected].concat()));
             assert_eq!(image.compute_digest("nonce", &[read]), expected_digest);
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use sandplane_client::{Client, ClientError};
@@ -13,6 +13,8 @@ use sandplane_runtime::{Instant, Runtime};
 use crate::checker::{CheckReport, SessionChecker, Violation};
 use crate::history::{Event, HistoryWriter, Operation, Outcome, Step};
 
+type Listener = Box<dyn Fn(&Event) + Send + Sync>;
+
 /// A cheaply cloned handle to the history of one run.
 #[derive(Clone)]
 pub struct Recorder(Arc<RecorderState>);
@@ -22,6 +24,7 @@ struct RecorderState {
     start_time: Instant,
     /// Holds the first error once a write has failed.
     writer: Option<Mutex<io::Result<HistoryWriter>>>,
+    listener: OnceLock<Listener>,
     /// Each session has its own lock, so that hashing for one does not delay the others.
     sessions: Mutex<BTreeMap<SessionId, Arc<Mutex<SessionChecker>>>>,
     first_violation: Mutex<Option<Violation>>,
@@ -34,9 +37,17 @@ impl Recorder {
             start_time: runtime.now(),
             runtime,
             writer: writer.map(|writer| Mutex::new(Ok(writer))),
+            listener: OnceLock::new(),
             sessions: Mutex::default(),
             first_violation: Mutex::default(),
         }))
+    }
+
+    /// Calls `listener` with each later event. Only the first listener is kept.
+    #[must_use]
+    pub fn with_listener(self, listener: impl Fn(&Event) + Send + Sync + 'static) -> Self {
+        self.0.listener.get_or_init(|| Box::new(listener));
+        self
     }
 
     /// Returns the first violation so far, in constant time.
@@ -96,7 +107,10 @@ impl Recorder {
         self.0.runtime.now().as_nanos().saturating_sub(self.0.start_time.as_nanos())
     }
 
-    fn write_event(&self, create_event: impl FnOnce() -> Event) {
+    fn write_event(&self, create_event: impl Fn() -> Event) {
+        if let Some(listener) = self.0.listener.get() {
+            listener(&create_event());
+        }
         if let Some(writer) = &self.0.writer {
             let mut writer = writer.lock();
             if let Ok(Err(error)) = writer.as_mut().map(|it| it.write_event(&create_event())) {

@@ -76,6 +76,10 @@ impl SessionChecker {
                 if self.pending.iter().any(|pending| pending.id == id) {
                     return Err(InvalidStep::AlreadyInFlight(id));
                 }
+                // A delete during the cleanup must not excuse a failed audit.
+                if matches!(operation, Operation::Delete { .. }) {
+                    self.run_check(Self::check_audit);
+                }
                 self.request_count += 1;
                 self.lifecycle.invoke(&operation);
                 let (knowledge, position) = (self.lifecycle.knowledge, self.position);

@@ -372,6 +372,8 @@ fn audit_needs_a_full_comparison_or_a_dead_session() {
     let mut history = History::new();
     history.steps.push(Step::Audit(vec![RANGE]));
     assert_eq!(history.clone().digest(&[]).check().audited_session_count, 1);
+    let delete = Operation::Delete { epoch: None };
+    history.clone().exchange(delete, Outcome::Done).assert_violates(Rule::NotSettled);
     history.clone().get(create_dead_view(DeadReason::VmExited, None)).assert_valid();
     history.get(create_view(SessionState::Evicting, 1, None)).assert_violates(Rule::NotSettled);
 }

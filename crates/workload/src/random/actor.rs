@@ -19,6 +19,8 @@ use sandplane_vm::PAGE_BYTES;
 use super::{RandomLoad, SessionNotes};
 use crate::audit::list_all_ranges;
 use crate::content::{Entropy, Extent, Fill, mix};
+use crate::file::Number;
+use crate::generator::draw_zipf_rank;
 use crate::history::GuestRequest;
 use crate::recorded_session::{GuestRoute, RecordedSession};
 
@@ -113,11 +115,10 @@ impl<'a> Actor<'a> {
         let index = if self.rng.random_bool(ANY_SESSION_PROBABILITY) {
             self.rng.random_range(0..state.sessions.len())
         } else {
-            let skew = self.load.config.popularity_skew;
-            let ranks = rand_distr::Zipf::new(state.slots.len() as f64, skew)
-                .expect("session_count is positive and popularity_skew is not negative");
-            state.slots[(self.rng.sample(ranks) as usize).min(state.slots.len()) - 1]
+            let skew = Number(self.load.config.popularity_skew);
+            state.slots[draw_zipf_rank(state.slots.len() as u32, skew, &mut self.rng) as usize]
         };
+        drop(state);
         Target { index, session: self.load.open_session(index, self.runtime, self.client) }
     }
 
@@ -142,6 +143,7 @@ impl<'a> Actor<'a> {
             }
             Action::Create => {
                 let request = CreateSession {
+                    template: self.load.get_template(target.index).map(|(name, _)| name.clone()),
                     memory_bytes: Some(config.size.memory_bytes),
                     disk_bytes: Some(config.size.disk_bytes),
                     ..CreateSession::new(session.id.clone())

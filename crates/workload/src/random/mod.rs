@@ -9,10 +9,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use sandplane_client::{Client, ClientError};
-use sandplane_lifecycle::{HostId, SessionId, VmSize};
+use sandplane_lifecycle::{HostId, SessionId, TemplateName, VmSize};
 use sandplane_protocol::api::Session;
 use sandplane_runtime::{Backoff, Instant, Runtime};
 
+use crate::content::Extent;
 use crate::recorded_session::RecordedSession;
 use crate::recorder::Recorder;
 
@@ -29,6 +30,8 @@ pub struct RandomLoadConfig {
     pub popularity_skew: f64,
     /// Size of each sandbox.
     pub size: VmSize,
+    /// The template of every second session, and its contents. It must exist and have `size`.
+    pub template: Option<(TemplateName, Vec<Extent>)>,
     /// Maximum length of a read or write, at least 1.
     pub max_transfer_bytes: u64,
     /// A client waits for a uniformly random time up to this between its operations.
@@ -50,6 +53,7 @@ impl RandomLoadConfig {
             session_count: 4,
             popularity_skew: 1.0,
             size: VmSize { memory_bytes: 16 << 10, disk_bytes: 16 << 10 },
+            template: None,
             max_transfer_bytes: 6000,
             max_think_time: Duration::from_millis(500),
             idle_timeout,
@@ -62,6 +66,7 @@ impl RandomLoadConfig {
 /// What the clients share about one session.
 #[derive(Default)]
 struct SessionNotes {
+    is_declared: bool,
     is_created: bool,
     /// Recent responses with a binding, by ascending epoch. The older ones have stale tokens.
     bound_sessions: Vec<Session>,
@@ -144,7 +149,18 @@ impl RandomLoad {
     fn open_session(&self, index: usize, runtime: &Runtime, client: &Client) -> RecordedSession {
         let id = format!("{}-{index}", self.config.id_prefix);
         let id = id.parse().expect("id_prefix leaves room for the session's index");
-        RecordedSession::new(&self.recorder, runtime, client, id)
+        let session = RecordedSession::new(&self.recorder, runtime, client, id);
+        let mut state = self.state.lock();
+        if let Some((_, extents)) = self.get_template(index)
+            && !std::mem::replace(&mut state.sessions[index].is_declared, true)
+        {
+            session.declare_contents(extents.clone());
+        }
+        session
+    }
+
+    fn get_template(&self, index: usize) -> Option<&(TemplateName, Vec<Extent>)> {
+        self.config.template.as_ref().filter(|_| index.is_multiple_of(2))
     }
 
     async fn undrain_hosts(&self, client: &Client) -> Result<(), ClientError> {

@@ -1,0 +1,182 @@
+//! The open-loop load. It starts each work period of the schedule at its time, whether or not
+//! earlier requests have been answered, and keeps state only for the sessions that it has used.
+
+mod layout;
+mod period;
+mod population;
+mod schedule;
+mod session;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+pub use layout::DataScale;
+use parking_lot::Mutex;
+pub(crate) use population::draw_zipf_rank;
+pub use population::{InitialSession, Population, TemplateImage};
+use sandplane_lifecycle::{HostId, HostState};
+use sandplane_runtime::Instant;
+
+use self::schedule::{Schedule, build_schedule};
+use self::session::{SessionDriver, SessionState};
+use crate::environment::Environment;
+use crate::file::InvalidWorkload;
+use crate::recorded_session::RecordedSession;
+use crate::run::{Measurements, RunContext, RunError};
+
+/// A period's task starts this long before the period, to read the session's state.
+const LEAD_TIME: Duration = Duration::from_millis(100);
+const HOST_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Generator {
+    population: Population,
+    schedule: Schedule,
+    context: RunContext,
+    measurements: Arc<Mutex<Measurements>>,
+    /// By session index. The lock of each orders the session's periods.
+    sessions: Mutex<BTreeMap<u32, Arc<tokio::sync::Mutex<SessionState>>>>,
+    is_preloaded: AtomicBool,
+    /// The ready hosts with free capacity, to which a resume can be pinned.
+    available_hosts: Mutex<Vec<HostId>>,
+}
+
+impl Generator {
+    pub(crate) fn new(
+        population: Population,
+        context: RunContext,
+        measurements: Arc<Mutex<Measurements>>,
+    ) -> Result<Arc<Self>, InvalidWorkload> {
+        Ok(Arc::new(Self {
+            schedule: build_schedule(&population)?,
+            population,
+            context,
+            measurements,
+            sessions: Mutex::default(),
+            is_preloaded: AtomicBool::new(false),
+            available_hosts: Mutex::default(),
+        }))
+    }
+
+    pub(crate) fn get_member_count(&self, timeline_index: usize) -> u32 {
+        self.schedule.member_counts[timeline_index]
+    }
+
+    pub(crate) fn list_used_sessions(&self) -> Vec<RecordedSession> {
+        self.sessions.lock().keys().map(|&index| self.open_session(index)).collect()
+    }
+
+    /// Adds the templates, and brings every session into its initial state.
+    pub(crate) async fn set_up(
+        self: &Arc<Self>,
+        environment: &dyn Environment,
+    ) -> Result<(), RunError> {
+        for template in self.population.list_templates() {
+            environment.add_template(&template).await.map_err(RunError::Setup)?;
+        }
+        if environment.preload_sessions(&self.population).await.map_err(RunError::Setup)? {
+            self.is_preloaded.store(true, Ordering::Relaxed);
+            return Ok(());
+        }
+        // The active sessions come last, so that they are least likely to reach `idle_timeout`.
+        let mut indexes: Vec<u32> = (0..self.population.session_count()).collect();
+        indexes.sort_by_key(|&index| self.population.is_initially_active(index));
+        let set_up_session = |index| {
+            let generator = self.clone();
+            self.context.runtime.spawn(async move {
+                let result = generator.lock_session(index).await.set_up().await;
+                let id = generator.population.get_session_id(index);
+                result.map_err(|error| RunError::SessionSetup(id, error))
+            })
+        };
+        let tasks = stream::iter(indexes).map(set_up_session);
+        tasks.buffer_unordered(self.get_concurrency()).try_collect().await
+    }
+
+    /// Runs the schedule from `start`, and returns once every period has ended.
+    pub(crate) async fn run(self: &Arc<Self>, start: Instant) {
+        let runtime = &self.context.runtime;
+        let classes = &self.population.workload.classes;
+        let pins_resumes = classes.iter().any(|class| class.activity.cold_share.0 > 0.0);
+        let _host_refresh = pins_resumes.then(|| runtime.spawn(self.clone().refresh_hosts()));
+        let mut tasks = stream::FuturesUnordered::new();
+        for period in &self.schedule.periods {
+            let spawn_time = start + period.start.saturating_sub(LEAD_TIME);
+            let mut completions = (&mut tasks).take_until(runtime.sleep_until(spawn_time));
+            while completions.next().await.is_some() {}
+            runtime.sleep_until(spawn_time).await;
+            let (generator, period) = (self.clone(), period.clone());
+            tasks.push(runtime.spawn(async move {
+                generator.lock_session(period.session).await.run_period(&period, start).await;
+            }));
+        }
+        while tasks.next().await.is_some() {}
+        runtime.sleep_until(start + self.population.workload.duration.0).await;
+    }
+
+    /// Compares an evenly spaced sample of the used sessions in full.
+    pub(crate) async fn audit(self: &Arc<Self>) {
+        let limits = self.population.workload.client;
+        let used: Vec<u32> = self.sessions.lock().keys().copied().collect();
+        let count = (used.len() as f64 * limits.audit_share.0).ceil() as usize;
+        let audit_session = |number| {
+            let index = used[number * used.len() / count];
+            let session = self.open_session(index);
+            let size = self.population.get_compared_size(index);
+            self.context.runtime.spawn(async move {
+                let was_idle = session.get().await.is_ok_and(|it| it.binding.is_none());
+                session.audit(size, limits.settle_timeout.0).await;
+                // The hosts may have no room for the whole sample.
+                if was_idle && let Ok(resumed) = session.get().await {
+                    session.evict(resumed.epoch).await.ok();
+                }
+            })
+        };
+        let tasks = stream::iter(0..count).map(audit_session);
+        tasks.buffer_unordered(self.get_concurrency()).collect().await
+    }
+
+    fn get_concurrency(&self) -> usize {
+        self.population.workload.client.setup_concurrency.get() as usize
+    }
+
+    fn open_session(&self, index: u32) -> RecordedSession {
+        let RunContext { runtime, client, recorder, .. } = &self.context;
+        RecordedSession::new(recorder, runtime, client, self.population.get_session_id(index))
+    }
+
+    /// Waits until the session's earlier periods have ended. Creates its state on the first use.
+    async fn lock_session(&self, index: u32) -> SessionDriver<'_> {
+        let session = self.open_session(index);
+        let create_state = || {
+            let initial = self.population.describe_session(index);
+            session.declare_contents(match self.is_preloaded.load(Ordering::Relaxed) {
+                true => initial.list_all_extents(),
+                false => initial.template.iter().flat_map(|it| it.extents.clone()).collect(),
+            });
+            let working_set = self.population.get_initial_working_set(index);
+            Arc::new(tokio::sync::Mutex::new(SessionState::new(&initial, working_set)))
+        };
+        let state = self.sessions.lock().entry(index).or_insert_with(create_state).clone();
+        SessionDriver { generator: self, index, session, state: state.lock_owned().await }
+    }
+
+    async fn refresh_hosts(self: Arc<Self>) -> Infallible {
+        let max_vms = self.population.workload.host.max_vms.get().into();
+        loop {
+            if let Ok(mut hosts) = self.context.client.list_hosts().await {
+                hosts.retain(|host| host.state == HostState::Ready && host.vm_count < max_vms);
+                // The emptier half is unlikely to fill up before the next refresh.
+                hosts.sort_by_key(|host| host.vm_count);
+                hosts.truncate(hosts.len().div_ceil(2).max(2));
+                *self.available_hosts.lock() = hosts.into_iter().map(|host| host.id).collect();
+            }
+            self.context.runtime.sleep(HOST_REFRESH_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,295 @@
+//! One work period: the first answer, later requests, and a checkpoint or eviction at its end.
+
+use std::time::Duration;
+
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, RngExt};
+use sandplane_client::{Cause, ClientError};
+use sandplane_lifecycle::{Epoch, HostId, SessionState};
+use sandplane_protocol::api::Session;
+use sandplane_protocol::guest::ByteRange;
+use sandplane_runtime::Instant;
+
+use super::layout::round_randomly;
+use super::population::Stream;
+use super::schedule::Period;
+use super::session::{Attempt, SessionDriver};
+use super::{Generator, LEAD_TIME};
+use crate::content::Extent;
+use crate::history::GuestRequest;
+use crate::recorded_session::RecordedSession;
+use crate::report::{LatencyKind, Sample};
+
+const FIRST_MINUTE: Duration = Duration::from_secs(60);
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Removes the items that are due when `elapsed` of `total` has passed, at an even rate.
+fn take_due<T>(items: &mut Vec<T>, count: usize, elapsed: Duration, total: Duration) -> Vec<T> {
+    let share = if elapsed < total { elapsed.div_duration_f64(total) } else { 1.0 };
+    items.split_off((count - (count as f64 * share) as usize).min(items.len()))
+}
+
+impl SessionDriver<'_> {
+    /// Runs `period` of the measurement that began at `origin`.
+    pub(super) async fn run_period(mut self, period: &Period, origin: Instant) {
+        let generator = self.generator;
+        if period.has_requests {
+            self.send_requests(period, origin).await;
+        } else if let Ok(session) = self.session.get().await {
+            self.bind(&session);
+        }
+        if period.end > generator.population.workload.duration.0 {
+            return;
+        }
+        generator.context.runtime.sleep_until(origin + period.end).await;
+        let ending =
+            Ending { generator, session: &self.session, period, origin, epoch: self.state.epoch };
+        if period.ends_with_checkpoint {
+            let result = ending.session.checkpoint(ending.epoch).await;
+            ending.add_sample(LatencyKind::Checkpoint, period.end, result.map(drop));
+        }
+        let mut result = Ok(());
+        if period.ends_with_eviction {
+            self.state.route = None;
+            result = ending.session.evict(ending.epoch).await.map(drop);
+        }
+        // The next period may return during the upload.
+        drop(self.state);
+        if period.has_requests && (period.ends_with_eviction || period.wave.is_some()) {
+            Box::pin(ending.measure_eviction(result)).await;
+        }
+    }
+
+    /// Every random value is drawn whether or not a request succeeds.
+    async fn send_requests(&mut self, period: &Period, origin: Instant) {
+        let population = &self.generator.population;
+        let runtime = &self.generator.context.runtime;
+        let class = population.get_class(self.index);
+        let mut rng = population.create_rng(self.index, Stream::Requests, period.number.into());
+        let mut reads = Vec::new();
+        if period.is_return {
+            self.change_working_set(&mut rng);
+            let factor = class.working_set.first_minute_factor.0 - 1.0;
+            let page_count =
+                round_randomly(self.count_working_set_pages() as f64 * factor, &mut rng);
+            reads = population.draw_reads(self.index, self.state.layouts, page_count, &mut rng);
+            reads.shuffle(&mut rng);
+        }
+        Box::pin(self.measure_first_answer(period, origin, &mut rng)).await;
+        let mut writes = population.draw_writes(self.index, self.state.layouts, &mut rng);
+        if class.working_set.change_share.0 > 0.0 {
+            let sample = writes.iter().take(self.state.working_set.len());
+            self.state.recent_runs = sample.map(|extent| extent.range).collect();
+        }
+
+        let (write_count, read_count) = (writes.len(), reads.len());
+        let work_duration = period.end - period.start;
+        let mut read_time = Some(Duration::ZERO);
+        let mut time = period.start;
+        loop {
+            let interval = class.activity.request_interval.draw_duration(&mut rng);
+            time = period.end.min(time + interval.max(MIN_REQUEST_INTERVAL));
+            if time > population.workload.duration.0 {
+                return;
+            }
+            let elapsed = time - period.start;
+            let due_writes = take_due(&mut writes, write_count, elapsed, work_duration);
+            let due_reads =
+                take_due(&mut reads, read_count, elapsed, work_duration.min(FIRST_MINUTE));
+            let nonce = rng.random();
+            runtime.sleep_until(origin + time).await;
+
+            let mut attempt = self.start_attempt(origin + time);
+            let result = self.send_request(nonce, &due_reads, &due_writes, &mut attempt).await;
+            let latency = result.is_ok().then(|| attempt.get_latency(runtime.now()));
+            let mut measurements = self.generator.measurements.lock();
+            measurements.add_sample(LatencyKind::Request, Sample::new(time, latency));
+            if !due_reads.is_empty() {
+                read_time = read_time.zip(result.ok()).map(|(total, duration)| total + duration);
+                if reads.is_empty() {
+                    let sample = Sample::new(period.start, read_time);
+                    measurements.add_sample(LatencyKind::FirstMinuteReads, sample);
+                }
+            }
+            if time == period.end {
+                return;
+            }
+        }
+    }
+
+    fn start_attempt(&self, start: Instant) -> Attempt {
+        Attempt::new(start, self.generator.population.workload.client.request_timeout.0)
+    }
+
+    /// Returns the duration of the reads.
+    async fn send_request(
+        &mut self,
+        nonce: u64,
+        reads: &[ByteRange],
+        writes: &[Extent],
+        attempt: &mut Attempt,
+    ) -> Result<Duration, ClientError> {
+        let runtime = &self.generator.context.runtime;
+        let start = runtime.now();
+        self.read(nonce, reads, attempt).await?;
+        let read_duration = (runtime.now() - start).saturating_sub(attempt.verification_time);
+        if !self.state.has_background_writes
+            && let Some(setting) = self.generator.population.get_background_writes(self.index)
+        {
+            self.send(GuestRequest::BackgroundWrites(setting), attempt).await?;
+            self.state.has_background_writes = true;
+        }
+        for extent in writes {
+            self.write(*extent, attempt).await?;
+        }
+        if reads.is_empty() && writes.is_empty() {
+            self.send(GuestRequest::Status, attempt).await?;
+        }
+        Ok(read_duration)
+    }
+
+    fn count_working_set_pages(&self) -> u64 {
+        let byte_count: u64 = self.state.working_set.iter().map(|run| run.length).sum();
+        byte_count / u64::from(self.generator.population.scale.page_bytes)
+    }
+
+    fn change_working_set(&mut self, rng: &mut impl Rng) {
+        let population = &self.generator.population;
+        let parameters = &population.get_class(self.index).working_set;
+        if parameters.change_share.0 == 0.0 {
+            return;
+        }
+        let page_count = self.count_working_set_pages();
+        let other_runs = population.draw_reads(self.index, self.state.layouts, page_count, rng);
+        let state = &mut *self.state;
+        for run in &mut state.working_set {
+            if parameters.change_share.draw(rng) {
+                let recent = parameters.recent_share.draw(rng).then(|| state.recent_runs.pop());
+                *run = recent.flatten().or(other_runs.choose(rng).copied()).unwrap_or(*run);
+            }
+        }
+    }
+
+    async fn measure_first_answer(
+        &mut self,
+        period: &Period,
+        origin: Instant,
+        rng: &mut (impl Rng + Send),
+    ) {
+        let runtime = &self.generator.context.runtime;
+        let previous_host = self.state.host.clone();
+        let mut before = None;
+        if period.is_return || self.state.route.is_none() {
+            self.state.route = None;
+            before = runtime.timeout(LEAD_TIME, self.session.get()).await.ok().and_then(Result::ok);
+            before.iter().for_each(|session| self.bind(session));
+        }
+        let was_running = self.state.route.is_some();
+        let mut attempt = self.start_attempt(origin + period.start);
+        let activity = &self.generator.population.get_class(self.index).activity;
+        attempt.host_choice = activity.cold_share.draw(rng).then_some(rng.random::<u32>() as usize);
+        runtime.sleep_until(origin + period.start).await;
+
+        let result = self.read_working_set(rng, &mut attempt).await;
+        let latency = result.is_ok().then(|| attempt.get_latency(runtime.now()));
+        let kind = match (before, attempt.resumed.as_deref()) {
+            (_, None) if was_running => LatencyKind::RunningVm,
+            (Some(before), resumed) => self.classify_resume(&before, resumed, previous_host),
+            (None, _) => LatencyKind::OtherResume,
+        };
+        self.state.was_resumed |=
+            attempt.resumed.is_some() && kind != LatencyKind::ReturnDuringUpload;
+        self.generator.measurements.lock().add_sample(kind, Sample::new(period.start, latency));
+    }
+
+    /// `resumed` is `None` if the resume failed.
+    fn classify_resume(
+        &self,
+        before: &Session,
+        resumed: Option<&Session>,
+        previous_host: Option<HostId>,
+    ) -> LatencyKind {
+        let is_same_vm = |after: &Session| {
+            after.host == before.host && after.saved_snapshot == before.saved_snapshot
+        };
+        match before.state {
+            SessionState::Evicting if resumed.is_none_or(is_same_vm) => {
+                LatencyKind::ReturnDuringUpload
+            }
+            SessionState::Idle if before.rollback_required => LatencyKind::OtherResume,
+            SessionState::Idle if !self.state.was_resumed => LatencyKind::FirstResume,
+            SessionState::Idle if resumed.is_some_and(|after| after.host == previous_host) => {
+                LatencyKind::SameHostResume
+            }
+            SessionState::Idle => LatencyKind::ColdResume,
+            _ => LatencyKind::OtherResume,
+        }
+    }
+}
+
+/// The checkpoint or eviction at the end of a period.
+struct Ending<'a> {
+    generator: &'a Generator,
+    session: &'a RecordedSession,
+    period: &'a Period,
+    origin: Instant,
+    epoch: Epoch,
+}
+
+impl Ending<'_> {
+    fn add_sample(&self, kind: LatencyKind, start: Duration, result: Result<(), ClientError>) {
+        let mut measurements = self.generator.measurements.lock();
+        let result = result.inspect_err(|error| measurements.add_error(error));
+        let latency = result.ok().map(|()| self.session.runtime.now() - (self.origin + start));
+        measurements.add_sample(kind, Sample::new(start, latency));
+    }
+
+    /// Waits until the session is idle. An eviction that a return cancels has no sample.
+    async fn measure_eviction(&self, request_result: Result<(), ClientError>) {
+        let Generator { population, context, measurements, .. } = self.generator;
+        let workload = &population.workload;
+        let (kind, start) = match self.period.ends_with_eviction {
+            true => (LatencyKind::EvictToIdle, self.period.end),
+            false => {
+                (LatencyKind::TimeoutToIdle, self.period.end + workload.cluster.idle_timeout.0)
+            }
+        };
+        let is_cancelled = || {
+            self.period.next_start.is_some_and(|next| context.runtime.now() >= self.origin + next)
+        };
+        let has_ended = |session: &Session| {
+            matches!(session.state, SessionState::Idle | SessionState::Dead) || is_cancelled()
+        };
+        let wait_until_idle = async {
+            request_result?;
+            context.runtime.sleep_until(self.origin + start).await;
+            let timeout = workload.client.settle_timeout.0;
+            let polling = context.client.wait_for_session(&self.session.id, has_ended);
+            let timed_out = |_| Err(Cause::Timeout(timeout).into());
+            context.runtime.timeout(timeout, polling).await.unwrap_or_else(timed_out)
+        };
+        let result: Result<Session, ClientError> = wait_until_idle.await;
+        let is_saved = |it: &Session| it.state == SessionState::Idle && !it.rollback_required;
+        let now = context.runtime.now() - self.origin;
+        let end = match result {
+            Ok(session) if is_saved(&session) => {
+                self.add_sample(kind, start, Ok(()));
+                // Tells the checker that every write is saved.
+                self.session.get().await.ok();
+                Some(now)
+            }
+            Ok(_) if is_cancelled() => Some(now),
+            Ok(_) => {
+                measurements.lock().add_sample(kind, Sample::new(start, None));
+                None
+            }
+            Err(error) => {
+                self.add_sample(kind, start, Err(error));
+                None
+            }
+        };
+        if let Some(index) = self.period.wave {
+            measurements.lock().end_wave_eviction(index as usize, end);
+        }
+    }
+}

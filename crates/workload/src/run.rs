@@ -1,0 +1,313 @@
+//! Runs a workload: setup, the measured load beside the timeline, and the audit.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join, join_all, try_join_all};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use sandplane_client::{Cause, Client, ClientError, Outcome};
+use sandplane_lifecycle::{HostId, HostState, SessionId, VmSize};
+use sandplane_runtime::{Instant, Runtime};
+
+use crate::environment::{Environment, EnvironmentError};
+use crate::file::{Action, Drain, InvalidWorkload, RandomOperations, TimelineEntry, Workload};
+use crate::generator::{DataScale, Generator, Population};
+use crate::random::{RandomLoad, RandomLoadConfig};
+use crate::recorded_session::RecordedSession;
+use crate::recorder::Recorder;
+use crate::report::{LatencyKind, Report, Sample, Samples, TimelineReport, summarize_samples};
+
+const REPORT_VERSION: u32 = 1;
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A run could not produce a report.
+#[derive(Debug, thiserror::Error)]
+pub enum RunError {
+    /// See [`InvalidWorkload`].
+    #[error(transparent)]
+    Invalid(#[from] InvalidWorkload),
+    /// The environment cannot perform a timeline entry, or failed to.
+    #[error("`timeline[{0}]`: {1}")]
+    Timeline(usize, EnvironmentError),
+    /// The environment failed to add the templates or sessions.
+    #[error("setup failed: {0}")]
+    Setup(EnvironmentError),
+    /// A session could not be brought into its initial state.
+    #[error("cannot set up session {0}: {1}")]
+    SessionSetup(SessionId, ClientError),
+    /// The history file is incomplete.
+    #[error("cannot write the history: {0}")]
+    History(io::Error),
+}
+
+/// Everything that a run needs besides the workload and the environment.
+#[derive(Clone)]
+pub struct RunContext {
+    /// The load's process.
+    pub runtime: Runtime,
+    /// Its `transfer_timeout` should be at least the workload's `settle_timeout`.
+    pub client: Client,
+    /// A new recorder.
+    pub recorder: Recorder,
+    /// [`DataScale::FULL`], except in simulations of a whole fleet.
+    pub scale: DataScale,
+    /// Start of every session id; unique within the cluster.
+    pub id_prefix: SessionId,
+    /// Whether to delete the sessions after the audit.
+    pub deletes_sessions: bool,
+}
+
+/// What the load measures while it runs.
+#[derive(Default)]
+pub(crate) struct Measurements {
+    samples: Samples,
+    errors: BTreeMap<String, u64>,
+    pub(crate) written_bytes: u64,
+    /// By timeline index: when the wave's last eviction ended, or `None` if one did not.
+    wave_ends: BTreeMap<usize, Option<Duration>>,
+}
+
+impl Measurements {
+    pub(crate) fn add_sample(&mut self, kind: LatencyKind, sample: Sample) {
+        self.samples.entry(kind).or_default().push(sample);
+    }
+
+    pub(crate) fn add_error(&mut self, error: &ClientError) {
+        let cause = match &error.cause {
+            Cause::Api(error) => serde_json::json!(error.code).as_str().map(str::to_owned),
+            Cause::Transport(_) => Some("connection_failed".to_owned()),
+            Cause::Timeout(_) => Some("timeout".to_owned()),
+            Cause::InvalidResponse(_) => Some("invalid_response".to_owned()),
+        };
+        *self.errors.entry(cause.unwrap_or_default()).or_default() += 1;
+    }
+
+    pub(crate) fn end_wave_eviction(&mut self, index: usize, time: Option<Duration>) {
+        let end = self.wave_ends.entry(index).or_insert(time);
+        *end = end.zip(time).map(|(end, time)| end.max(time));
+    }
+}
+
+enum Load {
+    OpenLoop(Arc<Generator>),
+    Random(RandomLoad, RandomOperations),
+}
+
+struct Run<'a> {
+    workload: &'a Workload,
+    context: &'a RunContext,
+    environment: &'a dyn Environment,
+    load: Load,
+}
+
+/// Runs `workload` against the cluster of `context.client`. Violations are part of the report.
+pub async fn run_workload(
+    workload: &Workload,
+    context: &RunContext,
+    environment: &dyn Environment,
+) -> Result<Report, RunError> {
+    workload.validate()?;
+    for (index, entry) in workload.timeline.iter().enumerate() {
+        environment.check_action(&entry.action).map_err(|it| RunError::Timeline(index, it))?;
+    }
+    let measurements = Arc::new(Mutex::new(Measurements::default()));
+    let load = match workload.random_operations {
+        Some(random) => Load::Random(create_random_load(workload, random, context), random),
+        None => {
+            let population =
+                Population::new(workload.clone(), context.scale, context.id_prefix.clone());
+            Load::OpenLoop(Generator::new(population, context.clone(), measurements.clone())?)
+        }
+    };
+    let run = Run { workload, context, environment, load };
+    let result = run.measure(&measurements).await;
+    if context.deletes_sessions {
+        run.delete_sessions().await;
+    }
+    let check = context.recorder.finish().map_err(RunError::History)?;
+    result.map(|report| Report { check, ..report })
+}
+
+fn create_random_load(
+    workload: &Workload,
+    random: RandomOperations,
+    context: &RunContext,
+) -> RandomLoad {
+    let config = RandomLoadConfig {
+        seed: workload.seed,
+        id_prefix: context.id_prefix.clone(),
+        session_count: random.session_count.get() as usize,
+        popularity_skew: random.popularity_skew.0,
+        size: VmSize { memory_bytes: random.memory_size.0, disk_bytes: random.disk_size.0 },
+        template: None,
+        max_transfer_bytes: random.max_transfer_size.0,
+        max_think_time: random.max_think_time.0,
+        idle_timeout: workload.cluster.idle_timeout.0,
+        rollback_probability: random.rollback_probability.0,
+        drains_hosts: random.drains_hosts,
+    };
+    RandomLoad::new(config, context.recorder.clone())
+}
+
+impl Run<'_> {
+    /// Returns the report without the checker's result.
+    async fn measure(&self, measurements: &Mutex<Measurements>) -> Result<Report, RunError> {
+        let RunContext { runtime, client, .. } = self.context;
+        let setup_start = runtime.now();
+        if let Load::OpenLoop(generator) = &self.load {
+            generator.set_up(self.environment).await?;
+        }
+        measurements.lock().written_bytes = 0;
+        let initial_usage = self.environment.read_store_usage().await;
+        let start = runtime.now();
+
+        let entries = self.workload.timeline.iter().enumerate().map(async |(index, entry)| {
+            self.perform_entry(entry, start).await.map_err(|it| RunError::Timeline(index, it))
+        });
+        let (entry_ends, ()) = join(try_join_all(entries), self.run_load(start)).await;
+        let entry_ends = entry_ends?;
+        let load_duration = runtime.now() - start;
+        let usage = self.environment.read_store_usage().await;
+        let Measurements { samples, errors, written_bytes, wave_ends } =
+            std::mem::take(&mut *measurements.lock());
+
+        match &self.load {
+            Load::OpenLoop(generator) => generator.audit().await,
+            Load::Random(load, _) => {
+                load.audit(runtime, client, self.workload.client.settle_timeout.0).await;
+            }
+        }
+        let describe_entry = |(index, end)| {
+            self.describe_entry(index, wave_ends.get(&index).copied().unwrap_or(end), &samples)
+        };
+        Ok(Report {
+            version: REPORT_VERSION,
+            seed: self.workload.seed,
+            setup_seconds: (start - setup_start).as_secs_f64(),
+            load_seconds: load_duration.as_secs_f64(),
+            latencies: summarize_samples(&samples, Duration::ZERO..=Duration::MAX),
+            timeline: entry_ends.into_iter().enumerate().map(describe_entry).collect(),
+            errors,
+            written_bytes,
+            store: usage.zip(initial_usage).and_then(|(usage, initial)| usage.subtract(initial)),
+            check: Default::default(),
+            samples,
+        })
+    }
+
+    async fn run_load(&self, start: Instant) {
+        let RunContext { runtime, client, .. } = self.context;
+        match &self.load {
+            Load::OpenLoop(generator) => generator.run(start).await,
+            Load::Random(load, random) => {
+                let run_client = |index: u32| {
+                    let (load, runtime, client) = (load.clone(), runtime.clone(), client.clone());
+                    let duration = self.workload.duration.0;
+                    self.context.runtime.spawn(async move {
+                        load.run_client(index.into(), &runtime, &client, duration).await;
+                    })
+                };
+                join_all((0..random.client_count.get()).map(run_client)).await;
+            }
+        }
+    }
+
+    /// Returns when the entry was complete. The generator performs the waves.
+    async fn perform_entry(
+        &self,
+        entry: &TimelineEntry,
+        start: Instant,
+    ) -> Result<Option<Duration>, EnvironmentError> {
+        let runtime = &self.context.runtime;
+        runtime.sleep_until(start + entry.at.0).await;
+        match &entry.action {
+            Action::IdleWave(wave) | Action::EvictWave(wave) | Action::ReturnBurst(wave) => {
+                return Ok(Some(entry.at.0 + wave.spread.0));
+            }
+            Action::Drain(drain) => {
+                return Ok(self.drain_hosts(drain).await?.map(|end| end - start));
+            }
+            Action::SetStore(profile) => self.environment.set_store_profile(profile).await?,
+            Action::Fault(fault) => self.environment.inject_fault(fault).await?,
+        }
+        Ok(Some(runtime.now() - start))
+    }
+
+    /// Returns when the last host was drained, unless that took longer than `settle_timeout`.
+    async fn drain_hosts(&self, drain: &Drain) -> Result<Option<Instant>, EnvironmentError> {
+        let RunContext { runtime, client, .. } = self.context;
+        let hosts = client.list_hosts().await?;
+        let indexes = drain.first_index as usize..(drain.first_index + drain.count.get()) as usize;
+        let too_few_hosts = || format!("the cluster has only {} hosts", hosts.len());
+        let ids: Vec<_> =
+            hosts.get(indexes).ok_or_else(too_few_hosts)?.iter().map(|it| it.id.clone()).collect();
+        self.set_draining(&ids, true).await?;
+        let wait_until_drained = async {
+            while !client.list_hosts().await.is_ok_and(|hosts| {
+                hosts.iter().all(|host| host.state == HostState::Drained || !ids.contains(&host.id))
+            }) {
+                runtime.sleep(DRAIN_POLL_INTERVAL).await;
+            }
+            runtime.now()
+        };
+        let end = runtime.timeout(self.workload.client.settle_timeout.0, wait_until_drained).await;
+        runtime.sleep(drain.downtime.0).await;
+        self.set_draining(&ids, false).await?;
+        Ok(end.ok())
+    }
+
+    async fn set_draining(&self, ids: &[HostId], is_draining: bool) -> Result<(), ClientError> {
+        let RunContext { client, recorder, .. } = self.context;
+        let hosts = client.list_hosts().await?;
+        let requests = hosts.iter().filter(|host| ids.contains(&host.id)).map(async |host| {
+            match recorder.set_draining(client, &host.id, host.generation, is_draining).await {
+                // A retry finds the generation that its own first attempt raised.
+                Err(error) if !error.is_transient() && error.outcome == Outcome::Unknown => Ok(()),
+                result => result,
+            }
+        });
+        try_join_all(requests).await.map(drop)
+    }
+
+    fn describe_entry(
+        &self,
+        index: usize,
+        end: Option<Duration>,
+        samples: &Samples,
+    ) -> TimelineReport {
+        let TimelineEntry { at, action } = &self.workload.timeline[index];
+        let start = match action {
+            Action::IdleWave(_) => at.0 + self.workload.cluster.idle_timeout.0,
+            _ => at.0,
+        };
+        let mut latencies = summarize_samples(samples, start..=end.unwrap_or(Duration::MAX));
+        latencies
+            .retain(|kind, _| !matches!(kind, LatencyKind::Create | LatencyKind::SetupEvictToIdle));
+        TimelineReport {
+            action: action.as_str(),
+            start_seconds: start.as_secs_f64(),
+            session_count: match (&self.load, action.as_wave()) {
+                (Load::OpenLoop(generator), Some(_)) => Some(generator.get_member_count(index)),
+                _ => None,
+            },
+            completion_seconds: end.map(|end| end.saturating_sub(start).as_secs_f64()),
+            latencies,
+        }
+    }
+
+    async fn delete_sessions(&self) {
+        let sessions: Vec<RecordedSession> = match &self.load {
+            Load::OpenLoop(generator) => generator.list_used_sessions(),
+            Load::Random(load, _) => {
+                load.open_sessions(&self.context.runtime, &self.context.client)
+            }
+        };
+        let concurrency = self.workload.client.setup_concurrency.get() as usize;
+        // A failure is in the history, and must not hide the report.
+        let delete_session = async |session: RecordedSession| drop(session.delete(None).await);
+        stream::iter(sessions).for_each_concurrent(concurrency, delete_session).await;
+    }
+}
