@@ -26,6 +26,7 @@ pub(crate) struct Request {
     pub(crate) path: String,
     pub(crate) headers: HeaderMap,
     pub(crate) body: Bytes,
+    pub(crate) max_response_bytes: usize,
 }
 
 /// One attempt failed.
@@ -43,7 +44,13 @@ impl From<Cause> for AttemptError {
 
 impl Request {
     pub(crate) fn new(method: Method, path: impl Into<String>) -> Self {
-        Self { method, path: path.into(), headers: HeaderMap::new(), body: Bytes::new() }
+        Self {
+            method,
+            path: path.into(),
+            headers: HeaderMap::new(),
+            body: Bytes::new(),
+            max_response_bytes: MAX_RESPONSE_BYTES,
+        }
     }
 
     pub(crate) fn with_json(mut self, body: &impl Serialize) -> Self {
@@ -85,7 +92,7 @@ impl Request {
         let exchange = async {
             let response = runtime.send(request).await;
             let (head, body) = response.map_err(|error| add_url(error, base_url))?.into_parts();
-            let body = read_body(body, MAX_RESPONSE_BYTES).await;
+            let body = read_body(body, self.max_response_bytes).await;
             let body = body
                 .map_err(|error| add_url(TransportError::Interrupted(error.message), base_url))?;
             Ok(Response::from_parts(head, body))

@@ -119,7 +119,7 @@ impl Guest {
     ) -> Result<http::Response<Bytes>, ClientError> {
         let (head, body) = request.into_parts();
         let path = head.uri.path_and_query().map_or("/", |path| path.as_str()).to_owned();
-        self.send(&Request { method: head.method, path, headers: head.headers, body }).await
+        self.send(&Request { headers: head.headers, body, ..Request::new(head.method, path) }).await
     }
 
     /// Returns the response of the last resume by a handle from [`Client::open_guest`]. A higher

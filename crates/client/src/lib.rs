@@ -30,6 +30,7 @@ mod config;
 mod error;
 mod exchange;
 mod failover;
+mod fleet;
 mod guest;
 mod guest_route;
 mod wait;

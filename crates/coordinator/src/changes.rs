@@ -43,6 +43,9 @@ impl Changes {
             .iter()
             .filter_map(|id| signals.get(id))
             .for_each(|signal| signal.notify_waiters());
+        for (session, epoch) in effect.epoch_alarms {
+            tracing::error!(%session, %epoch, "epoch alarm: the epoch is newer than the coordinators' state");
+        }
         effect.outdated_hosts.into_iter().for_each(|host| self.outdated_hosts.insert(host));
         for session in effect.collectable_sessions {
             if crc32fast::hash(session.as_str().as_bytes()) as usize % self.replica_count

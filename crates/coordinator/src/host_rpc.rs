@@ -7,7 +7,9 @@ use axum::Router;
 use axum::extract::State;
 use axum::middleware::from_fn_with_state;
 use axum::routing::post;
-use sandplane_lifecycle::{ClusterState, Command, Host, LogIndex, Registration, Timeouts};
+use sandplane_lifecycle::{
+    ClusterState, Command, Host, LogIndex, RecoveryPhase, Refusal, Registration, Timeouts,
+};
 use sandplane_protocol::node::{Fenced, Heartbeat, HostIdentity, Register, RegisterReply, Report};
 use sandplane_protocol::rpc::{Message, Rpc};
 use sandplane_protocol::{ApiError, ErrorCode, require_token};
@@ -36,6 +38,9 @@ pub(crate) fn find_sender<'a>(
 ) -> Result<&'a Host, Fenced> {
     if state.id() != Some(&sender.cluster) {
         return Err(Fenced::OtherCluster);
+    }
+    if state.is_incarnation_before_restore(sender.incarnation) {
+        return Err(Fenced::StateRestored);
     }
     let host = state.get_host(&sender.host).filter(|host| host.incarnation() == sender.incarnation);
     host.ok_or(Fenced::OtherIncarnation)
@@ -110,6 +115,10 @@ async fn commit_report(
     Message(report): Message<Report>,
 ) -> Reply<Report> {
     let Report { sender, applied_index, reports } = report;
+    // Hosts repeat their reports, which would fill the log while none can be applied.
+    if let Some(RecoveryPhase::Reconciling { .. }) = node.read(ClusterState::recovery_phase) {
+        return Err(ErrorCode::Unavailable.with_message(Refusal::Recovering));
+    }
     if node.read(|state| state.id() == Some(&sender.cluster)) {
         let (host, incarnation) = (sender.host.clone(), sender.incarnation);
         let unix_millis = node.runtime.wall_time().as_millisecond();

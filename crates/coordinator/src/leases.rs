@@ -39,18 +39,17 @@ pub(crate) async fn grant_lease(
         let term = node.replica.confirm_leadership().await?;
         let decide = |timers: &mut LeaseTimers, state: &ClusterState| {
             let host = find_sender(state, &heartbeat.sender)?;
+            let update = host.get_assignment_update(heartbeat.applied_index);
+            if heartbeat.applied_index > update.index {
+                // The next incarnation reports its VMs, which raises their sessions' alarms.
+                tracing::error!(host = %host.id(), "the host has applied entries that the log has lost");
+                return Err(Fenced::StateRestored);
+            }
             let timeouts = get_host_timeouts(node, host);
             let is_receiving = heartbeat.silence < timeouts.silence_before(LeaseState::Suspect);
             let decision = is_receiving.then(|| timers.request_grant(host, node.runtime.now()));
             let is_granted = decision == Some(GrantDecision::Granted);
-            Ok((
-                decision,
-                HeartbeatReply {
-                    is_granted,
-                    timeouts,
-                    update: host.get_assignment_update(heartbeat.applied_index),
-                },
-            ))
+            Ok((decision, HeartbeatReply { is_granted, timeouts, update }))
         };
         let decided = with_timers(node, term, decide)
             .ok_or_else(|| ErrorCode::Unavailable.with_message("the leader's term changed"))?;

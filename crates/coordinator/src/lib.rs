@@ -13,6 +13,7 @@ mod leases;
 mod metrics;
 mod node;
 mod push;
+mod recovery;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +28,7 @@ use sandplane_runtime::{Disk, ObjectStore, Runtime, Task};
 
 pub use crate::node::AppliedCommand;
 use crate::node::Node;
+pub use crate::recovery::decode_backup;
 
 /// Default of [`CoordinatorConfig::sweep_interval`].
 pub const DEFAULT_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
@@ -134,6 +136,7 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
     );
     futures::join!(
         initialization::maintain_store_marker(&node, &engine),
+        recovery::run_recovery(&node, &engine),
         collector::collect_changed_sessions(&node, &engine),
         collector::sweep_sessions(&node),
     );

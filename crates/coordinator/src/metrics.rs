@@ -32,6 +32,11 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
             cluster.epoch_alarm_count(),
         ),
         (
+            "recovery_in_progress",
+            "1 while the cluster recovers from a backup",
+            cluster.recovery_phase().is_some().into(),
+        ),
+        (
             "replica_is_leader",
             "1 if this replica believes that it leads",
             node.replica.leader_term().is_some().into(),

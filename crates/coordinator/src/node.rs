@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sandplane_consensus::{Replica, StartError, StateMachine};
+use sandplane_consensus::{Replica, ReplicaConfig, StartError, StateMachine};
 use sandplane_lifecycle::{
-    ClusterId, ClusterState, Command, Effect, LeaseTimers, LogIndex, Outcome, Term,
+    ClusterId, ClusterState, Command, Effect, LeaseTimers, LogIndex, Outcome, Refusal, Term,
 };
 use sandplane_protocol::rpc::RpcClient;
 use sandplane_protocol::{ApiError, BindingKey, ErrorCode};
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::CoordinatorConfig;
 use crate::changes::Changes;
+use crate::recovery::mark_backup_restored;
 
 /// The event that a replica publishes to the simulator before it applies a committed command.
 #[derive(Debug)]
@@ -29,7 +30,7 @@ pub struct AppliedCommand {
 
 /// Connects the pure state machine to the consensus library.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct ReplicatedState(ClusterState);
+pub(crate) struct ReplicatedState(pub(crate) ClusterState);
 
 impl StateMachine for ReplicatedState {
     type Command = Command;
@@ -55,17 +56,19 @@ pub(crate) struct Node {
 
 impl Node {
     pub(crate) async fn start(
-        config: CoordinatorConfig,
+        mut config: CoordinatorConfig,
         runtime: Runtime,
         disk: Arc<dyn Disk>,
     ) -> Result<Self, StartError> {
         let changes = Arc::new(Changes::new(&config.replica));
         let recorder = changes.clone();
         let on_apply = Box::new(move |applied| recorder.record(applied));
+        let backup = config.replica.backup.take().map(mark_backup_restored).transpose();
+        let replica_config =
+            ReplicaConfig { backup: backup.map_err(StartError::Backup)?, ..config.replica.clone() };
         let node_token = &config.replica.node_token;
         Ok(Self {
-            replica: Replica::start(config.replica.clone(), runtime.clone(), disk, on_apply)
-                .await?,
+            replica: Replica::start(replica_config, runtime.clone(), disk, on_apply).await?,
             rpc: RpcClient::new(runtime.clone(), node_token.clone()),
             binding_key: BindingKey::derive(node_token),
             lease_timers: Mutex::new(LeaseTimers::new(Term::default())),
@@ -91,11 +94,15 @@ impl Node {
 
     /// Commits `command`. After an error other than `overloaded` it may still be applied.
     pub(crate) async fn propose(&self, command: Command) -> Result<Outcome, ApiError> {
-        Ok(self.replica.propose(command).await?)
+        match self.replica.propose(command).await? {
+            Err(refusal @ Refusal::Recovering) => Err(ErrorCode::Unavailable.with_message(refusal)),
+            outcome => Ok(outcome),
+        }
     }
 
     pub(crate) fn is_ready(&self) -> bool {
-        self.replica.is_ready() && self.read(|state| state.id().is_some())
+        self.replica.is_ready()
+            && self.read(|state| state.id().is_some() && state.recovery_phase().is_none())
     }
 }
 

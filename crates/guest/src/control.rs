@@ -122,6 +122,11 @@ impl<P: Platform> Control<'_, P> {
         self.state.run.is_none()
     }
 
+    /// Returns whether `run` was ever called.
+    pub fn has_run(self) -> bool {
+        self.state.phase == Phase::Started
+    }
+
     /// Ends any earlier capture and starts a new one, without copying any page.
     pub fn capture(
         mut self,

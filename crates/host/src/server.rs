@@ -6,9 +6,9 @@ use axum::Router;
 use axum::extract::{Path, State};
 use axum::middleware::from_fn_with_state;
 use axum::routing::{any, get, post};
-use sandplane_lifecycle::LogIndex;
+use sandplane_lifecycle::{LogIndex, VmKey};
 use sandplane_protocol::json::Checked;
-use sandplane_protocol::node::{GUEST_PATH_PREFIX, PushAssignments};
+use sandplane_protocol::node::{GUEST_PATH_PREFIX, HostIdentity, ListVms, PushAssignments};
 use sandplane_protocol::proxy::GuestPath;
 use sandplane_protocol::rpc::{Message, Rpc};
 use sandplane_protocol::server::{encode_metrics, finish_router};
@@ -28,6 +28,7 @@ pub(crate) fn create_router(
 ) -> Router {
     let router = Router::new()
         .route(PushAssignments::PATH, post(apply_assignments))
+        .route(ListVms::PATH, post(list_vms))
         .route("/metrics", get(get_metrics))
         .route_layer(from_fn_with_state(config.node_token.clone(), require_token))
         .route("/readyz", get(check_ready))
@@ -41,15 +42,32 @@ fn get_host(registered: &Registered, code: ErrorCode) -> Result<&Arc<Host>, ApiE
     registered.get().ok_or_else(|| code.with_message("the host agent has not registered yet"))
 }
 
+fn get_recipient<'a>(
+    registered: &'a Registered,
+    recipient: &HostIdentity,
+) -> Result<&'a Arc<Host>, ApiError> {
+    let host = get_host(registered, ErrorCode::Unavailable)?;
+    if *recipient != host.identity {
+        return Err(
+            ErrorCode::StaleEpoch.with_message("the message is for another host or incarnation")
+        );
+    }
+    Ok(host)
+}
+
+async fn list_vms(
+    State(registered): State<Registered>,
+    Message(request): Message<ListVms>,
+) -> Result<Message<Vec<VmKey>>, ApiError> {
+    let vms = get_recipient(&registered, &request.recipient)?.driver.list_vms().await;
+    vms.map(Message).map_err(|error| ErrorCode::Unavailable.with_message(error))
+}
+
 async fn apply_assignments(
     State(registered): State<Registered>,
     Message(push): Message<PushAssignments>,
 ) -> Result<Message<LogIndex>, ApiError> {
-    let host = get_host(&registered, ErrorCode::Unavailable)?;
-    if push.recipient != host.identity {
-        return Err(ErrorCode::StaleEpoch
-            .with_message("the assignments are for another host or incarnation"));
-    }
+    let host = get_recipient(&registered, &push.recipient)?;
     let mut state = host.state.lock();
     host.apply_update(&mut state, push.update);
     Ok(Message(state.applied_index))

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{self, BoxFuture, Fuse};
 use futures::{FutureExt, select_biased};
-use sandplane_lifecycle::{Action, Instant, Observation, UploadPlan};
+use sandplane_lifecycle::{Action, Instant, Observation, UploadPlan, VmContents};
 use sandplane_runtime::Backoff;
 use sandplane_vm::{Vm, VmError, VmLookup};
 
@@ -148,8 +148,12 @@ async fn find_vm(host: &Host, slot: &VmSlot) -> Result<Observation, VmError> {
     match host.driver.find_vm(&slot.key).await? {
         VmLookup::Alive(vm) => {
             let is_frozen = vm.is_frozen().await?;
+            let contents = match vm.has_run().await? {
+                true => VmContents::Written(vm.geometry().size),
+                false => VmContents::Disposable,
+            };
             *slot.vm.lock() = Some(vm);
-            Ok(Observation::Found { is_frozen })
+            Ok(Observation::Found { is_frozen, contents })
         }
         VmLookup::Exited => Err(VmError::Exited),
         VmLookup::Unknown => Ok(Observation::NotFound),

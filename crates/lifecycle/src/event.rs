@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Epoch, LogIndex, ManifestDigest, SessionId, SnapshotId, VmId};
+use crate::{Attempt, Epoch, LogIndex, ManifestDigest, SessionId, SnapshotId, VmId, VmSize};
 
 /// An event of one VM. The host repeats it until the VM's assignment makes it obsolete.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,12 +40,23 @@ pub enum VmEvent {
     /// The VM's process has verifiably ended, and no upload of it is in flight.
     Exited,
     /// The host has the VM but no assignment for it.
-    Unassigned,
+    Unassigned(VmContents),
     /// The retired VM is not on the host.
     Destroyed {
         /// `false`: the host never saw the VM, which may still run under an earlier lease.
         was_found: bool,
     },
+}
+
+/// What a host knows about a VM that an earlier agent created.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VmContents {
+    /// The VM has not answered, or is not frozen yet.
+    Unknown,
+    /// The VM has never run, or has exited. It holds no write that could be saved.
+    Disposable,
+    /// The VM has run, has this size and is frozen.
+    Written(VmSize),
 }
 
 /// Why a restore failed.

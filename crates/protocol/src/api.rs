@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use sandplane_lifecycle::{
     ClusterId, DeadReason, Epoch, Generation, HostId, HostState, Incarnation, SessionId,
-    SessionState, SnapshotOrigin, SnapshotRef, TemplateName, VmSize,
+    SessionState, SnapshotOrigin, SnapshotRef, TemplateName, VmId, VmSize,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -182,6 +182,31 @@ pub struct Host {
 pub struct HostList {
     /// All hosts, in ascending order of id.
     pub hosts: Vec<Host>,
+}
+
+/// A VM on a host.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct Vm {
+    /// The cluster that created it.
+    #[schema(value_type = String)]
+    pub cluster: ClusterId,
+    /// Its session.
+    #[schema(value_type = String)]
+    pub session: SessionId,
+    /// The epoch at which it was created.
+    #[schema(value_type = u64)]
+    pub vm_id: VmId,
+}
+
+/// Response of `GET /v1/hosts/{id}/vms`: the coordinator's table against the host's driver.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VmComparison {
+    /// The VMs that the driver lists.
+    pub listed: Vec<Vm>,
+    /// The VMs that must exist according to the table, and are not listed.
+    pub missing: Vec<Vm>,
+    /// The listed VMs that are not in the table.
+    pub stray: Vec<Vm>,
 }
 
 /// Body of drain and undrain.

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use sandplane_lifecycle::{
-    AssignmentUpdate, Capacity, ClusterId, HostId, Incarnation, LogIndex, Timeouts, VmReport,
+    AssignmentUpdate, Capacity, ClusterId, HostId, Incarnation, LogIndex, Timeouts, VmKey, VmReport,
 };
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,9 @@ pub enum Fenced {
     /// The host's current incarnation is another one.
     #[error("another agent has registered with the same host id")]
     OtherIncarnation,
+    /// The coordinators' state is older than what the agent has applied.
+    #[error("the coordinators were restored from a backup or lost data; restart the agent")]
+    StateRestored,
 }
 
 /// Host to coordinator: commits a new incarnation.
@@ -131,4 +134,16 @@ pub struct PushAssignments {
 impl Rpc for PushAssignments {
     const PATH: &'static str = "/node/v1/assignments";
     type Reply = LogIndex;
+}
+
+/// Coordinator to host: asks what the driver lists, without regard to assignments.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListVms {
+    /// The agent that may answer.
+    pub recipient: HostIdentity,
+}
+
+impl Rpc for ListVms {
+    const PATH: &'static str = "/node/v1/vms";
+    type Reply = Vec<VmKey>;
 }

@@ -231,6 +231,14 @@ impl ConnectionArguments {
         Ok(Client::new(create_runtime(), config)?)
     }
 
+    /// Returns the store of `--cluster`, or with `--coordinators` the one that `s3` names.
+    pub(crate) fn read_s3_config(&self, s3: &S3Arguments) -> anyhow::Result<S3Config> {
+        if self.coordinators.is_empty() {
+            return Ok(self.read_description()?.read_s3_config()?);
+        }
+        s3.read_config()
+    }
+
     pub(crate) fn read_description(&self) -> anyhow::Result<ClusterDescription> {
         match ClusterDescription::read(&self.cluster) {
             Err(ClusterError::Io(error)) if error.kind() == io::ErrorKind::NotFound => Err(error)

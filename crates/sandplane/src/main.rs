@@ -61,7 +61,7 @@ enum Command {
     Dev(dev::DevArguments),
     /// Create, inspect, evict and resume sessions, and read and write their guests
     Session(session::SessionArguments),
-    /// Inspect and drain hosts, and throttle the local store
+    /// Inspect and drain hosts, back up and verify the cluster, and throttle the local store
     Fleet(fleet::FleetArguments),
     /// Build, upload and list base images
     Template(template::TemplateArguments),

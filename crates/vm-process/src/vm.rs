@@ -58,6 +58,13 @@ impl Vm for Connection {
         }
     }
 
+    async fn has_run(&self) -> Result<bool, VmError> {
+        match self.submit(Command::HasRun, Bytes::new()).await?.message {
+            Reply::HasRun(has_run) => Ok(has_run),
+            _ => Err(VmError::Failed("the VM's reply does not say whether it has run".into())),
+        }
+    }
+
     async fn capture(
         &self,
         id: SnapshotId,

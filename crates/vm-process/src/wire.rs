@@ -43,6 +43,7 @@ pub(crate) enum Command {
     Run(LeasePeriod),
     Freeze,
     IsFrozen,
+    HasRun,
     Capture {
         id: SnapshotId,
         parent: Option<SnapshotId>,
@@ -64,6 +65,7 @@ pub(crate) enum Reply {
     Done,
     Failed(String),
     IsFrozen(bool),
+    HasRun(bool),
     /// The payload holds the device state. The descriptors are the memory file, the disk file and
     /// the page that holds the VM's change count.
     Captured(CaptureReply),

@@ -135,6 +135,10 @@ impl Vm for VmHandle {
         self.submit(|it| Ok(it.vm.guest.lock_control(it.instance)?.is_frozen())).await
     }
 
+    async fn has_run(&self) -> Result<bool, VmError> {
+        self.submit(|it| Ok(it.vm.guest.lock_control(it.instance)?.has_run())).await
+    }
+
     async fn capture(
         &self,
         id: SnapshotId,

@@ -73,6 +73,8 @@ pub trait Vm: PageWriter {
     async fn freeze(&self) -> Result<(), VmError>;
     /// Returns whether the last of `run` and `freeze`, by any driver instance, was not `run`.
     async fn is_frozen(&self) -> Result<bool, VmError>;
+    /// Returns whether any driver instance has called `run`.
+    async fn has_run(&self) -> Result<bool, VmError>;
     /// Captures the VM as snapshot `id`, and ends any earlier capture. A running VM keeps running.
     ///
     /// `parent` is the session's saved snapshot, or `None` before the first save. The capture is

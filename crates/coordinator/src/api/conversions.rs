@@ -26,7 +26,7 @@ pub(super) fn to_api_error(refusal: Refusal) -> ApiError {
         | Refusal::HostAlive(_) => ErrorCode::InvalidState,
         Refusal::Dead(_) => ErrorCode::SessionDead,
         Refusal::NoCapacity => ErrorCode::NoCapacity,
-        Refusal::AwaitingDrain => ErrorCode::Unavailable,
+        Refusal::AwaitingDrain | Refusal::Recovering => ErrorCode::Unavailable,
     };
     code.with_message(refusal)
 }

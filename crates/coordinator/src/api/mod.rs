@@ -2,6 +2,7 @@
 
 mod cluster;
 mod conversions;
+mod fleet;
 mod hosts;
 mod resume;
 mod sessions;
@@ -36,7 +37,7 @@ const MAX_CONCURRENT_REQUESTS: usize = 8192;
         sessions::delete_session, resume::resume_session, sessions::evict_session,
         sessions::checkpoint_session, hosts::list_hosts, hosts::drain_host, hosts::undrain_host,
         hosts::confirm_host_lost, cluster::list_templates, cluster::add_template,
-        cluster::get_cluster,
+        cluster::get_cluster, fleet::export_backup, fleet::compare_vms,
     )
 )]
 struct ApiDocument;
@@ -54,6 +55,8 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/hosts/{id}/drain", post(hosts::drain_host))
         .route("/v1/hosts/{id}/undrain", post(hosts::undrain_host))
         .route("/v1/hosts/{id}/confirm-lost", post(hosts::confirm_host_lost))
+        .route("/v1/hosts/{id}/vms", get(fleet::compare_vms))
+        .route("/v1/backup", get(fleet::export_backup))
         .route("/v1/templates", get(cluster::list_templates).post(cluster::add_template))
         .route("/v1/cluster", get(cluster::get_cluster))
         .route_layer(from_fn_with_state(

@@ -14,6 +14,7 @@ use super::conversions::{read_session, to_api_session};
 use super::resume::wait_for_binding;
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
 use crate::node::Node;
+use crate::recovery::read_recovered_state;
 
 const MAX_METADATA_BYTES: usize = 4096;
 const DEFAULT_PAGE_SIZE: u32 = 100;
@@ -75,7 +76,7 @@ pub(super) async fn get_session(
     State(node): State<Arc<Node>>,
     Checked(Path(id)): Checked<Path<SessionId>>,
 ) -> Result<Json<api::Session>, ApiError> {
-    node.read_linearizable(|state| read_session(&node, state, &id)).await?.map(Json)
+    read_session(&node, &read_recovered_state(&node).await?, &id).map(Json)
 }
 
 /// List sessions in ascending order of id.
@@ -93,7 +94,7 @@ pub(super) async fn list_sessions(
             "limit is {limit}, but must be between 1 and {MAX_PAGE_SIZE}"
         )));
     }
-    let state = node.read_linearizable(Clone::clone).await?;
+    let state = read_recovered_state(&node).await?;
     let mut matches = state.list_sessions(query.state, query.host.as_ref(), query.cursor.as_ref());
     let sessions: Vec<_> =
         matches.by_ref().take(limit as usize).map(|it| to_api_session(&node, &state, it)).collect();

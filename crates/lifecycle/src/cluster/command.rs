@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Capacity, ClusterId, DeadReason, Epoch, Generation, HostId, Incarnation, LeaseId, LeaseState,
-    LogIndex, SessionId, SessionState, SnapshotId, Template, TemplateName, Term, VmReport,
+    LogIndex, RecoveryPhase, RecoveryStep, SessionId, SessionState, SnapshotId, Template,
+    TemplateName, Term, VmReport,
 };
 
 /// A request to change the cluster's state. Each names the version that it expects and is checked
@@ -77,6 +78,21 @@ pub enum Command {
     },
     /// Records that a host was heard again, and voids earlier `DegradeLease` commands.
     RenewLease(LeaseId),
+    /// Advances the recovery from a backup.
+    Recover(RecoveryStep),
+}
+
+impl Command {
+    pub(super) fn is_allowed_in(&self, phase: Option<RecoveryPhase>) -> bool {
+        let Some(phase) = phase else { return true };
+        match self {
+            Self::RegisterHost(_) | Self::DegradeLease { .. } | Self::RenewLease(_) => {
+                phase != RecoveryPhase::Restored
+            }
+            Self::Report { .. } => phase == RecoveryPhase::Adopting,
+            _ => false,
+        }
+    }
 }
 
 /// Parameters of [`Command::CreateSession`].
@@ -211,6 +227,9 @@ pub enum Refusal {
     /// The host is not silent.
     #[error("host {0} is sending heartbeats")]
     HostAlive(HostId),
+    /// The recovery from a backup has not finished.
+    #[error("the cluster is recovering from a backup")]
+    Recovering,
 }
 
 /// What a command changed, for the replica that applied it.
@@ -222,4 +241,6 @@ pub struct Effect {
     pub collectable_sessions: Vec<SessionId>,
     /// The hosts whose assignments changed, except a host whose own request gets them in reply.
     pub outdated_hosts: Vec<HostId>,
+    /// The sessions whose epoch alarm was raised, each with the epoch that was never issued.
+    pub epoch_alarms: Vec<(SessionId, Epoch)>,
 }

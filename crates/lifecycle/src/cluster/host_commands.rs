@@ -30,7 +30,7 @@ impl Transaction<'_> {
         if previous_incarnation != current {
             return Err(Refusal::StaleIncarnation { expected: previous_incarnation, current });
         }
-        let incarnation = current.next();
+        let incarnation = current.max(Incarnation(self.state.counter_floor)).next();
         let lease = Lease {
             state: LeaseState::Live,
             generation: Generation::default(),
@@ -42,7 +42,7 @@ impl Transaction<'_> {
             capacity,
             incarnation,
             start_nonce,
-            generation: Generation::default(),
+            generation: Generation(self.state.counter_floor),
             is_draining: false,
             leases: BTreeMap::from([(incarnation, lease)]),
             assignments: OrdMap::new(),

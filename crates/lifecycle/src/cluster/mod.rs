@@ -4,6 +4,7 @@ mod command;
 mod host;
 mod host_commands;
 mod placement;
+mod recovery;
 mod reports;
 mod retention;
 mod session;
@@ -20,6 +21,7 @@ pub use self::command::{
     Accepted, Command, Effect, NewSession, Outcome, Refusal, Registration, ResumeOptions,
 };
 pub use self::host::{Host, Lease, LeaseId, LeaseState};
+pub use self::recovery::{FoundSnapshot, RecoveryPhase, RecoveryStep};
 pub use self::retention::Retention;
 pub use self::session::{SavedSnapshot, Session, SessionSpec, StartFailure, Template};
 use self::transaction::Transaction;
@@ -38,6 +40,9 @@ pub struct ClusterState {
     /// The hosts that accept VMs, by [`Host::placement_key`].
     placement_order: OrdSet<(u64, HostId)>,
     epoch_alarm_count: u64,
+    recovery_phase: Option<RecoveryPhase>,
+    /// Above every epoch and incarnation that was issued before the latest restore, or 0.
+    counter_floor: u64,
 }
 
 impl ClusterState {
@@ -45,6 +50,10 @@ impl ClusterState {
     pub fn apply(&mut self, term: Term, index: LogIndex, command: Command) -> (Outcome, Effect) {
         let mut transaction = Transaction::new(self, index);
         let result = match command {
+            Command::Recover(step) => transaction.apply_recovery_step(step),
+            _ if !command.is_allowed_in(transaction.state.recovery_phase) => {
+                Err(Refusal::Recovering)
+            }
             Command::Initialize { id, store_location } => {
                 if transaction.state.id.is_none() {
                     transaction.state.id = Some(id);

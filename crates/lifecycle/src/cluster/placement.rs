@@ -17,7 +17,7 @@ impl Transaction<'_> {
         pinned_host: Option<HostId>,
         rollback_epoch: Option<Epoch>,
     ) -> Result<(), Refusal> {
-        if session.has_epoch_alarm {
+        if session.has_epoch_alarm() {
             return Err(Refusal::EpochAlarm);
         }
         if let Some(host) = &pinned_host {

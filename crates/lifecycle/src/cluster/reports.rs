@@ -1,15 +1,16 @@
 //! Events that hosts report. One that is outdated or duplicated changes nothing.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use sandplane_testpoint::record_coverage;
 
 use super::session::{ActivatedVm, Contact, Eviction, Placement};
 use super::transaction::Transaction;
-use super::{LeaseState, Refusal, SavedSnapshot, Session};
+use super::{LeaseState, Refusal, SavedSnapshot, Session, SessionSpec};
 use crate::{
     Epoch, HostId, Incarnation, RestoreFailure, SnapshotOrigin, SnapshotPurpose, SnapshotRef,
-    StoredSnapshot, VmEvent, VmReport,
+    StoredSnapshot, VmContents, VmEvent, VmReport, VmSize,
 };
 
 impl Transaction<'_> {
@@ -22,12 +23,10 @@ impl Transaction<'_> {
     ) -> Result<(), Refusal> {
         self.state.require_host(host)?.check_incarnation(incarnation)?;
         for report in reports {
-            let Some(mut session) = self.state.get_record(&report.session).cloned() else {
-                continue;
-            };
+            let Some(mut session) = self.find_reported_session(&report) else { continue };
             let reporter = Placement { vm: report.vm, host: host.clone(), incarnation };
             if report.epoch > session.epoch {
-                session.has_epoch_alarm = true;
+                self.raise_epoch_alarm(&mut session, report.epoch);
             } else {
                 self.apply_event(&mut session, reporter, report, unix_millis);
             }
@@ -35,6 +34,38 @@ impl Transaction<'_> {
         }
         self.effect.outdated_hosts.retain(|outdated| outdated != host);
         Ok(())
+    }
+
+    /// Returns the session of `report`. A VM that has run is evidence of a session that is missing
+    /// from the state.
+    fn find_reported_session(&self, report: &VmReport) -> Option<Session> {
+        let record = self.state.get_record(&report.session);
+        match report.event {
+            VmEvent::Unassigned(VmContents::Written(size)) => {
+                Some(self.get_recovered_session(&report.session, size))
+            }
+            // The record approves the VM's destruction, and stays invisible to clients.
+            VmEvent::Unassigned(VmContents::Disposable) if record.is_none() => {
+                let spec = SessionSpec {
+                    size: VmSize::DEFAULT,
+                    template: None,
+                    metadata: BTreeMap::new(),
+                };
+                Some(Session::new(report.session.clone(), spec, self.state.counter_floor))
+            }
+            _ => record.cloned(),
+        }
+    }
+
+    /// The state is older than what a host or the store has seen. Until a delete or a restore, no
+    /// VM of the session starts or is retired by a snapshot, and no object of it is collected.
+    pub(super) fn raise_epoch_alarm(&mut self, session: &mut Session, epoch: Epoch) {
+        if Some(epoch) > session.alarm_epoch {
+            record_coverage("epoch_alarm_raised");
+            session.alarm_epoch = Some(epoch);
+            self.abandon_starting_vm(session, &Refusal::EpochAlarm.to_string());
+            self.effect.epoch_alarms.push((session.id.clone(), epoch));
+        }
     }
 
     fn apply_event(
@@ -58,16 +89,7 @@ impl Transaction<'_> {
                 session.retire_activated_vm();
                 session.has_lost_vm = true;
             }
-            VmEvent::Unassigned => {
-                // A VM id is never reused, and leaves the record only after its retirement.
-                let is_known =
-                    session.unretired_placements().any(|placement| placement.vm == reporter.vm)
-                        || session.placements().any(|placement| placement.is_same_vm(&reporter));
-                if !is_known && !session.has_epoch_alarm {
-                    record_coverage("forgotten_vm_retired");
-                    session.retire(reporter, false);
-                }
-            }
+            VmEvent::Unassigned(contents) => self.handle_unassigned_vm(session, reporter, contents),
             VmEvent::Destroyed { was_found } => session.retired.retain_mut(|vm| {
                 if !vm.placement.is_same_vm(&reporter) {
                     return true;
@@ -129,6 +151,7 @@ impl Transaction<'_> {
         }));
         session.was_activated = true;
         session.has_lost_vm = false;
+        session.is_unverified = false;
         session.start_failure = None;
     }
 
@@ -188,7 +211,9 @@ impl Transaction<'_> {
         };
         let builds_on_saved = stored.parent == saved_id
             && (stored.is_full || saved.is_none_or(|saved| !saved.is_corrupt));
-        if !builds_on_saved || Some(stored.id) <= saved_id || (is_final && session.has_epoch_alarm)
+        if !builds_on_saved
+            || Some(stored.id) <= saved_id
+            || (is_final && session.alarm_epoch.is_some())
         {
             return;
         }

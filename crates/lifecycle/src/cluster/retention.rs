@@ -11,6 +11,7 @@ use crate::{Epoch, SessionId, SnapshotId, SnapshotRef, VmId};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Retention {
     session: SessionId,
+    first_epoch: Epoch,
     epoch: Epoch,
     saved: Option<SnapshotId>,
     unretired_vms: Vec<VmId>,
@@ -28,7 +29,7 @@ impl Retention {
         if self.unretired_vms.contains(&writer.vm) {
             return Some(writer) <= self.saved;
         }
-        writer.vm.0 <= self.epoch.0
+        (self.first_epoch.0..=self.epoch.0).contains(&writer.vm.0)
     }
 
     /// Returns the command that must commit before any object is deleted.
@@ -44,7 +45,8 @@ impl Retention {
 impl Session {
     /// Returns what the session keeps in the object store, or `None` if it keeps everything.
     pub fn retention(&self) -> Option<Retention> {
-        if self.has_epoch_alarm || self.saved().is_some_and(|saved| saved.is_corrupt) {
+        let is_corrupt = self.saved().is_some_and(|saved| saved.is_corrupt);
+        if self.has_epoch_alarm() || self.is_unverified || is_corrupt {
             return None;
         }
         let mut roots: Vec<_> =
@@ -53,6 +55,7 @@ impl Session {
         roots.dedup();
         Some(Retention {
             session: self.id.clone(),
+            first_epoch: self.first_epoch,
             epoch: self.epoch,
             saved: self.saved_id(),
             unretired_vms: self.unretired_placements().map(|placement| placement.vm).collect(),

@@ -161,15 +161,20 @@ pub struct Session {
     pub(super) deleted_at_epoch: Option<Epoch>,
     pub(super) rollback_count: u64,
     pub(super) start_failure: Option<Box<StartFailure>>,
-    pub(super) has_epoch_alarm: bool,
+    /// The highest epoch that a host reported and the coordinator never issued.
+    pub(super) alarm_epoch: Option<Epoch>,
+    /// Whether it was recovered from a backup, and no client has accepted its state since.
+    pub(super) is_unverified: bool,
+    /// VMs and objects below this epoch belong to a session that had the same id before a restore.
+    pub(super) first_epoch: Epoch,
 }
 
 impl Session {
-    pub(super) fn new(id: SessionId, spec: SessionSpec) -> Self {
+    pub(super) fn new(id: SessionId, spec: SessionSpec, counter_floor: u64) -> Self {
         Self {
             id,
             spec: Arc::new(spec),
-            epoch: Epoch::default(),
+            epoch: Epoch(counter_floor),
             attempt: Attempt::default(),
             saved: None,
             starting: None,
@@ -180,7 +185,9 @@ impl Session {
             deleted_at_epoch: None,
             rollback_count: 0,
             start_failure: None,
-            has_epoch_alarm: false,
+            alarm_epoch: None,
+            is_unverified: false,
+            first_epoch: Epoch(counter_floor),
         }
     }
 
@@ -221,7 +228,7 @@ impl Session {
 
     /// Returns whether a host reported an epoch that the coordinator never issued.
     pub fn has_epoch_alarm(&self) -> bool {
-        self.has_epoch_alarm
+        self.alarm_epoch.is_some()
     }
 
     /// Returns whether clients can see the session: `false` after a failed create.
@@ -262,6 +269,7 @@ impl Session {
         match self.activated.as_ref().map(|vm| vm.contact) {
             Some(Contact::Leased | Contact::Expired) => None,
             Some(Contact::Lost) => Some(DeadReason::HostLost),
+            None if self.is_unverified => Some(DeadReason::HostLost),
             None if self.saved.is_some() => Some(DeadReason::SnapshotCorrupt),
             None => Some(DeadReason::VmExited),
         }
@@ -269,8 +277,13 @@ impl Session {
 
     /// Returns whether a resume from the saved snapshot could lose acknowledged writes.
     pub fn is_rollback_required(&self) -> bool {
-        matches!(self.state(), SessionState::Idle | SessionState::Unreachable)
-            && (self.activated.is_some() || self.has_lost_vm)
+        match self.state() {
+            SessionState::Idle | SessionState::Unreachable => {
+                self.activated.is_some() || self.has_lost_vm || self.is_unverified
+            }
+            SessionState::Evicting => self.is_unverified,
+            _ => false,
+        }
     }
 
     /// Returns whether it is active and its host has applied the current epoch.
@@ -322,7 +335,8 @@ impl Session {
                 size: self.spec.size,
                 saved: self.saved().map(|saved| saved.snapshot.clone()),
                 template: self.spec.template.as_ref().map(|template| template.snapshot.clone()),
-                is_rewrite_required: self.saved().is_some_and(|saved| saved.is_corrupt),
+                // The template of a session that was recovered from its VM alone is unknown.
+                is_rewrite_required: self.saved().map_or(self.is_unverified, |it| it.is_corrupt),
                 pending_checkpoint: activated.and_then(|vm| vm.pending_checkpoint),
                 resume_index: activated.map(|vm| vm.resume_index).unwrap_or_default(),
             };

@@ -36,7 +36,7 @@ impl Transaction<'_> {
                 return Ok(());
             }
             Some(failed) => Session { spec: Arc::new(spec), ..failed.clone() },
-            None => Session::new(id, spec),
+            None => Session::new(id, spec, self.state.counter_floor),
         };
         self.start_vm(&mut session, None, None)?;
         self.store_session(session);
@@ -66,7 +66,18 @@ impl Transaction<'_> {
         self.update_session(id, |transaction, session| {
             session.check_not_dead()?;
             if session.is_rollback_required() {
-                return transaction.roll_back(session, options);
+                if !options.allow_rollback || options.epoch != Some(session.epoch) {
+                    return Err(Refusal::RollbackRequired(session.epoch));
+                }
+                let Some(vm) =
+                    session.activated.as_mut().filter(|vm| vm.contact == Contact::Leased)
+                else {
+                    return transaction.roll_back(session, options);
+                };
+                // A VM that was adopted after a restore is newer than the saved snapshot.
+                vm.rollback_epoch = options.epoch;
+                session.rollback_count += 1;
+                (session.is_unverified, session.has_lost_vm) = (false, false);
             }
             let accepted_rollback_epoch = match &session.starting {
                 Some(vm) => vm.rollback_epoch,
@@ -98,9 +109,6 @@ impl Transaction<'_> {
 
     /// Starts a replacement VM. The old one is kept until the replacement is active.
     fn roll_back(&self, session: &mut Session, options: ResumeOptions) -> Result<(), Refusal> {
-        if !options.allow_rollback || options.epoch != Some(session.epoch) {
-            return Err(Refusal::RollbackRequired(session.epoch));
-        }
         if session.saved().is_none_or(|saved| saved.is_corrupt) {
             return Err(Refusal::NothingSaved);
         }
@@ -119,6 +127,7 @@ impl Transaction<'_> {
     pub(super) fn checkpoint(&mut self, id: &SessionId, epoch: Epoch) -> Result<(), Refusal> {
         self.update_session(id, |transaction, session| {
             if has_leased_vm(session, epoch)?
+                && !session.is_unverified
                 && let Some(vm) = &mut session.activated
             {
                 vm.pending_checkpoint = Some(transaction.index());
@@ -136,7 +145,7 @@ impl Transaction<'_> {
             if let Some(epoch) = epoch.filter(|&epoch| Some(epoch) != session.deleted_at_epoch) {
                 session.check_epoch(epoch)?;
             }
-            if session.deleted_at_epoch.is_some() {
+            if session.deleted_at_epoch.is_some() && !session.has_epoch_alarm() {
                 return Ok(());
             }
             if let Some(vm) = session.starting.take() {
@@ -146,9 +155,12 @@ impl Transaction<'_> {
                 session.retire(vm.placement, vm.contact == Contact::Leased);
             }
             session.deleted_at_epoch = Some(session.epoch);
-            session.epoch = session.epoch.next();
+            // The session now owns every VM and object that has its id.
+            session.epoch =
+                session.epoch.max(session.alarm_epoch.take().unwrap_or_default()).next();
+            session.first_epoch = Epoch::default();
             session.saved = None;
-            session.has_epoch_alarm = false;
+            session.is_unverified = false;
             Ok(())
         })
     }

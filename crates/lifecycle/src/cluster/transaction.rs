@@ -93,7 +93,7 @@ impl<'a> Transaction<'a> {
                 self.state.sessions_by_state[state as usize].insert(session.id.clone());
             }
         }
-        self.state.epoch_alarm_count += u64::from(session.has_epoch_alarm);
+        self.state.epoch_alarm_count += u64::from(session.has_epoch_alarm());
         self.state.epoch_alarm_count -= u64::from(previous.is_some_and(Session::has_epoch_alarm));
     }
 

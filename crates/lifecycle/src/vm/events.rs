@@ -2,8 +2,8 @@
 
 use super::{Eviction, HostView, Process, RunState, Upload, VmMachine};
 use crate::{
-    Assignment, Epoch, Instant, Intent, RestoreFailure, SnapshotPurpose, StoredSnapshot, VmEvent,
-    VmReport,
+    Assignment, Epoch, Instant, Intent, RestoreFailure, SnapshotPurpose, StoredSnapshot,
+    VmContents, VmEvent, VmReport,
 };
 
 impl VmMachine {
@@ -12,7 +12,7 @@ impl VmMachine {
     pub fn get_pending_report(&self, host: &HostView) -> Option<VmReport> {
         let (epoch, event) = match self.assignment() {
             Some(assignment) => (assignment.epoch, self.get_pending_event(assignment, host)?),
-            None => (Epoch(self.key.vm.0), VmEvent::Unassigned),
+            None => (Epoch(self.key.vm.0), VmEvent::Unassigned(self.describe_contents())),
         };
         Some(VmReport { session: self.key.session.clone(), vm: self.key.vm, epoch, event })
     }
@@ -21,6 +21,14 @@ impl VmMachine {
     pub fn get_idle_report_time(&self, host: &HostView) -> Option<Instant> {
         let is_serving = matches!(self.intent(), Some(Intent::Serve { .. }));
         self.get_idle_deadline(host).filter(|_| is_serving)
+    }
+
+    fn describe_contents(&self) -> VmContents {
+        match self.process {
+            Process::Alive(RunState::Frozen) => self.found_contents,
+            Process::Exited => VmContents::Disposable,
+            _ => VmContents::Unknown,
+        }
     }
 
     fn get_pending_event(&self, assignment: &Assignment, host: &HostView) -> Option<VmEvent> {

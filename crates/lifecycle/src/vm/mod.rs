@@ -25,7 +25,7 @@ pub use self::admission::{AdmissionError, RequestTicket};
 pub use self::permit::DestroyPermit;
 use crate::{
     Assignment, Attempt, HostLease, Incarnation, Instant, Intent, LeasePeriod, LogIndex,
-    ManifestDigest, RestoreFailure, SnapshotId, VmKey,
+    ManifestDigest, RestoreFailure, SnapshotId, VmContents, VmKey,
 };
 
 /// The state of the host that a VM's decisions depend on.
@@ -50,6 +50,8 @@ pub enum Observation {
     Found {
         /// Whether an earlier agent left it frozen.
         is_frozen: bool,
+        /// Whether it has ever run.
+        contents: VmContents,
     },
     /// `Find` learned nothing.
     NotFound,
@@ -127,6 +129,8 @@ pub struct VmMachine {
     process: Process,
     /// Whether this agent has seen the VM or its files, or has tried to create it.
     was_found: bool,
+    /// What the VM held when `Find` connected to it.
+    found_contents: VmContents,
     eviction: Option<Eviction>,
     upload: Option<Upload>,
     upload_count: u64,
@@ -147,6 +151,7 @@ impl VmMachine {
             assignment: None,
             process: Process::Unchecked,
             was_found,
+            found_contents: VmContents::Unknown,
             eviction: None,
             upload: None,
             upload_count: 0,
@@ -203,7 +208,8 @@ impl VmMachine {
     /// Applies the result of an action, or the VM's exit.
     pub fn observe(&mut self, observation: Observation, now: Instant) {
         match observation {
-            Observation::Found { is_frozen } => {
+            Observation::Found { is_frozen, contents } => {
+                self.found_contents = contents;
                 self.was_found = true;
                 self.may_have_unrecorded_packs = true;
                 // An earlier agent's `Freeze` or `Run` may have been cut off, so freeze it again.

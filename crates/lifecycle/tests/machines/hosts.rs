@@ -213,7 +213,7 @@ fn unassigned_vm_is_retired_only_if_the_record_proves_it() {
             session: get_session_id(),
             vm: VmId(vm),
             epoch: Epoch(vm),
-            event: VmEvent::Unassigned,
+            event: VmEvent::Unassigned(VmContents::Written(VmSize::DEFAULT)),
         };
         fixture.wrap_report("b", report)
     };

@@ -4,6 +4,7 @@ mod fixture;
 mod hosts;
 mod leases;
 mod names;
+mod recovery;
 mod retention;
 mod sessions;
 mod vm;

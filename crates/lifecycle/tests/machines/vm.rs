@@ -206,7 +206,10 @@ fn restarted_agent_continues_an_interrupted_eviction() {
     cluster.report_idle("a");
     cluster.register_host("a");
     let mut agent = Agent::start(cluster, true);
-    agent.perform(Action::Find, Observation::Found { is_frozen: true });
+    agent.perform(
+        Action::Find,
+        Observation::Found { is_frozen: true, contents: VmContents::Written(VmSize::DEFAULT) },
+    );
     agent.perform(Action::Freeze, Observation::Frozen);
     agent.send_report();
     assert!(matches!(agent.next_action(), Action::Upload(plan) if plan.reuse_stored_packs));

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use bytes::Bytes;
 use sandplane_client::parse_base_url;
 use sandplane_consensus::{ReplicaConfig, Tuning};
 use sandplane_coordinator::{Coordinator, CoordinatorConfig, DEFAULT_SWEEP_INTERVAL};
@@ -47,6 +48,14 @@ pub(crate) struct CoordinatorArguments {
     #[arg(long, env = "SANDPLANE_SWEEP_INTERVAL", value_name = "DURATION", value_parser = parse_positive_duration,
         default_value = format_duration(DEFAULT_SWEEP_INTERVAL))]
     sweep_interval: Duration,
+    /// Start from this file of `fleet backup`. Every replica needs the same file and an empty
+    /// --data-dir; it is ignored once any replica holds data
+    #[arg(long, env = "SANDPLANE_RESTORE", value_name = "FILE")]
+    restore: Option<PathBuf>,
+    /// Comma-separated ids of replicas that are gone for good, so that this one starts without
+    /// them. Unsafe if this replica's --data-dir was emptied or rolled back
+    #[arg(long, env = "SANDPLANE_LOST_PEERS", value_name = "IDS", value_delimiter = ',')]
+    lost_peers: Vec<u64>,
     #[command(flatten)]
     timeouts: TimeoutArguments,
     #[command(flatten)]
@@ -71,8 +80,8 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
             id,
             peers,
             node_token: NODE_TOKEN.read_token(arguments.node_token_file.as_deref())?,
-            lost_peers: BTreeSet::new(),
-            backup: None,
+            lost_peers: arguments.lost_peers.into_iter().collect(),
+            backup: arguments.restore.as_deref().map(read_backup).transpose()?,
             tuning: Tuning::default(),
         },
         api_token: API_TOKEN.read_token(arguments.api_token_file.as_deref())?,
@@ -90,4 +99,9 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
     let coordinator = Coordinator::start(config, create_runtime(), disk, store).await?;
     let failure = async { coordinator.wait_for_failure().await.into() };
     process.serve_router(coordinator.router(), failure, coordinator.shut_down()).await
+}
+
+fn read_backup(path: &Path) -> anyhow::Result<Bytes> {
+    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(bytes.into())
 }

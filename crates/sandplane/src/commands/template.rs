@@ -79,11 +79,7 @@ pub(crate) async fn run_template_command(arguments: TemplateArguments) -> anyhow
         build.memory_image.as_deref(),
         build.disk_image.as_deref(),
     )?;
-    let s3_config = if connection.coordinators.is_empty() {
-        connection.read_description()?.read_s3_config()?
-    } else {
-        build.s3.read_config()?
-    };
+    let s3_config = connection.read_s3_config(&build.s3)?;
     let template = upload_template(&client, s3_config, build.name, Arc::new(capture)).await?;
     format.print_result(&template, format_templates(std::slice::from_ref(&template)))
 }
@@ -124,7 +120,7 @@ pub(crate) async fn upload_template(
 }
 
 /// Fails if the store is unreachable, or is not the one that the cluster's hosts read.
-async fn wait_for_cluster_marker(engine: &SnapshotEngine) -> anyhow::Result<()> {
+pub(crate) async fn wait_for_cluster_marker(engine: &SnapshotEngine) -> anyhow::Result<()> {
     // A cluster that has just started may not have written its marker yet.
     let start_time = Instant::now();
     while !engine.has_cluster_marker().await.context("cannot read from the object store")? {

@@ -8,10 +8,14 @@
 )]
 
 mod api;
+mod backup;
 mod bad_input;
 mod commands;
 mod configuration;
 mod dev;
 mod eviction;
 mod failures;
+mod host_faults;
+mod replicas;
 mod support;
+mod verify;

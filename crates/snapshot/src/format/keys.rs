@@ -12,6 +12,7 @@ const PREFIX_COUNT: u8 = 32;
 /// The parts of the key of a session's object.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct SessionKey {
+    pub(crate) session: SessionId,
     pub(crate) writer: SnapshotId,
     /// `None` for a manifest.
     pub(crate) pack_id: Option<Hash>,
@@ -30,6 +31,11 @@ impl KeySpace {
 
     pub(crate) fn format_marker_key(&self) -> String {
         format!("{}/cluster-marker", self.format_root(self.cluster.as_str()))
+    }
+
+    /// Returns the prefixes under which all objects of the cluster's sessions are.
+    pub(crate) fn format_session_roots(&self) -> Vec<String> {
+        (0..PREFIX_COUNT).map(|prefix| format!("{prefix:02x}/{}/sessions/", self.cluster)).collect()
     }
 
     pub(crate) fn format_session_prefix(&self, session: &SessionId) -> String {
@@ -76,8 +82,8 @@ impl KeySpace {
         let (id, extension) = name.split_once('.')?;
         let id: Hash = hex::FromHex::from_hex(id).ok()?;
         match extension {
-            "pack" => Some(SessionKey { writer, pack_id: Some(id) }),
-            "manifest" => Some(SessionKey { writer, pack_id: None }),
+            "pack" => Some(SessionKey { session, writer, pack_id: Some(id) }),
+            "manifest" => Some(SessionKey { session, writer, pack_id: None }),
             _ => None,
         }
     }

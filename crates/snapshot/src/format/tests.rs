@@ -237,9 +237,10 @@ fn keys_use_32_prefixes_and_parse_only_in_their_cluster() {
     let other_keys = KeySpace { cluster: "green".parse().unwrap() };
     let mut prefixes = BTreeSet::new();
     for index in 0..1000 {
-        let session = format!("session-{index}").parse().unwrap();
-        let key = keys.format_pack_key(&SnapshotOrigin::Session { session, id: WRITER }, &[7; 16]);
-        let expected = SessionKey { writer: WRITER, pack_id: Some([7; 16]) };
+        let session: sandplane_lifecycle::SessionId = format!("session-{index}").parse().unwrap();
+        let origin = SnapshotOrigin::Session { session: session.clone(), id: WRITER };
+        let key = keys.format_pack_key(&origin, &[7; 16]);
+        let expected = SessionKey { session, writer: WRITER, pack_id: Some([7; 16]) };
         assert_eq!(keys.parse_session_key(&key), Some(expected));
         assert_eq!(other_keys.parse_session_key(&key), None);
         prefixes.insert(key[..3].to_owned());

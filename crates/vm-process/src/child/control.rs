@@ -52,6 +52,9 @@ fn apply_command(
             lock_control()?.run(Arc::new(LeasePage::new(page)), period)?;
         }
         Command::Freeze => lock_control()?.freeze(),
+        Command::HasRun => {
+            return Ok(Frame::new(Reply::HasRun(lock_control()?.has_run()), Bytes::new()));
+        }
         Command::IsFrozen => {
             return Ok(Frame::new(Reply::IsFrozen(lock_control()?.is_frozen()), Bytes::new()));
         }

@@ -74,6 +74,27 @@ impl TestCluster {
         self.wait_for_node(id).await.unwrap();
     }
 
+    /// Sets a key of the configuration file that a node reads at its next start.
+    pub(crate) fn set_node_setting(&self, id: &str, key: &str, value: impl Into<toml::Value>) {
+        let path = self.get_node(id).unwrap().data_dir.with_file_name("config.toml");
+        let mut settings: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+        settings.insert(key.to_owned(), value.into());
+        fs::write(path, settings.to_string()).unwrap();
+    }
+
+    pub(crate) fn read_log(&self, id: &str) -> String {
+        fs::read_to_string(self.get_node(id).unwrap().log_file).unwrap()
+    }
+
+    /// Returns the value of a coordinator's metric that has no labels.
+    pub(crate) async fn read_metric(&self, id: &str, name: &str) -> u64 {
+        let (url, token) = (self.get_node(id).unwrap().url, self.get_description().api_token);
+        let response = send_request(&url, "GET /metrics", Some(token.expose_secret()), "").await;
+        let text = std::str::from_utf8(response.body()).unwrap();
+        let prefix = format!("sandplane_{name} ");
+        text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
+    }
+
     pub(crate) async fn find_leader(&self) -> String {
         let mut leader = None;
         wait_until("there is a leader", async || {

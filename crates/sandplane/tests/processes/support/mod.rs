@@ -5,6 +5,7 @@ mod command;
 mod sandbox;
 
 use std::fmt::Debug;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 pub(crate) use cluster::{TestCluster, send_request};
@@ -16,6 +17,7 @@ use sandplane_client::ClientError;
 use sandplane_protocol::ErrorCode;
 
 pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_sandplane");
+pub(crate) const REPLICA_IDS: [&str; 3] = ["1", "2", "3"];
 pub(crate) const MIB: usize = 1 << 20;
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
 /// Ends a test that hangs. No test depends on it to pass.
@@ -47,4 +49,10 @@ pub(crate) fn assert_refused<T: Debug>(result: Result<T, ClientError>, expected:
 pub(crate) fn assert_fenced<T: Debug>(result: Result<T, ClientError>) {
     let code = result.as_ref().err().and_then(ClientError::code);
     assert!(matches!(code, Some(ErrorCode::StaleEpoch | ErrorCode::NotServing)), "{result:?}");
+}
+
+/// Copies a directory tree that no process is changing.
+pub(crate) fn copy_directory(source: &Path, destination: &Path) {
+    let status = std::process::Command::new("cp").arg("-a").args([source, destination]).status();
+    assert!(status.unwrap().success());
 }

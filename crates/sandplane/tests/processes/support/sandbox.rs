@@ -116,6 +116,12 @@ impl Sandbox {
         assert!(host.is_none_or(|host| *host == self.get_host()), "{:?}", self.session);
     }
 
+    /// Resumes with `allow_rollback` at the current epoch.
+    pub(crate) async fn accept_rollback(&mut self) {
+        let epoch = Some(self.fetch_session().await.epoch);
+        self.resume_with(ResumeSession { allow_rollback: true, epoch, host: None }).await;
+    }
+
     pub(crate) async fn resume_with(&mut self, request: ResumeSession) {
         self.session = self.client.resume_session(&self.id, &request).await.unwrap();
         assert_eq!(self.session.state, SessionState::Active);

@@ -1,5 +1,9 @@
 //! `sandplane fleet`.
 
+mod backup;
+mod verify;
+
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -48,6 +52,14 @@ enum FleetCommand {
         #[arg(long, value_name = "N")]
         incarnation: u64,
     },
+    /// Write the coordinators' state to a file, for `sandplane coordinator --restore`
+    Backup {
+        /// The file, which is replaced atomically
+        file: PathBuf,
+    },
+    /// Check every byte of all saved snapshots and templates, and compare the hosts' VMs with the
+    /// coordinators' table. Exits with 1 on a finding
+    Verify(Box<verify::VerifyArguments>),
     /// Show or change the bandwidth and latency of the store of `sandplane dev`
     Throttle {
         /// Bytes per second of all uploads together, or `unlimited`
@@ -101,6 +113,10 @@ pub(crate) async fn run_fleet_command(arguments: FleetArguments) -> anyhow::Resu
         }
         FleetCommand::ConfirmLost { host, incarnation } => {
             client.confirm_host_lost(&host, Incarnation(incarnation)).await?
+        }
+        FleetCommand::Backup { file } => return backup::write_backup(&client, &file, format).await,
+        FleetCommand::Verify(arguments) => {
+            return verify::verify_fleet(&client, &connection, &arguments, format).await;
         }
         FleetCommand::Throttle {
             upload_bandwidth,

@@ -1,0 +1,27 @@
+//! The routes with which operators back up and verify a cluster.
+
+use bytes::Bytes;
+use http::Method;
+use sandplane_lifecycle::HostId;
+use sandplane_protocol::api::VmComparison;
+
+use crate::exchange::{Request, decode_json};
+use crate::failover::Latency;
+use crate::{Client, ClientError};
+
+const MAX_BACKUP_BYTES: usize = 4 << 30;
+
+impl Client {
+    /// Returns a backup of the coordinators' state that includes every acknowledged command.
+    pub async fn export_backup(&self) -> Result<Bytes, ClientError> {
+        let mut request = Request::new(Method::GET, "/v1/backup");
+        request.max_response_bytes = MAX_BACKUP_BYTES;
+        Ok(self.send_with_failover(&request, Latency::Consensus).await?.into_body())
+    }
+
+    /// Compares the VMs that a host's driver lists with the coordinators' table.
+    pub async fn compare_vms(&self, id: &HostId) -> Result<VmComparison, ClientError> {
+        let request = Request::new(Method::GET, format!("/v1/hosts/{id}/vms"));
+        decode_json(self.send_with_failover(&request, Latency::Consensus).await?)
+    }
+}

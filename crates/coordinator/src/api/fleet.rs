@@ -1,0 +1,86 @@
+//! Backing up the state, and comparing it with a host's VMs.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use bytes::Bytes;
+use sandplane_lifecycle::{ClusterState, HostId, Intent, LogIndex, VmKey};
+use sandplane_protocol::json::Checked;
+use sandplane_protocol::node::ListVms;
+use sandplane_protocol::{ApiError, ErrorCode, api};
+
+use super::conversions::to_api_error;
+use super::wait::HOST_TIMEOUT;
+use crate::host_rpc::get_identity;
+use crate::node::{Node, get_cluster_id};
+use crate::recovery::read_recovered_state;
+
+/// Export the coordinators' state, with every command that was acknowledged before the call.
+#[utoipa::path(
+    get, path = "/v1/backup",
+    responses(
+        (status = 200, description = "The backup", content_type = "application/octet-stream"),
+        (status = "default", description = "Error", body = ApiError),
+    )
+)]
+pub(super) async fn export_backup(State(node): State<Arc<Node>>) -> Result<Bytes, ApiError> {
+    get_cluster_id(&read_recovered_state(&node).await?)?;
+    Ok(node.replica.export_backup().await?)
+}
+
+/// Compare the VMs that a host's driver lists with the coordinators' table.
+#[utoipa::path(
+    get, path = "/v1/hosts/{id}/vms", params(("id" = String, Path)),
+    responses((status = 200, description = "The comparison", body = api::VmComparison), (status = "default", description = "Error", body = ApiError))
+)]
+pub(super) async fn compare_vms(
+    State(node): State<Arc<Node>>,
+    Checked(Path(id)): Checked<Path<HostId>>,
+) -> Result<Json<api::VmComparison>, ApiError> {
+    let mut comparison = compare_vms_once(&node, &id).await?;
+    if !comparison.stray.is_empty() {
+        // A VM can be created and destroyed between two reads of the table. Its id is never used
+        // again, so a second comparison does not list it.
+        let first_stray = comparison.stray;
+        comparison = compare_vms_once(&node, &id).await?;
+        comparison.stray.retain(|vm| first_stray.contains(vm));
+    }
+    Ok(Json(comparison))
+}
+
+/// Reads the table before and after the listing, and reports what contradicts both.
+async fn compare_vms_once(node: &Node, id: &HostId) -> Result<api::VmComparison, ApiError> {
+    let before = read_recovered_state(node).await?;
+    let host = before.require_host(id).map_err(to_api_error)?;
+    let request = ListVms { recipient: get_identity(&before, host)? };
+    let keys = node.rpc.call(host.url(), &request, HOST_TIMEOUT).await.map_err(|error| {
+        ErrorCode::Unavailable.with_message(format_args!("host {id} did not list its VMs: {error}"))
+    })?;
+    let after = read_recovered_state(node).await?;
+
+    let to_api_vm = |VmKey { cluster, session, vm }| api::Vm { cluster, session, vm_id: vm };
+    let select_vms = |state: &ClusterState, filter: fn(Intent) -> bool| -> BTreeSet<_> {
+        let updates = state.get_host(id).map(|it| it.get_assignment_update(LogIndex::default()));
+        let assignments = updates.iter().flat_map(|update| &update.assignments);
+        let cluster = &request.recipient.cluster;
+        assignments
+            .filter(|assignment| filter(assignment.intent))
+            .map(|it| api::Vm {
+                cluster: cluster.clone(),
+                session: it.session.clone(),
+                vm_id: it.vm,
+            })
+            .collect()
+    };
+    let must_exist = |intent| !matches!(intent, Intent::Restore | Intent::Retire);
+    let required = &select_vms(&before, must_exist) & &select_vms(&after, must_exist);
+    let assigned = &select_vms(&before, |_| true) | &select_vms(&after, |_| true);
+    let listed: BTreeSet<_> = keys.into_iter().map(to_api_vm).collect();
+    Ok(api::VmComparison {
+        missing: required.difference(&listed).cloned().collect(),
+        stray: listed.difference(&assigned).cloned().collect(),
+        listed: listed.into_iter().collect(),
+    })
+}

@@ -1,0 +1,274 @@
+//! Continuing from a backup.
+//!
+//! The lost cluster kept running after the backup, so every record may be stale. Recovery raises
+//! all counters above those that it can have issued, and rebuilds the sessions from the object
+//! store and from the VMs that hosts still have. None of that is provably current: a later VM may
+//! have acknowledged writes and left no trace. So every session stays *unverified*, and thereby
+//! `rollback_required`, until a client accepts what was found.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sandplane_testpoint::{is_bug_planted, record_coverage};
+use serde::{Deserialize, Serialize};
+
+use super::session::{ActivatedVm, Contact, Eviction, Placement};
+use super::transaction::Transaction;
+use super::{
+    ClusterState, Lease, LeaseState, Refusal, SavedSnapshot, Session, SessionSpec, Template,
+};
+use crate::{
+    Epoch, Generation, Incarnation, LogIndex, SessionId, SnapshotOrigin, SnapshotRef, VmContents,
+    VmSize,
+};
+
+/// More than the lost cluster can have added to any counter after the backup.
+const COUNTER_GAP: u64 = 1 << 32;
+/// Limit on the wall clock's contribution. It keeps counters exact as JSON numbers, below 2^53.
+const MAX_UNIX_MICROS: u64 = (1 << 53) - (1 << 48);
+
+/// A step of the recovery. Clients are refused until the last has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecoveryPhase {
+    /// The state is a backup, and no host is accepted.
+    Restored,
+    /// The counters are raised. The lost cluster's leases run out, and then the store is searched.
+    Reconciling {
+        /// The longest lease that the lost cluster is known to have granted.
+        lease_duration: Duration,
+    },
+    /// Hosts report the lost cluster's VMs, before any client can roll their sessions back.
+    Adopting,
+}
+
+/// A command that is valid in one [`RecoveryPhase`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecoveryStep {
+    /// Raises every counter, and makes every session unverified.
+    Begin {
+        /// The proposer's wall time, which separates two restores of one backup.
+        unix_micros: u64,
+        /// The proposer's lease duration.
+        lease_duration: Duration,
+    },
+    /// Records the newest complete snapshot of each of some sessions, or that it has none.
+    RecordSnapshots {
+        /// The proposer's wall time, for display.
+        unix_millis: i64,
+        /// The results of the search.
+        sessions: Vec<(SessionId, Option<FoundSnapshot>)>,
+    },
+    /// States that the lost cluster's leases have expired and that the whole store was searched.
+    StartAdoption,
+    /// Admits clients.
+    Finish,
+}
+
+/// A session's snapshot whose objects are all in the store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FoundSnapshot {
+    /// The snapshot.
+    pub snapshot: SnapshotRef,
+    /// The size of the captured VM.
+    pub size: VmSize,
+    /// The base image to which it refers.
+    pub template: Option<SnapshotRef>,
+}
+
+impl ClusterState {
+    /// Marks a state that was read from a backup.
+    pub fn mark_restored(&mut self) {
+        self.recovery_phase = Some(RecoveryPhase::Restored);
+    }
+
+    /// Returns the phase of the recovery from a backup, while one is in progress.
+    pub fn recovery_phase(&self) -> Option<RecoveryPhase> {
+        self.recovery_phase
+    }
+
+    /// Returns whether `incarnation` was issued before the latest restore.
+    pub fn is_incarnation_before_restore(&self, incarnation: Incarnation) -> bool {
+        self.recovery_phase == Some(RecoveryPhase::Restored) || incarnation.0 <= self.counter_floor
+    }
+
+    fn find_highest_counter(&self) -> u64 {
+        let epochs =
+            self.sessions.values().map(|it| it.epoch.max(it.alarm_epoch.unwrap_or_default()));
+        let hosts = self.hosts().map(|host| host.incarnation.0.max(host.generation.0));
+        epochs.map(|epoch| epoch.0).chain(hosts).fold(self.counter_floor, u64::max)
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn apply_recovery_step(&mut self, step: RecoveryStep) -> Result<(), Refusal> {
+        self.state.recovery_phase = match (self.state.recovery_phase, step) {
+            (
+                Some(RecoveryPhase::Restored),
+                RecoveryStep::Begin { unix_micros, lease_duration },
+            ) => {
+                let leases = self.state.hosts().flat_map(|host| host.leases.values());
+                let lease_duration = leases.map(|it| it.duration).fold(lease_duration, Ord::max);
+                self.raise_counters(unix_micros);
+                Some(RecoveryPhase::Reconciling { lease_duration })
+            }
+            (
+                phase @ Some(RecoveryPhase::Reconciling { .. }),
+                RecoveryStep::RecordSnapshots { unix_millis, sessions },
+            ) => {
+                for (id, found) in sessions {
+                    self.record_search_result(&id, found, unix_millis);
+                }
+                phase
+            }
+            (Some(RecoveryPhase::Reconciling { .. }), RecoveryStep::StartAdoption) => {
+                Some(RecoveryPhase::Adopting)
+            }
+            (Some(RecoveryPhase::Adopting), RecoveryStep::Finish) => None,
+            _ => return Err(Refusal::StaleObservation),
+        };
+        Ok(())
+    }
+
+    /// Also forgets every VM. Hosts report the ones that still exist as unassigned.
+    fn raise_counters(&mut self, unix_micros: u64) {
+        let floor =
+            (self.state.find_highest_counter() + COUNTER_GAP).max(unix_micros.min(MAX_UNIX_MICROS));
+        self.state.counter_floor = floor;
+        for mut session in self.state.sessions.clone().values().map(|it| Session::clone(it)) {
+            (session.starting, session.activated, session.retired) = (None, None, Vec::new());
+            (session.start_failure, session.alarm_epoch) = (None, None);
+            session.epoch = Epoch(floor);
+            if !session.exists() {
+                session.first_epoch = Epoch(floor);
+            } else if session.deleted_at_epoch.is_none() {
+                self.mark_unverified(&mut session);
+            }
+            self.store_session(session);
+        }
+        for id in self.state.hosts.clone().keys() {
+            self.update_host(id, |host| {
+                let lease = Lease { state: LeaseState::Expired, ..*host.lease() };
+                (host.incarnation, host.generation) = (Incarnation(floor), Generation(floor));
+                host.start_nonce = floor;
+                host.leases = BTreeMap::from([(host.incarnation, lease)]);
+            });
+        }
+        self.effect = Default::default();
+    }
+
+    fn mark_unverified(&self, session: &mut Session) {
+        session.was_activated = true;
+        session.is_unverified = !is_bug_planted("r14_restored_session_is_current");
+        // A client that compares counts must notice the next rollback, whatever it saw last.
+        session.rollback_count = self.state.counter_floor;
+    }
+
+    /// Returns the record of a session of the lost cluster, which may have been created after the
+    /// backup. The metadata of such a session is lost.
+    pub(super) fn get_recovered_session(&self, id: &SessionId, size: VmSize) -> Session {
+        let spec = SessionSpec { size, template: None, metadata: BTreeMap::new() };
+        let mut session = match self.state.get_record(id) {
+            Some(session) if session.exists() => return session.clone(),
+            Some(session) if session.spec.size == size => session.clone(),
+            Some(session) => Session { spec: Arc::new(spec), ..session.clone() },
+            None => Session::new(id.clone(), spec, self.state.counter_floor),
+        };
+        record_coverage("session_after_backup_recovered");
+        session.first_epoch = Epoch::default();
+        self.mark_unverified(&mut session);
+        session
+    }
+
+    fn record_search_result(
+        &mut self,
+        id: &SessionId,
+        found: Option<FoundSnapshot>,
+        unix_millis: i64,
+    ) {
+        let Some(FoundSnapshot { snapshot, size, template }) = found else {
+            if let Some(mut session) = self.state.get_session(id).cloned() {
+                session.saved.iter_mut().for_each(|saved| Arc::make_mut(saved).is_corrupt = true);
+                self.store_session(session);
+            }
+            return;
+        };
+        let mut session = self.get_recovered_session(id, size);
+        let is_recorded = session.saved().is_some_and(|saved| saved.snapshot == snapshot);
+        let is_changed = !is_recorded && session.deleted_at_epoch.is_none();
+        let Some(snapshot_id) = snapshot.snapshot_id().filter(|_| is_changed) else { return };
+        if snapshot_id.vm.0 > session.epoch.0 {
+            self.raise_epoch_alarm(&mut session, Epoch(snapshot_id.vm.0));
+        }
+        let template = template.and_then(|template| self.recover_template(template, size));
+        session.spec =
+            Arc::new(SessionSpec { size, template, ..SessionSpec::clone(&session.spec) });
+        session.saved = Some(Arc::new(SavedSnapshot {
+            id: snapshot_id,
+            snapshot,
+            unix_millis,
+            covered_index: LogIndex::default(),
+            is_corrupt: false,
+        }));
+        self.store_session(session);
+    }
+
+    /// Returns the template of a found snapshot, and registers it if its name is unused.
+    fn recover_template(&mut self, snapshot: SnapshotRef, size: VmSize) -> Option<Arc<Template>> {
+        let SnapshotOrigin::Template { name, .. } = snapshot.origin.clone() else { return None };
+        let template = Arc::new(Template { name: name.clone(), size, snapshot });
+        let registered = self.state.templates.entry(name).or_insert_with(|| template.clone());
+        Some(if *registered == template { registered.clone() } else { template })
+    }
+
+    /// Decides on a VM that is not in its session's record.
+    pub(super) fn handle_unassigned_vm(
+        &self,
+        session: &mut Session,
+        reporter: Placement,
+        contents: VmContents,
+    ) {
+        let is_known = session.unretired_placements().any(|placement| placement.vm == reporter.vm)
+            || session.placements().any(|placement| placement.is_same_vm(&reporter));
+        if is_known || session.has_epoch_alarm() {
+            return;
+        }
+        let is_other_session =
+            session.deleted_at_epoch.is_none() && reporter.vm.0 < session.first_epoch.0;
+        // A VM runs only after every earlier VM of its session was retired.
+        let newest_vm = session.activated.as_ref().map(|vm| vm.placement.vm);
+        let is_superseded = newest_vm.max(session.saved_id().map(|id| id.vm)) > Some(reporter.vm);
+        let may_hold_writes = is_other_session || (session.is_unverified && !is_superseded);
+        if !may_hold_writes || contents == VmContents::Disposable {
+            // Except in a restore, a VM leaves the record only after its retirement.
+            record_coverage("forgotten_vm_retired");
+            return session.retire(reporter, false);
+        }
+        let is_leased = self.state.hosts[&reporter.host].lease().state < LeaseState::Expired;
+        let is_adoptable = !is_other_session && is_leased && session.starting.is_none();
+        if let VmContents::Written(size) = contents
+            && is_adoptable
+        {
+            self.adopt_for_eviction(session, reporter, size);
+        }
+    }
+
+    /// Saves a VM of the lost cluster. It stays frozen unless a client accepts its state.
+    fn adopt_for_eviction(&self, session: &mut Session, placement: Placement, size: VmSize) {
+        record_coverage("vm_after_backup_adopted");
+        session.retire_activated_vm();
+        session.spec = Arc::new(SessionSpec { size, ..SessionSpec::clone(&session.spec) });
+        session.epoch = session.epoch.next();
+        session.activated = Some(Box::new(ActivatedVm {
+            placement,
+            base: session.saved().map(|saved| saved.snapshot.clone()),
+            contact: Contact::Leased,
+            eviction: None,
+            confirmed_epoch: Epoch::default(),
+            resume_index: self.index(),
+            pending_checkpoint: None,
+            rollback_epoch: None,
+        }));
+        session.start_eviction(Eviction::Forced);
+    }
+}

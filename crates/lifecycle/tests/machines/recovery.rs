@@ -1,0 +1,195 @@
+//! Recovery from a backup, and the epoch alarm.
+
+use std::time::Duration;
+
+use sandplane_lifecycle::*;
+
+use crate::fixture::*;
+
+const UNIX_MICROS: u64 = 1_800_000_000_000_000;
+const WRITTEN: VmContents = VmContents::Written(VmSize::DEFAULT);
+
+fn create_snapshot_id(vm: u64) -> SnapshotId {
+    SnapshotId { vm: VmId(vm), incarnation: Incarnation(1), sequence: 100 }
+}
+
+impl Fixture {
+    fn begin_recovery(&mut self, unix_micros: u64) {
+        self.state.mark_restored();
+        let lease_duration = Duration::from_secs(1);
+        self.commit(Command::Recover(RecoveryStep::Begin { unix_micros, lease_duration }));
+    }
+
+    /// Recovers with a store whose newest snapshot of session `s` is by VM `snapshot_vm`.
+    fn recover(&mut self, snapshot_vm: Option<u64>) {
+        self.begin_recovery(UNIX_MICROS);
+        self.register_host("a");
+        self.register_host("b");
+        let found = snapshot_vm.map(|vm| FoundSnapshot {
+            snapshot: SnapshotRef {
+                origin: SnapshotOrigin::Session {
+                    session: get_session_id(),
+                    id: create_snapshot_id(vm),
+                },
+                manifest: ManifestDigest { length: 1, hash: [1; 32] },
+            },
+            size: VmSize::DEFAULT,
+            template: None,
+        });
+        let sessions = vec![(get_session_id(), found)];
+        self.commit(Command::Recover(RecoveryStep::RecordSnapshots { unix_millis: 0, sessions }));
+        self.commit(Command::Recover(RecoveryStep::StartAdoption));
+        self.commit(Command::Recover(RecoveryStep::Finish));
+    }
+
+    /// Reports an unassigned VM, and returns the intent that `host` then has for it.
+    fn report_unassigned(&mut self, host: &str, vm: u64, contents: VmContents) -> Option<Intent> {
+        let event = VmEvent::Unassigned(contents);
+        let report = VmReport { session: get_session_id(), vm: VmId(vm), epoch: Epoch(vm), event };
+        self.commit(self.wrap_report(host, report));
+        self.get_intent(host, vm)
+    }
+
+    fn get_intent(&self, host: &str, vm: u64) -> Option<Intent> {
+        let assignments = self.get_host(host).get_assignment_update(LogIndex(0)).assignments;
+        assignments.iter().find(|it| it.vm == VmId(vm)).map(|it| it.intent)
+    }
+
+    fn accept_rollback(&mut self) {
+        self.commit(create_rollback(self.get_session().epoch().0));
+    }
+}
+
+#[test]
+fn restored_state_refuses_commands_until_their_phase() {
+    let mut fixture = Fixture::with_saved_session();
+    fixture.state.mark_restored();
+    let registration = fixture.create_registration("c");
+    for command in [registration, Command::Recover(RecoveryStep::Finish), create_rollback(1)] {
+        assert!(fixture.assert_no_effect(command).is_err());
+    }
+    fixture.begin_recovery(UNIX_MICROS);
+    let lease_duration = Timeouts::default().lease_duration;
+    assert_eq!(fixture.state.recovery_phase(), Some(RecoveryPhase::Reconciling { lease_duration }));
+    fixture.register_host("c");
+    fixture.commit(Command::Recover(RecoveryStep::StartAdoption));
+    for command in [create_rollback(UNIX_MICROS), Command::CreateSession(create_request("t"))] {
+        assert_eq!(fixture.assert_no_effect(command), Err(Refusal::Recovering));
+    }
+}
+
+#[test]
+fn counters_exceed_the_backup_and_an_earlier_restore_of_it() {
+    let get_epoch = |unix_micros| {
+        let mut fixture = Fixture::with_saved_session();
+        fixture.begin_recovery(unix_micros);
+        let epoch = fixture.get_session().epoch().0;
+        fixture.register_host("new");
+        assert_eq!(fixture.get_host("new").incarnation().0, epoch + 1);
+        assert_eq!(fixture.get_host("a").incarnation().0, epoch);
+        assert_eq!(fixture.get_session().rollback_count(), epoch);
+        epoch
+    };
+    assert!(get_epoch(0) > 1 << 32);
+    assert_eq!(get_epoch(UNIX_MICROS + 1_000_000), get_epoch(UNIX_MICROS) + 1_000_000);
+    assert!(get_epoch(u64::MAX) < 1 << 53);
+}
+
+#[test]
+fn cleanly_idle_session_requires_a_rollback_and_keeps_its_objects_until_then() {
+    let mut fixture = Fixture::with_active_session();
+    fixture.evict_completely("a");
+    fixture.recover(Some(5));
+    assert_eq!(fixture.get_session().saved_id(), Some(create_snapshot_id(5)));
+    assert_eq!(fixture.resume(), Err(Refusal::RollbackRequired(Epoch(UNIX_MICROS))));
+    assert_eq!(fixture.get_session().retention(), None);
+    fixture.accept_rollback();
+    assert_eq!(fixture.report_unassigned("b", 6, WRITTEN), None, "the rollback can still fail");
+    fixture.report("a", VmEvent::Restored);
+    assert!(fixture.get_session().retention().is_some());
+    assert_eq!(fixture.report_unassigned("b", 6, WRITTEN), Some(Intent::Retire));
+}
+
+#[test]
+fn newest_vm_that_has_run_is_saved_and_others_are_retired() {
+    let mut fixture = Fixture::with_saved_session();
+    fixture.recover(Some(3));
+    assert_eq!(fixture.report_unassigned("a", 2, WRITTEN), Some(Intent::Retire));
+    assert_eq!(fixture.report_unassigned("a", 9, VmContents::Unknown), None);
+    assert_eq!(fixture.report_unassigned("a", 9, VmContents::Disposable), Some(Intent::Retire));
+    assert!(matches!(fixture.report_unassigned("a", 3, WRITTEN), Some(Intent::Evict { .. })));
+    assert!(matches!(fixture.report_unassigned("b", 7, WRITTEN), Some(Intent::Evict { .. })));
+    assert_eq!(fixture.get_intent("a", 3), Some(Intent::Retire));
+    assert!(matches!(fixture.resume(), Err(Refusal::RollbackRequired(_))));
+
+    fixture.commit(fixture.create_completion("b"));
+    assert_eq!(fixture.get_session().saved_id().map(|id| id.vm), Some(VmId(7)));
+    assert_eq!(fixture.get_session().state(), SessionState::Idle);
+    assert!(fixture.get_session().is_rollback_required());
+}
+
+#[test]
+fn rollback_during_the_save_continues_on_the_adopted_vm() {
+    let mut fixture = Fixture::new();
+    fixture.recover(None);
+    fixture.report_unassigned("b", 1, WRITTEN);
+    assert!(fixture.get_assignment("b").is_rewrite_required);
+    let (rollback, completion) = (create_rollback(UNIX_MICROS + 1), fixture.create_completion("b"));
+    assert_eq!(fixture.commit(rollback.clone()).rollback_count, UNIX_MICROS + 1);
+    assert_eq!(fixture.commit(rollback).rollback_count, UNIX_MICROS + 1);
+    fixture.commit(completion);
+    fixture.assert_state(SessionState::Active, UNIX_MICROS + 2);
+    assert_eq!(fixture.get_assignment("b").vm, VmId(1));
+}
+
+#[test]
+fn session_without_a_snapshot_is_dead_until_its_host_returns() {
+    let mut fixture = Fixture::with_saved_session();
+    fixture.recover(None);
+    assert_eq!(fixture.get_session().dead_reason(), Some(DeadReason::HostLost));
+    fixture.report_unassigned("a", 1, WRITTEN);
+    fixture.commit(fixture.create_completion("a"));
+    assert_eq!(fixture.get_session().state(), SessionState::Idle);
+}
+
+#[test]
+fn id_that_is_created_again_keeps_the_earlier_vm_and_objects_until_its_delete() {
+    let mut fixture = Fixture::new();
+    fixture.recover(None);
+    fixture.commit(Command::CreateSession(create_request("s")));
+    fixture.report("a", VmEvent::Restored);
+    fixture.assert_state(SessionState::Active, UNIX_MICROS + 1);
+    let is_collectable = |fixture: &Fixture| {
+        fixture.get_session().retention().unwrap().is_collectable(create_snapshot_id(1))
+    };
+    assert_eq!(fixture.report_unassigned("b", 1, WRITTEN), None);
+    assert!(!is_collectable(&fixture));
+    fixture.commit(Command::Delete(get_session_id(), None));
+    assert_eq!(fixture.report_unassigned("b", 1, WRITTEN), Some(Intent::Retire));
+    assert!(is_collectable(&fixture));
+}
+
+#[test]
+fn vm_of_an_unknown_session_raises_an_alarm_that_a_restore_clears() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.report_unassigned("a", 4, WRITTEN), None);
+    assert_eq!(fixture.state.epoch_alarm_count(), 1);
+    fixture.commit(Command::CreateSession(create_request("s")));
+    assert_eq!(fixture.get_session().state(), SessionState::Dead, "no VM id is issued again");
+    fixture.recover(None);
+    assert_eq!(fixture.state.epoch_alarm_count(), 0);
+    assert!(matches!(fixture.report_unassigned("a", 4, WRITTEN), Some(Intent::Evict { .. })));
+}
+
+#[test]
+fn alarm_stops_a_resume_in_progress_and_a_delete_clears_it() {
+    let mut fixture = Fixture::with_active_session();
+    fixture.evict_completely("a");
+    fixture.resume().unwrap();
+    assert_eq!(fixture.report_unassigned("b", 9, WRITTEN), None);
+    assert_eq!(fixture.get_intent("a", 2), Some(Intent::Retire));
+    assert_eq!(fixture.resume(), Err(Refusal::EpochAlarm));
+    fixture.commit(Command::Delete(get_session_id(), None));
+    assert_eq!(fixture.report_unassigned("b", 9, WRITTEN), Some(Intent::Retire));
+    assert_eq!(fixture.state.epoch_alarm_count(), 0);
+}

@@ -1,0 +1,39 @@
+//! `sandplane fleet backup`.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+
+use anyhow::Context;
+use sandplane_client::Client;
+use sandplane_coordinator::decode_backup;
+use serde_json::json;
+
+use crate::output::OutputFormat;
+
+pub(super) async fn write_backup(
+    client: &Client,
+    path: &Path,
+    format: OutputFormat,
+) -> anyhow::Result<()> {
+    let bytes = client.export_backup().await?;
+    let state = decode_backup(&bytes).context("the coordinator sent an invalid backup")?;
+    replace_file_durably(path, &bytes)
+        .with_context(|| format!("cannot write {}", path.display()))?;
+    let session_count = state.list_sessions(None, None, None).count();
+    let summary =
+        json!({"cluster": state.id(), "session_count": session_count, "bytes": bytes.len()});
+    let text = format!("wrote {session_count} sessions to {}", path.display());
+    format.print_result(&summary, text)
+}
+
+/// Leaves either the previous file or the complete new one, with mode 0600.
+fn replace_file_durably(path: &Path, content: &[u8]) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    file.write_all(content)?;
+    file.as_file().sync_all()?;
+    file.persist(&path)?;
+    File::open(directory)?.sync_all()
+}

@@ -1,0 +1,221 @@
+//! `sandplane fleet verify`. Snapshot bytes go from the store to this process.
+
+use std::fmt;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use futures::{StreamExt, stream};
+use indicatif::{ProgressBar, ProgressStyle};
+use sandplane_client::Client;
+use sandplane_coordinator::decode_backup;
+use sandplane_lifecycle::{ClusterState, Host, HostState, SessionId, SnapshotOrigin, SnapshotRef};
+use sandplane_protocol::api::Vm;
+use sandplane_runtime_tokio::{S3Store, create_runtime};
+use sandplane_snapshot::{EngineConfig, RestoreError, SnapshotEngine};
+use serde::Serialize;
+
+use crate::arguments::{ConnectionArguments, S3Arguments};
+use crate::commands::template::wait_for_cluster_marker;
+use crate::output::OutputFormat;
+
+/// Limit on the successive snapshots of one session that are replaced while they are read.
+const MAX_ROUND_COUNT: usize = 16;
+const MAX_CONCURRENT_HOSTS: usize = 64;
+
+#[derive(clap::Args)]
+pub(super) struct VerifyArguments {
+    /// Number of snapshots that are read at a time
+    #[arg(long, value_name = "N", default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..))]
+    concurrency: u16,
+    #[command(flatten, next_help_heading = "Object store (with --coordinators)")]
+    s3: S3Arguments,
+}
+
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum FindingKind {
+    SnapshotCorrupt,
+    SnapshotUnchecked,
+    VmMissing,
+    VmStray,
+    HostUnchecked,
+    EpochAlarm,
+}
+
+#[derive(Serialize)]
+struct Finding {
+    kind: FindingKind,
+    /// `session ID`, `template NAME` or `host ID`.
+    subject: String,
+    message: String,
+}
+
+#[derive(Default, Serialize)]
+struct Report {
+    /// Intact snapshots and templates.
+    snapshot_count: u64,
+    verified_bytes: u64,
+    host_count: u64,
+    vm_count: u64,
+    findings: Vec<Finding>,
+}
+
+pub(super) async fn verify_fleet(
+    client: &Client,
+    connection: &ConnectionArguments,
+    arguments: &VerifyArguments,
+    format: OutputFormat,
+) -> anyhow::Result<()> {
+    let store = Arc::new(S3Store::new(connection.read_s3_config(&arguments.s3)?)?);
+    let state = fetch_state(client).await?;
+    let cluster = state.id().context("the cluster is not initialized")?.clone();
+    let engine = SnapshotEngine::new(create_runtime(), store, cluster, EngineConfig::default());
+    wait_for_cluster_marker(&engine).await?;
+
+    let mut report = Report::default();
+    report.verify_hosts(client, &state).await;
+    for session in state.list_sessions(None, None, None).filter(|it| it.has_epoch_alarm()) {
+        let message = "a host has a newer epoch than the coordinators";
+        report.add_finding(FindingKind::EpochAlarm, format!("session {}", session.id()), message);
+    }
+    report.verify_snapshots(client, &engine, &state, arguments.concurrency.into()).await?;
+    format.print_result(&report, &report)?;
+    ensure!(report.findings.is_empty(), "verification failed; findings: {}", report.findings.len());
+    Ok(())
+}
+
+async fn fetch_state(client: &Client) -> anyhow::Result<ClusterState> {
+    decode_backup(&client.export_backup().await?).context("cannot decode the coordinators' state")
+}
+
+fn get_saved_snapshot(state: &ClusterState, id: &SessionId) -> Option<SnapshotRef> {
+    Some(state.get_session(id)?.saved()?.snapshot.clone())
+}
+
+impl Report {
+    fn add_finding(&mut self, kind: FindingKind, subject: String, message: impl fmt::Display) {
+        self.findings.push(Finding { kind, subject, message: message.to_string() });
+    }
+
+    async fn verify_hosts(&mut self, client: &Client, state: &ClusterState) {
+        // Hosts are never removed from the table, so one that was decommissioned stays `lost`.
+        let is_in_use = |host: &&Host| host.state() != HostState::Lost || host.vm_count() > 0;
+        let mut comparisons = stream::iter(state.hosts().filter(is_in_use))
+            .map(async |host| (host.id(), client.compare_vms(host.id()).await))
+            .buffered(MAX_CONCURRENT_HOSTS);
+        while let Some((id, result)) = comparisons.next().await {
+            let comparison = match result {
+                Ok(comparison) => comparison,
+                Err(error) => {
+                    self.add_finding(FindingKind::HostUnchecked, format!("host {id}"), error);
+                    continue;
+                }
+            };
+            self.host_count += 1;
+            self.vm_count += comparison.listed.len() as u64;
+            for (kind, vms, cause) in [
+                (FindingKind::VmMissing, comparison.missing, "is in the table but not on"),
+                (FindingKind::VmStray, comparison.stray, "is not in the table but is on"),
+            ] {
+                for Vm { cluster, session, vm_id } in vms {
+                    let message = format!("VM {vm_id} of cluster {cluster} {cause} host {id}");
+                    self.add_finding(kind, format!("session {session}"), message);
+                }
+            }
+        }
+    }
+
+    /// A snapshot that was replaced may have been collected. So a failure counts only if the
+    /// snapshot is still the saved one afterwards, and otherwise its replacement is read.
+    async fn verify_snapshots(
+        &mut self,
+        client: &Client,
+        engine: &SnapshotEngine,
+        state: &ClusterState,
+        concurrency: usize,
+    ) -> anyhow::Result<()> {
+        let mut pending: Vec<_> = state.templates().map(|it| it.snapshot.clone()).collect();
+        let sessions = state.list_sessions(None, None, None);
+        pending.extend(sessions.filter_map(|session| Some(session.saved()?.snapshot.clone())));
+        for _ in 0..MAX_ROUND_COUNT {
+            let failures = self.read_snapshots(engine, pending.split_off(0), concurrency).await?;
+            if failures.is_empty() {
+                return Ok(());
+            }
+            let state = fetch_state(client).await?;
+            for (snapshot, error) in failures {
+                let current = match &snapshot.origin {
+                    SnapshotOrigin::Session { session, .. } => get_saved_snapshot(&state, session),
+                    SnapshotOrigin::Template { .. } => Some(snapshot.clone()),
+                };
+                if current.as_ref() != Some(&snapshot) {
+                    pending.extend(current);
+                    continue;
+                }
+                let kind = match error {
+                    RestoreError::Corrupt(_) => FindingKind::SnapshotCorrupt,
+                    _ => FindingKind::SnapshotUnchecked,
+                };
+                self.add_finding(kind, describe_owner(&snapshot), error);
+            }
+        }
+        for snapshot in pending {
+            let message = format!("{MAX_ROUND_COUNT} snapshots were replaced while they were read");
+            self.add_finding(FindingKind::SnapshotUnchecked, describe_owner(&snapshot), message);
+        }
+        Ok(())
+    }
+
+    /// Returns the snapshots that could not be read. Fails if the store stops answering.
+    async fn read_snapshots(
+        &mut self,
+        engine: &SnapshotEngine,
+        snapshots: Vec<SnapshotRef>,
+        concurrency: usize,
+    ) -> anyhow::Result<Vec<(SnapshotRef, RestoreError)>> {
+        let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} snapshots {msg} {eta}")?;
+        let bar = ProgressBar::new(snapshots.len() as u64).with_style(style);
+        let mut results = stream::iter(snapshots)
+            .map(async |snapshot| (engine.verify_objects(&snapshot).await, snapshot))
+            .buffer_unordered(concurrency);
+        let mut failures = Vec::new();
+        while let Some((result, snapshot)) = results.next().await {
+            match result {
+                Ok(length) => {
+                    self.snapshot_count += 1;
+                    self.verified_bytes += length;
+                }
+                Err(RestoreError::Stalled(error)) => return Err(error.into()),
+                Err(error) => failures.push((snapshot, error)),
+            }
+            bar.set_message(ByteSize(self.verified_bytes).to_string());
+            bar.inc(1);
+        }
+        bar.finish_and_clear();
+        failures.sort_by(|(left, _), (right, _)| left.cmp(right));
+        Ok(failures)
+    }
+}
+
+fn describe_owner(snapshot: &SnapshotRef) -> String {
+    match &snapshot.origin {
+        SnapshotOrigin::Session { session, .. } => format!("session {session}"),
+        SnapshotOrigin::Template { name, .. } => format!("template {name}"),
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { snapshot_count, verified_bytes, host_count, vm_count, findings } = self;
+        for Finding { subject, message, .. } in findings {
+            writeln!(formatter, "{subject}: {message}")?;
+        }
+        write!(
+            formatter,
+            "intact snapshots: {snapshot_count} ({}), hosts: {host_count}, VMs: {vm_count}, findings: {}",
+            ByteSize(*verified_bytes),
+            findings.len()
+        )
+    }
+}

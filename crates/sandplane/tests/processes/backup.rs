@@ -1,0 +1,213 @@
+//! Restoring a stale backup, and the epoch alarm.
+
+use std::fs;
+
+use sandplane_client::Device;
+use sandplane_lifecycle::{DeadReason, SessionState};
+use sandplane_protocol::ErrorCode;
+use sandplane_protocol::api::CreateSession;
+
+use crate::support::{
+    MIB, REPLICA_IDS, SECOND, Sandbox, TestCluster, assert_refused, copy_directory, generate_bytes,
+    wait_until,
+};
+
+async fn start_cluster() -> TestCluster {
+    TestCluster::start_with(|options| options.timeouts.lease_duration = 4 * SECOND).await
+}
+
+/// Replaces the state of all replicas with `backup.bin`, and waits for the end of the recovery.
+async fn restore_backup(cluster: &TestCluster, running_hosts: &[&str]) {
+    let file = cluster.get_directory().join("backup.bin");
+    for id in REPLICA_IDS {
+        cluster.kill_node(id).await.unwrap();
+        fs::remove_dir_all(cluster.get_node(id).unwrap().data_dir).unwrap();
+        cluster.set_node_setting(id, "restore", file.to_str().unwrap());
+    }
+    REPLICA_IDS.into_iter().for_each(|id| cluster.restart_node(id).unwrap());
+    restart_fenced_hosts(cluster, running_hosts).await;
+    for id in REPLICA_IDS {
+        cluster.wait_for_node(id).await.unwrap();
+    }
+}
+
+/// Acts as the hosts' supervisor.
+async fn restart_fenced_hosts(cluster: &TestCluster, hosts: &[&str]) {
+    for id in hosts {
+        wait_until("the fenced agent has exited", async || cluster.restart_node(id).is_ok()).await;
+        assert!(cluster.read_log(id).contains("restored from a backup or lost data"));
+    }
+}
+
+/// Checks that a session is refused until its rollback is accepted, and that nothing was lost.
+async fn verify_recovered_session(sandbox: &mut Sandbox) {
+    let previous = sandbox.session.clone();
+    assert!(sandbox.wait_for_state(SessionState::Idle).await.rollback_required);
+    let error = sandbox.open_bound_guest().get_status().await.unwrap_err();
+    assert_eq!(error.code().map(|code| code.status().as_u16()), Some(409), "{error}");
+    assert_refused(sandbox.guest.get_status().await, ErrorCode::RollbackRequired);
+    sandbox.accept_rollback().await;
+    assert!(sandbox.session.epoch.0 > previous.epoch.0 + 1000 && sandbox.session.epoch.0 < 1 << 53);
+    assert!(sandbox.session.rollback_count > previous.rollback_count);
+    sandbox.verify().await;
+}
+
+#[tokio::test]
+async fn stale_backup_recovers_every_write_that_reached_the_store_or_a_vm() {
+    let cluster = start_cluster().await;
+    let client = &cluster.client;
+    let unchanged = Sandbox::create(client, "unchanged").await;
+    let mut resaved = Sandbox::create(client, "resaved").await;
+    let mut resumed = Sandbox::create(client, "resumed").await;
+    let deleted = Sandbox::create(client, "deleted").await;
+    for sandbox in [&unchanged, &resaved, &resumed, &deleted] {
+        sandbox.evict().await;
+    }
+    let mut running = Sandbox::create(client, "running").await;
+    assert_eq!(cluster.run_cli("fleet backup backup.bin --json").expect_json()["session_count"], 5);
+
+    resaved.write(Device::Disk, 0, 8 * MIB).await;
+    resaved.evict().await;
+    resumed.write(Device::Memory, 100, MIB).await;
+    running.checkpoint().await;
+    running.write(Device::Disk, 5, 100).await;
+    client.delete_session(&deleted.id, None).await.unwrap();
+    let image = generate_bytes(1, MIB);
+    fs::write(cluster.get_directory().join("image"), &image).unwrap();
+    cluster
+        .run_cli("template build base --disk-image image --memory 1MiB --disk 2MiB")
+        .expect_text();
+    let mut sandboxes = vec![unchanged, resaved, resumed, running];
+    for id in ["new-saved", "new-unsaved"] {
+        let template = Some("base".parse().unwrap());
+        let request = CreateSession { template, ..CreateSession::new(id.parse().unwrap()) };
+        let mut sandbox = Sandbox::create_empty(client, &request).await;
+        sandbox.contents[Device::Disk as usize][..MIB].copy_from_slice(&image);
+        sandbox.write(Device::Disk, 1000, 10_000).await;
+        sandboxes.push(sandbox);
+    }
+    sandboxes[4].evict().await;
+    wait_until("objects that the backup names are collected", async || {
+        let has_no_manifest = |objects: Vec<(std::path::PathBuf, u64)>| {
+            objects.iter().all(|(path, _)| path.extension().unwrap() != "manifest")
+        };
+        has_no_manifest(cluster.list_objects("/resaved/1-").await)
+            && cluster.list_objects("/deleted/").await.is_empty()
+    })
+    .await;
+
+    // The second restore of the same file must not issue the epochs of the first again.
+    for round in 0..2 {
+        restore_backup(&cluster, &["host-1", "host-2"]).await;
+        assert_eq!(deleted.fetch_session().await.dead_reason, Some(DeadReason::HostLost));
+        for sandbox in &mut sandboxes {
+            verify_recovered_session(sandbox).await;
+            sandbox.write(Device::Memory, round, 5000).await;
+        }
+        // Nothing separates a delete after the backup from a loss, so the operator repeats it.
+        cluster.run_cli("fleet verify").expect_failure(1, &["findings: 1"]);
+        client.delete_session(&deleted.id, None).await.unwrap();
+        assert_eq!(cluster.run_cli("fleet verify --json").expect_json()["snapshot_count"], 7);
+    }
+}
+
+#[tokio::test]
+async fn vm_of_a_silent_host_stops_before_its_session_restarts_and_is_kept_until_then() {
+    let cluster = start_cluster().await;
+    cluster.run_cli("fleet backup backup.bin").expect_text();
+    let mut rolled_back = Sandbox::create(&cluster.client, "rolled-back").await;
+    let silent_host = rolled_back.get_host();
+    let mut waiting = Sandbox::create(&cluster.client, "waiting").await;
+    waiting.evict().await;
+    waiting.resume(Some(&silent_host)).await;
+    waiting.write(Device::Disk, 0, 100).await;
+    rolled_back.checkpoint().await;
+    let mut saved = rolled_back.clone();
+    rolled_back.write(Device::Disk, 0, 100).await;
+
+    cluster.pause_node(silent_host.as_str()).unwrap();
+    restore_backup(&cluster, &[cluster.get_other_host(&silent_host).as_str()]).await;
+    saved.set_client(&cluster.client);
+    saved.accept_rollback().await;
+    saved.verify().await;
+    assert_eq!(cluster.list_vm_pids(&silent_host).len(), 2);
+
+    let saved_before = waiting.fetch_session().await.saved_snapshot;
+    cluster.continue_node(silent_host.as_str()).unwrap();
+    assert!(rolled_back.open_bound_guest().get_status().await.is_err());
+    restart_fenced_hosts(&cluster, &[silent_host.as_str()]).await;
+    wait_until("both VMs are destroyed", async || cluster.list_vm_pids(&silent_host).is_empty())
+        .await;
+    assert_ne!(waiting.fetch_session().await.saved_snapshot, saved_before);
+    verify_recovered_session(&mut waiting).await;
+    saved.verify().await;
+}
+
+#[tokio::test]
+async fn rollback_of_all_replicas_raises_epoch_alarms_that_a_restore_resolves() {
+    let cluster =
+        TestCluster::start_with(|it| (it.host_count, it.timeouts.lease_duration) = (1, 4 * SECOND))
+            .await;
+    let mut resumed = Sandbox::create(&cluster.client, "resumed").await;
+    resumed.evict().await;
+    let get_paths = |id| {
+        let data_dir = cluster.get_node(id).unwrap().data_dir;
+        (data_dir.with_file_name("copy"), data_dir)
+    };
+    for id in REPLICA_IDS {
+        cluster.kill_node(id).await.unwrap();
+        copy_directory(&get_paths(id).1, &get_paths(id).0);
+    }
+    REPLICA_IDS.into_iter().for_each(|id| cluster.restart_node(id).unwrap());
+    resumed.resume(None).await;
+    resumed.write(Device::Disk, 0, 100).await;
+    let mut created = Sandbox::create(&cluster.client, "created").await;
+
+    for id in REPLICA_IDS {
+        cluster.kill_node(id).await.unwrap();
+        fs::remove_dir_all(get_paths(id).1).unwrap();
+        fs::rename(get_paths(id).0, get_paths(id).1).unwrap();
+    }
+    REPLICA_IDS.into_iter().for_each(|id| cluster.restart_node(id).unwrap());
+    restart_fenced_hosts(&cluster, &["host-1"]).await;
+    cluster.wait_for_node("1").await.unwrap();
+    wait_until("both alarms are counted", async || {
+        cluster.read_metric("1", "epoch_alarms").await == 2
+    })
+    .await;
+    assert!(cluster.read_log("1").contains("epoch alarm"));
+    let result = cluster.client.resume_session(&resumed.id, &Default::default()).await;
+    assert_refused(result, ErrorCode::InvalidState);
+    let report = cluster.run_cli("fleet verify --json");
+    assert!(String::from_utf8_lossy(&report.stdout).contains("epoch_alarm"));
+    assert_eq!(cluster.list_vm_pids(&resumed.get_host()).len(), 2);
+
+    cluster.run_cli("fleet backup backup.bin").expect_text();
+    restore_backup(&cluster, &["host-1"]).await;
+    assert_eq!(cluster.read_metric("1", "epoch_alarms").await, 0);
+    verify_recovered_session(&mut resumed).await;
+    verify_recovered_session(&mut created).await;
+}
+
+#[tokio::test]
+async fn damaged_backup_is_refused_and_a_backup_never_replaces_data() {
+    let cluster = TestCluster::start().await;
+    cluster.run_cli("fleet backup missing/backup.bin").expect_failure(1, &["missing/backup.bin"]);
+    cluster.run_cli("fleet backup backup.bin").expect_text();
+    let sandbox = Sandbox::create(&cluster.client, "later").await;
+    let file = cluster.get_directory().join("backup.bin");
+    let bytes = fs::read(&file).unwrap();
+    cluster.kill_node("1").await.unwrap();
+    fs::remove_dir_all(cluster.get_node("1").unwrap().data_dir).unwrap();
+    cluster.set_node_setting("1", "restore", file.to_str().unwrap());
+
+    fs::write(&file, &bytes[..bytes.len() - 1]).unwrap();
+    cluster.restart_node("1").unwrap();
+    let error = cluster.wait_for_node("1").await.unwrap_err().to_string();
+    assert!(error.contains("backup") && error.contains("checksum"), "{error}");
+
+    fs::write(&file, &bytes).unwrap();
+    cluster.restart_and_wait("1").await;
+    assert_eq!(cluster.call_api("GET /v1/sessions/later", "").await.status(), 200);
+    assert_eq!(sandbox.fetch_session().await, sandbox.session);
+}
