@@ -69,6 +69,13 @@ impl Link {
         self.update_state(|state| state.sharing.active.len())
     }
 
+    /// Returns the bytes that had passed at the link's last event, unfinished transfers included.
+    /// It has no effect on any transfer's timing.
+    pub fn get_total_bytes(&self) -> u64 {
+        let service = self.0.state.lock().sharing.total_service;
+        u64::try_from(service / UNITS_PER_BYTE).unwrap_or(u64::MAX)
+    }
+
     /// Completes once `length` bytes have passed. Dropping the future frees its share.
     pub async fn transfer(&self, length: u64) {
         self.start_transfer(length).wait_for_bytes(length).await;

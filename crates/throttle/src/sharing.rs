@@ -32,6 +32,8 @@ pub(crate) struct Sharing {
     /// End position and id of each active transfer.
     pub(crate) active: BTreeSet<(Position, u64)>,
     position: Position,
+    /// Service of all transfers together, until `updated_at`.
+    pub(crate) total_service: Position,
     updated_at: Instant,
 }
 
@@ -47,14 +49,19 @@ impl Sharing {
             if end_time > now {
                 let elapsed = (now - self.updated_at).as_nanos();
                 let service = self.list_rates().map(|(rate, divisor)| elapsed * rate / divisor);
-                self.position += service.min().unwrap_or(0);
+                self.serve_until(self.position + service.min().unwrap_or(0));
                 break;
             }
-            self.position = self.position.max(end);
+            self.serve_until(self.position.max(end));
             self.updated_at = end_time;
             self.active.pop_first();
         }
         self.updated_at = self.updated_at.max(now);
+    }
+
+    fn serve_until(&mut self, position: Position) {
+        self.total_service += (position - self.position) * self.active.len() as u128;
+        self.position = position;
     }
 
     /// Returns when `target` is reached or the rate changes, whichever is first; `None` if never.
