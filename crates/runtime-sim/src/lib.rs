@@ -37,4 +37,4 @@ pub use machine::{CpuConfig, Machine, MachineConfig};
 pub use network::{Message, MessageAction, Network, NetworkConfig};
 pub use process::Process;
 pub use simulation::{Failure, Simulation, World};
-pub use store::{SimStore, StoreConfig, StoreEvent, StoreFaults};
+pub use store::{SimStore, StoreConfig, StoreEvent, StoreFaults, StoreTransfer, TransferCost};

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand_chacha::ChaCha8Rng;
 use sandplane_runtime::{ObjectInfo, ObjectPage, ObjectStore, Runtime, StoreError};
-use sandplane_throttle::{InvalidProfile, Link, LinkLimits, StoreModel, StoreProfile};
+use sandplane_throttle::{InvalidProfile, Link, LinkLimits, RequestKind, StoreModel, StoreProfile};
 
 use crate::executor::Executor;
 use crate::network::set_membership;
@@ -24,8 +24,6 @@ pub struct StoreConfig {
     pub profile: StoreProfile,
     /// Maximum number of objects in one page of a listing.
     pub list_page_size: usize,
-    /// Each transferred byte is charged as this many, for runs with scaled-down data.
-    pub byte_scale: u64,
     /// Time after which a request to an unreachable store fails.
     pub stall_timeout: Duration,
 }
@@ -35,7 +33,6 @@ impl Default for StoreConfig {
         Self {
             profile: StoreProfile::default(),
             list_page_size: 1000,
-            byte_scale: 1,
             stall_timeout: Duration::from_secs(10),
         }
     }
@@ -77,6 +74,28 @@ pub enum StoreEvent {
     },
 }
 
+/// The body of a PUT or of the response to a GET.
+pub struct StoreTransfer<'a> {
+    /// The direction.
+    pub kind: RequestKind,
+    /// The object's key.
+    pub key: &'a str,
+    /// The whole object.
+    pub object: &'a [u8],
+    /// The transferred part of `object`.
+    pub range: Range<usize>,
+}
+
+/// What a [`StoreTransfer`] is charged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TransferCost {
+    /// Time between the request's admission and its first byte.
+    pub delay: Duration,
+    /// Bytes that pass through the links.
+    pub byte_count: u64,
+}
+
+type CostModel = Box<dyn FnMut(&StoreTransfer<'_>) -> TransferCost + Send>;
 type Listener = Box<dyn FnMut(&Machine, &str, StoreEvent) + Send>;
 
 /// Cheaply cloned handle to a store. Its own [`ObjectStore`] implementation is for inspection and
@@ -92,6 +111,7 @@ pub(crate) struct StoreCore {
     runtime: Runtime,
     objects: Mutex<BTreeMap<String, Bytes>>,
     listener: Mutex<Option<Listener>>,
+    pub(crate) cost_model: Mutex<CostModel>,
 }
 
 pub(crate) struct StoreState {
@@ -123,6 +143,10 @@ impl SimStore {
             runtime,
             objects: Mutex::default(),
             listener: Mutex::default(),
+            cost_model: Mutex::new(Box::new(|transfer| TransferCost {
+                delay: Duration::ZERO,
+                byte_count: transfer.range.len() as u64,
+            })),
         })))
     }
 
@@ -164,6 +188,14 @@ impl SimStore {
         *self.0.listener.lock() = Some(Box::new(listener));
     }
 
+    /// Replaces the default cost of a transfer, its own length, for runs with scaled-down data.
+    pub fn set_cost_model(
+        &self,
+        model: impl FnMut(&StoreTransfer<'_>) -> TransferCost + Send + 'static,
+    ) {
+        *self.0.cost_model.lock() = Box::new(model);
+    }
+
     /// Returns the object `key`.
     pub fn get_object(&self, key: &str) -> Option<Bytes> {
         self.0.objects.lock().get(key).cloned()
@@ -195,18 +227,20 @@ impl SimStore {
         }
     }
 
-    pub(crate) fn read_range(
+    /// Returns the object `key`, and the part of it that a read of `range` returns.
+    pub(crate) fn find_range(
         &self,
         key: &str,
         range: Option<Range<u64>>,
-    ) -> Result<Bytes, StoreError> {
+    ) -> Result<(Bytes, Range<usize>), StoreError> {
         let object = self.get_object(key).ok_or(StoreError::NotFound)?;
-        let Some(Range { start, end }) = range else { return Ok(object) };
-        let end = end.min(object.len() as u64);
+        let length = object.len();
+        let Some(Range { start, end }) = range else { return Ok((object, 0..length)) };
+        let end = end.min(length as u64);
         if start >= end {
             return Err(StoreError::InvalidRange);
         }
-        Ok(object.slice(start as usize..end as usize))
+        Ok((object, start as usize..end as usize))
     }
 
     pub(crate) fn list_page(&self, prefix: &str, token: Option<String>) -> ObjectPage {
@@ -230,7 +264,7 @@ impl ObjectStore for SimStore {
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
-        self.read_range(key, range)
+        self.find_range(key, range).map(|(object, range)| object.slice(range))
     }
 
     async fn list(&self, prefix: &str, token: Option<String>) -> Result<ObjectPage, StoreError> {

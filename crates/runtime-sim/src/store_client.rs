@@ -12,7 +12,7 @@ use sandplane_runtime::{ObjectPage, ObjectStore, StoreError};
 use sandplane_throttle::{Link, Rejection, RequestKind};
 
 use crate::store::StoreState;
-use crate::{Machine, SimStore, StoreEvent};
+use crate::{Machine, SimStore, StoreEvent, StoreTransfer, TransferCost};
 
 /// Charged to every request, so that a caller that retries at once does not stop the clock.
 const ROUND_TRIP_TIME: Duration = Duration::from_micros(500);
@@ -45,10 +45,17 @@ impl StoreClient {
         })
     }
 
-    /// Moves `byte_count` bytes through both links, and decides whether the request succeeds.
-    async fn transfer(&self, links: [&Link; 2], byte_count: usize) -> Result<(), StoreError> {
-        let charged_bytes = byte_count as u64 * self.store.0.config.byte_scale;
-        future::join(links[0].transfer(charged_bytes), links[1].transfer(charged_bytes)).await;
+    fn compute_cost(&self, transfer: &StoreTransfer<'_>) -> TransferCost {
+        self.store.0.cost_model.lock()(transfer)
+    }
+
+    /// Moves a body through both links, and decides whether the request succeeds.
+    async fn transfer(&self, links: [&Link; 2], cost: TransferCost) -> Result<(), StoreError> {
+        self.store.0.executor.sleep(cost.delay).await;
+        if cost.byte_count > 0 {
+            future::join(links[0].transfer(cost.byte_count), links[1].transfer(cost.byte_count))
+                .await;
+        }
         self.check_reachable().await?;
         let StoreState { faults, rng, .. } = &mut *self.store.0.state.lock();
         if rng.random_bool(faults.failure_probability) {
@@ -57,7 +64,7 @@ impl StoreClient {
         Ok(())
     }
 
-    async fn write(&self, writes: Vec<Write>, byte_count: usize) -> Result<(), StoreError> {
+    async fn write(&self, writes: Vec<Write>, cost: TransferCost) -> Result<(), StoreError> {
         let Some(key) = writes.first().map(|write| write.key.clone()) else { return Ok(()) };
         let mut request = WriteRequest { client: self, writes };
         let admission = self.admit(RequestKind::Write, &key).await;
@@ -65,7 +72,7 @@ impl StoreClient {
             request.writes.clear();
         }
         admission?;
-        self.transfer([&self.outbound, self.store.0.model.upload_link()], byte_count).await?;
+        self.transfer([&self.outbound, self.store.0.model.upload_link()], cost).await?;
         for write in mem::take(&mut request.writes) {
             write.apply(&self.store, &self.machine, false);
         }
@@ -145,25 +152,30 @@ impl ObjectStore for StoreClient {
         self.store.notify_listener(&self.machine, key, StoreEvent::PutStarted);
         let _guard = PutGuard(self, key);
         self.store.0.executor.trace_bytes(&data);
-        let byte_count = data.len();
-        self.write(vec![Write { key: key.to_owned(), data: Some(data) }], byte_count).await
+        let (kind, range) = (RequestKind::Write, 0..data.len());
+        let cost = self.compute_cost(&StoreTransfer { kind, key, object: &data, range });
+        self.write(vec![Write { key: key.to_owned(), data: Some(data) }], cost).await
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
         self.admit(RequestKind::Read, key).await?;
-        let data = self.store.read_range(key, range)?;
-        self.transfer([&self.inbound, self.store.0.model.download_link()], data.len()).await?;
+        let (object, range) = self.store.find_range(key, range)?;
+        let (kind, data) = (RequestKind::Read, object.slice(range.clone()));
+        let cost = self.compute_cost(&StoreTransfer { kind, key, object: &object, range });
+        self.transfer([&self.inbound, self.store.0.model.download_link()], cost).await?;
         Ok(self.damage_read(data))
     }
 
     async fn list(&self, prefix: &str, token: Option<String>) -> Result<ObjectPage, StoreError> {
         self.admit(RequestKind::Read, prefix).await?;
         let page = self.store.list_page(prefix, token);
-        self.transfer([&self.inbound, self.store.0.model.download_link()], 0).await?;
+        self.transfer([&self.inbound, self.store.0.model.download_link()], TransferCost::default())
+            .await?;
         Ok(page)
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
-        self.write(keys.iter().map(|key| Write { key: key.clone(), data: None }).collect(), 0).await
+        let writes = keys.iter().map(|key| Write { key: key.clone(), data: None }).collect();
+        self.write(writes, TransferCost::default()).await
     }
 }

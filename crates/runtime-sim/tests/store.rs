@@ -5,23 +5,28 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future;
 use sandplane_runtime::StoreError;
-use sandplane_runtime_sim::{MachineConfig, SimStore, Simulation, StoreConfig};
+use sandplane_runtime_sim::{MachineConfig, SimStore, Simulation, StoreConfig, TransferCost};
 use sandplane_throttle::{ByteSize, StoreProfile};
 
 const SECOND: Duration = Duration::from_secs(1);
 
 #[test]
 fn uploads_share_the_tighter_of_store_and_machine_bandwidth() {
-    for (network_bandwidth, expected_seconds) in [(1_000_000, 4), (500, 8)] {
+    for (network_bandwidth, expected_seconds) in [(1_000_000, 5), (500, 9)] {
         let simulation = Simulation::new(0);
         let profile = StoreProfile { upload_bandwidth: Some(ByteSize(1000)), ..Default::default() };
-        let config = StoreConfig { profile, byte_scale: 10, ..StoreConfig::default() };
+        let config = StoreConfig { profile, ..StoreConfig::default() };
         let store = SimStore::new(&simulation, config).unwrap();
+        store.set_cost_model(|it| TransferCost {
+            delay: SECOND,
+            byte_count: 10 * it.range.len() as u64,
+        });
         let machine = MachineConfig { network_bandwidth, ..MachineConfig::default() };
         let client = store.connect(&simulation.add_machine("host", machine));
         let puts = ["a", "b", "c", "d"].map(|key| client.put(key, vec![0; 100].into()));
         simulation.block_on(future::try_join_all(puts)).unwrap();
         assert_eq!(simulation.now().as_secs(), expected_seconds);
+        assert_eq!(store.model().upload_link().get_total_bytes(), 4000);
     }
 }
 

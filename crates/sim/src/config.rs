@@ -95,4 +95,6 @@ pub struct RunOptions {
     pub planted_bug: Option<String>,
     /// Whether to record `RunReport::timeline`, which does not change the run.
     pub records_timeline: bool,
+    /// Whether to record `RunReport::metrics`, which does not change the run.
+    pub records_metrics: bool,
 }

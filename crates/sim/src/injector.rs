@@ -80,6 +80,8 @@ impl Injector<'_> {
         }
         cluster.record_event(None, format_args!("fault {index} starts: {kind:?}"));
         record_coverage(kind.get_coverage_name());
+        let name = kind.get_coverage_name().trim_start_matches("fault_");
+        cluster.monitor().annotate(name, fault.duration, format_args!("{kind:?}"));
         self.active.borrow_mut().insert(index, kind.clone());
         self.apply_conditions(LATE_WRITE_PROBABILITY);
         let end = world.sleep(fault.duration);

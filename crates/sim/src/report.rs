@@ -6,7 +6,7 @@ use std::fmt;
 use sandplane_lifecycle::SessionId;
 use serde::Serialize;
 
-use crate::TimelineEntry;
+use crate::{Metrics, TimelineEntry};
 
 /// How often each rare state, fault kind and `buggify` site was reached.
 pub type Coverage = BTreeMap<&'static str, u64>;
@@ -75,9 +75,15 @@ pub struct RunReport {
     pub event_count: u64,
     /// Time from the end of the faults until every session had settled.
     pub settling_seconds: Option<f64>,
+    /// The figures that a scenario file's `[expect]` table can name. Empty for `swarm`.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub measurements: BTreeMap<&'static str, f64>,
     /// What the run reached.
     pub coverage: Coverage,
     /// Empty unless `RunOptions::records_timeline` is set.
     #[serde(skip)]
     pub timeline: Vec<TimelineEntry>,
+    /// Empty unless `RunOptions::records_metrics` is set.
+    #[serde(skip)]
+    pub metrics: Metrics,
 }

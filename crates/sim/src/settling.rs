@@ -31,7 +31,7 @@ pub fn compute_settling_bound(
         .flatten()
         .map(|limit| limit.0)
         .fold(config.machine.network_bandwidth, u64::min);
-    let transfer_time = (pending_bytes * config.store.byte_scale) as f64 / bandwidth as f64;
+    let transfer_time = pending_bytes as f64 / bandwidth as f64;
     let lost_time = has_lost_host.then(|| config.timeouts.silence_before(LeaseState::Lost));
     BASE_SETTLING_TIME + Duration::from_secs_f64(transfer_time) + lost_time.unwrap_or_default()
 }

@@ -1,12 +1,15 @@
 //! One run: a world, a cluster in it, and the hooks that observe them.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use sandplane_runtime_sim::{Failure, Simulation};
 use sandplane_testpoint::set_observer;
 use sandplane_throttle::InvalidProfile;
 use tracing::subscriber::DefaultGuard;
 
+use crate::metrics::MetricsRecorder;
 use crate::testpoints::Testpoints;
 use crate::timeline::Timeline;
 use crate::{Cluster, ClusterConfig, Invariant, RunOptions, RunReport};
@@ -30,6 +33,9 @@ impl ClusterSimulation {
         let timeline = Timeline::new(simulation.world(), options.records_timeline);
         let _log_guard = timeline.capture_logs();
         let cluster = Cluster::start(simulation.world(), config, timeline)?;
+        if options.records_metrics {
+            cluster.monitor().start_metrics();
+        }
         let testpoints = Rc::new(Testpoints::new(
             simulation.world(),
             cluster.monitor().clone(),
@@ -44,7 +50,15 @@ impl ClusterSimulation {
     pub fn run(self, script: impl AsyncFnOnce(&Cluster)) -> RunReport {
         let Self { simulation, cluster, testpoints, .. } = &self;
         let monitor = cluster.monitor();
-        match simulation.run(script(cluster), || !monitor.has_violation()) {
+        let mut next_sample_time = Duration::ZERO;
+        let after_event = || {
+            if simulation.now() >= next_sample_time {
+                next_sample_time = simulation.now() + MetricsRecorder::SAMPLE_INTERVAL;
+                monitor.take_sample();
+            }
+            !monitor.has_violation()
+        };
+        match simulation.run(script(cluster), after_event) {
             Ok(()) | Err(Failure::Stopped) => {}
             Err(Failure::Panic(message)) => {
                 monitor.report_violation(Invariant::Process, "panic", None, message);
@@ -61,6 +75,8 @@ impl ClusterSimulation {
             simulated_seconds: simulation.now().as_secs_f64(),
             event_count: simulation.event_count(),
             settling_seconds: monitor.get_settling_time().map(|time| time.as_secs_f64()),
+            measurements: BTreeMap::new(),
+            metrics: monitor.take_metrics(),
             coverage: testpoints.coverage.take(),
             timeline: monitor.timeline.take_entries(),
         }

@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::num::NonZeroUsize;
 use std::ops::{ControlFlow, Range};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use sandplane_sim::swarm::{EXPECTED_COVERAGE, MIN_SEEDS_FOR_COVERAGE, Plan};
-use sandplane_sim::{RunOptions, RunReport, run_sweep};
+use sandplane_sim::{RunOptions, RunReport, render_report, run_sweep};
 
 use crate::output::{print_diagnostic, print_line};
 
@@ -35,6 +36,9 @@ pub(crate) struct SimArguments {
     /// Print the timeline of all sessions, also if the seed passes
     #[arg(long, conflicts_with_all = ["seeds", "json"])]
     timeline: bool,
+    /// Write one self-contained HTML page with plots of the run
+    #[arg(long, value_name = "FILE", conflicts_with = "seeds")]
+    report: Option<PathBuf>,
     /// Number of seeds that run at once [default: the number of cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -63,6 +67,7 @@ pub(crate) fn run_sim(arguments: &SimArguments) -> anyhow::Result<ExitCode> {
     let options = RunOptions {
         planted_bug: arguments.planted_bug.clone(),
         records_timeline: arguments.timeline,
+        records_metrics: arguments.report.is_some(),
     };
     let has_passed = match (arguments.seed, arguments.seeds.clone()) {
         (Some(seed), _) => run_one_seed(arguments, seed, &options)?,
@@ -73,7 +78,18 @@ pub(crate) fn run_sim(arguments: &SimArguments) -> anyhow::Result<ExitCode> {
 }
 
 fn run_one_seed(arguments: &SimArguments, seed: u64, options: &RunOptions) -> anyhow::Result<bool> {
+    let write_page = |page: &str| {
+        let Some(path) = &arguments.report else { return Ok(()) };
+        std::fs::write(path, page).with_context(|| format!("cannot write {}", path.display()))
+    };
+    // A path that cannot be written fails before the run, which can take minutes.
+    write_page("")?;
     let report = Plan::generate(seed).run(options);
+    if arguments.report.is_some() {
+        write_page(
+            &render_report(&arguments.scenario, &report).map_err(anyhow::Error::from_boxed)?,
+        )?;
+    }
     report.timeline.iter().try_for_each(print_line)?;
     print_report(arguments, &report)?;
     if !report.violations.is_empty() && !arguments.timeline {

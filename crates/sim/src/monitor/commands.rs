@@ -45,6 +45,7 @@ impl Monitor {
                 continue;
             };
             self.record_session(record);
+            self.record_metrics(|recorder, now| recorder.observe_session(now, record));
             let change = Change { previous: previous_state.get_record(id), record };
             let truth = sessions.entry(id.clone()).or_default();
             for result in [

@@ -28,6 +28,7 @@ pub(crate) use self::commands::find_activated_vm;
 pub(crate) use self::objects::parse_session_key;
 pub(crate) use self::truth::SessionTruth;
 pub(crate) use self::vms::find_intent;
+use crate::metrics::{Annotation, Metrics, MetricsRecorder};
 use crate::settling::BASE_SETTLING_TIME;
 use crate::timeline::Timeline;
 use crate::{ClusterConfig, Invariant, Trigger, Violation};
@@ -66,6 +67,8 @@ pub(crate) struct Monitor {
     has_violation: AtomicBool,
     violations: Mutex<Vec<Violation>>,
     waiters: Mutex<Vec<Waiter>>,
+    /// Lock order: `state`, then this.
+    metrics: Mutex<Option<MetricsRecorder>>,
 }
 
 #[derive(Default)]
@@ -130,6 +133,7 @@ impl Monitor {
                 has_violation: AtomicBool::new(false),
                 violations: Mutex::default(),
                 waiters: Mutex::default(),
+                metrics: Mutex::default(),
             }
         })
     }
@@ -185,6 +189,34 @@ impl Monitor {
     fn fire_trigger(&self, trigger: Trigger, host: usize) {
         let is_due = |it: &Waiter| it.trigger == trigger && it.host.is_none_or(|it| it == host);
         self.waiters.lock().retain(|waiter| !is_due(waiter));
+    }
+
+    pub(crate) fn start_metrics(&self) {
+        *self.metrics.lock() = Some(MetricsRecorder::default());
+    }
+
+    /// Calls `record` with the recorder and the current time, if metrics are being recorded.
+    pub(crate) fn record_metrics(&self, record: impl FnOnce(&mut MetricsRecorder, Duration)) {
+        if let Some(recorder) = &mut *self.metrics.lock() {
+            record(recorder, self.world.now());
+        }
+    }
+
+    pub(crate) fn take_sample(&self) {
+        let state = &self.state.lock().committed;
+        self.record_metrics(|recorder, now| recorder.take_sample(now, state, self.store.model()));
+    }
+
+    /// Marks a fault or wave that starts now in the metrics.
+    pub(crate) fn annotate(&self, name: &'static str, duration: Duration, details: impl Display) {
+        self.record_metrics(|recorder, start| {
+            let description = details.to_string();
+            recorder.metrics.annotations.push(Annotation { start, duration, name, description });
+        });
+    }
+
+    pub(crate) fn take_metrics(&self) -> Metrics {
+        self.metrics.lock().take().map(|recorder| recorder.metrics).unwrap_or_default()
     }
 
     pub(crate) fn has_violation(&self) -> bool {

@@ -12,6 +12,11 @@ impl Monitor {
     pub(super) fn observe_vm_event(&self, host: usize, vm: &SimVm, event: VmEvent<'_>) {
         let id = &vm.key().session;
         self.record_vm_event(host, vm, event);
+        self.record_metrics(|recorder, now| match event {
+            VmEvent::Captured { id, .. } => recorder.start_upload(now, vm.key(), id),
+            VmEvent::CaptureReleased { id } => recorder.end_upload(now, vm.key(), id),
+            _ => {}
+        });
         let MonitorState { committed, sessions, .. } = &mut *self.state.lock();
         let (truth, record) = (sessions.entry(id.clone()).or_default(), committed.get_record(id));
         let result = match event {

@@ -157,7 +157,6 @@ fn generate_store(rng: &mut ChaCha8Rng) -> StoreConfig {
         profile,
         list_page_size: rng.draw_one(&[2, 7, 1000]),
         stall_timeout: rng.draw_millis(500..=10_000),
-        ..StoreConfig::default()
     }
 }
 

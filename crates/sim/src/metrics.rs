@@ -1,0 +1,121 @@
+//! Time series of a run. Recording them causes no event, so it does not change the run.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sandplane_lifecycle::{
+    ClusterState, HostState, Session, SessionId, SessionState, SnapshotId, VmKey,
+};
+use sandplane_throttle::StoreModel;
+
+/// The state of the cluster at one instant.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Sample {
+    /// Simulated time.
+    pub time: Duration,
+    /// Number of sessions, indexed by `SessionState as usize`.
+    pub session_counts: [usize; SessionState::ALL.len()],
+    /// Number of hosts, indexed by `HostState as usize`.
+    pub host_counts: [usize; HostState::ALL.len()],
+    /// The largest number of open captures since the previous sample.
+    pub upload_count: usize,
+    /// Bytes that the store has received so far.
+    pub uploaded_bytes: u64,
+    /// Bytes that the store has sent so far.
+    pub downloaded_bytes: u64,
+}
+
+/// An operation that has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Span {
+    /// Simulated time of its start.
+    pub start: Duration,
+    /// How long it took.
+    pub duration: Duration,
+}
+
+/// A fault or another scheduled event.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Annotation {
+    /// Simulated time of its start.
+    pub start: Duration,
+    /// Its planned duration.
+    pub duration: Duration,
+    /// Its kind.
+    pub name: &'static str,
+    /// Its parameters.
+    pub description: String,
+}
+
+/// The time series of one run.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Metrics {
+    /// One sample in each second that has an event.
+    pub samples: Vec<Sample>,
+    /// Each upload, from its capture until it was stored or stopped.
+    pub uploads: Vec<Span>,
+    /// Each start of a VM, from the commit of the resume or create to that of the activation.
+    pub restores: Vec<Span>,
+    /// Each return of a user to an evicted session, until its first verified answer. Only a
+    /// scenario file's load records them.
+    pub returns: Vec<Span>,
+    /// Faults and waves in order of their start.
+    pub annotations: Vec<Annotation>,
+}
+
+/// Returns the `quantile`, from 0 to 1, of the durations of `spans` by the nearest-rank method.
+pub(crate) fn compute_quantile<'a>(
+    spans: impl IntoIterator<Item = &'a Span>,
+    quantile: f64,
+) -> Option<Duration> {
+    let mut durations: Vec<_> = spans.into_iter().map(|span| span.duration).collect();
+    let rank = (quantile * durations.len() as f64).ceil() as usize;
+    (!durations.is_empty()).then(|| *durations.select_nth_unstable(rank.max(1) - 1).1)
+}
+
+/// Builds [`Metrics`] from the monitor's observations.
+#[derive(Default)]
+pub(crate) struct MetricsRecorder {
+    pub(crate) metrics: Metrics,
+    capture_times: BTreeMap<(VmKey, SnapshotId), Duration>,
+    resume_times: BTreeMap<SessionId, Duration>,
+    peak_upload_count: usize,
+}
+
+impl MetricsRecorder {
+    pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+    pub(crate) fn start_upload(&mut self, now: Duration, key: &VmKey, id: SnapshotId) {
+        self.capture_times.insert((key.clone(), id), now);
+        self.peak_upload_count = self.peak_upload_count.max(self.capture_times.len());
+    }
+
+    pub(crate) fn end_upload(&mut self, now: Duration, key: &VmKey, id: SnapshotId) {
+        if let Some(start) = self.capture_times.remove(&(key.clone(), id)) {
+            self.metrics.uploads.push(Span { start, duration: now - start });
+        }
+    }
+
+    pub(crate) fn observe_session(&mut self, now: Duration, record: &Session) {
+        if record.state() == SessionState::Resuming {
+            self.resume_times.entry(record.id().clone()).or_insert(now);
+        } else if let Some(start) = self.resume_times.remove(record.id())
+            && record.state() == SessionState::Active
+        {
+            self.metrics.restores.push(Span { start, duration: now - start });
+        }
+    }
+
+    pub(crate) fn take_sample(&mut self, time: Duration, state: &ClusterState, store: &StoreModel) {
+        let mut host_counts = [0; HostState::ALL.len()];
+        state.hosts().for_each(|host| host_counts[host.state() as usize] += 1);
+        self.metrics.samples.push(Sample {
+            time,
+            session_counts: std::array::from_fn(|it| state.count_sessions(SessionState::ALL[it])),
+            host_counts,
+            upload_count: std::mem::replace(&mut self.peak_upload_count, self.capture_times.len()),
+            uploaded_bytes: store.upload_link().get_total_bytes(),
+            downloaded_bytes: store.download_link().get_total_bytes(),
+        });
+    }
+}
