@@ -10,6 +10,7 @@ use openraft::{EntryPayload, Membership, RaftSnapshotBuilder, StoredMembership};
 use sandplane_lifecycle::{LogIndex, Term};
 use sandplane_testpoint::record_coverage;
 
+use crate::executor::drop_in_background;
 use crate::image::Snapshot;
 use crate::node::Node;
 use crate::types::{LogId, Operation, Position, Types};
@@ -42,12 +43,13 @@ impl<M: StateMachine> Node<M> {
         self.snapshots.save(snapshot.clone()).await?;
         let Snapshot { position, group_id, state, .. } = snapshot;
         self.log.adopt_group_id(group_id).await?;
-        let _replaced = {
+        let replaced = {
             let mut applied = self.state.write();
             applied.position = Some(position);
             applied.install_count += 1;
             std::mem::replace(&mut applied.machine, state)
         };
+        drop_in_background(replaced);
         (self.on_apply)(Applied::Snapshot);
         self.applied_position.set(Some(position));
         Ok(())

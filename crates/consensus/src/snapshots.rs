@@ -11,6 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use sandplane_runtime::{CpuWork, Disk, Runtime};
 
+use crate::executor::drop_in_background;
 use crate::image::Snapshot;
 use crate::log::read_file;
 use crate::{FormatError, StartError, StateMachine};
@@ -84,9 +85,7 @@ impl<M: StateMachine> SnapshotStore<M> {
         }
         disk.rename(TEMPORARY_FILE_NAME, FILE_NAME).await?;
         disk.sync_directory().await?;
-        let replaced = self.newest.lock().replace(snapshot);
-        // Freeing the parts that the live state no longer shares takes time too.
-        self.runtime.compute(CpuWork::Serialize(0), move || drop(replaced)).await;
+        drop_in_background(self.newest.lock().replace(snapshot));
         Ok(())
     }
 

@@ -32,7 +32,8 @@ pub(crate) async fn start_node<M: StateMachine>(
 ) -> Result<Arc<Node<M>>, StartError> {
     let raft_config = config.to_raft_config()?;
     let (initial_state, backup_hash) = load_initial_state(&mut config, &runtime).await?;
-    let (log, writer) = Log::open(disk.clone(), config.id, config.tuning.segment_bytes).await?;
+    let (log, writer) =
+        Log::open(runtime.clone(), disk.clone(), config.id, config.tuning.segment_bytes).await?;
     let snapshots = SnapshotStore::open(runtime.clone(), disk).await?;
     let snapshot = snapshots.get_newest();
     check_snapshot(&config, &log, snapshot.as_ref())?;
@@ -116,7 +117,7 @@ fn check_snapshot<M>(
 
 async fn supervise<M: StateMachine>(
     node: Arc<Node<M>>,
-    mut writer: Writer,
+    writer: Writer,
     submissions: mpsc::Receiver<Submission>,
     raft_config: openraft::Config,
     initial_state: Snapshot<M>,

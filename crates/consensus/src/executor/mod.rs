@@ -17,7 +17,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use futures::future::BoxFuture;
 use rand_chacha::ChaCha8Rng;
-use sandplane_runtime::Runtime;
+use sandplane_runtime::{CpuWork, Runtime};
 
 pub(crate) use self::watch::Watched;
 
@@ -63,6 +63,14 @@ fn with_current<T>(operation: impl FnOnce(&Runtime) -> T) -> T {
     CURRENT.with_borrow(|current| {
         operation(current.as_ref().expect("openraft is called only within run_in_scope"))
     })
+}
+
+/// Frees a large `value` without delaying the current task.
+pub(crate) fn drop_in_background(value: impl Send + 'static) {
+    let runtime = with_current(Runtime::clone);
+    runtime.clone().spawn_detached(async move {
+        runtime.compute(CpuWork::Serialize(0), move || drop(value)).await;
+    });
 }
 
 /// Added to the boot clock, because `openraft` subtracts timeouts from the current time.

@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 use super::segment::{Record, StoredVote};
 use crate::types::{Operation, Position};
 
+/// The term and operation of each entry, by index.
+pub(super) type Entries = BTreeMap<u64, (u64, Option<Operation>)>;
+
 /// Everything but the entries. Each segment starts with a copy, so older ones can be removed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Metadata {
@@ -26,24 +29,26 @@ impl Metadata {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Contents {
     pub(super) metadata: Metadata,
-    /// The term and operation of each entry, by index.
-    pub(super) entries: BTreeMap<u64, (u64, Option<Operation>)>,
+    pub(super) entries: Entries,
 }
 
 impl Contents {
-    pub(super) fn apply(&mut self, record: Record) {
+    /// Returns the entries that `record` removes.
+    pub(super) fn apply(&mut self, record: Record) -> Entries {
         match record {
             Record::Append(Position { term, index }, operation) => {
                 self.entries.insert(index, (term, operation));
             }
-            Record::Truncate(index) => drop(self.entries.split_off(&index)),
+            Record::Truncate(index) => return self.entries.split_off(&index),
             Record::Purge(position) => {
-                self.entries = self.entries.split_off(&position.index.saturating_add(1));
                 self.metadata.purged = Some(position);
+                let retained = self.entries.split_off(&position.index.saturating_add(1));
+                return std::mem::replace(&mut self.entries, retained);
             }
             Record::Vote(vote) => self.metadata.vote = Some(vote),
             Record::GroupId(id) => self.metadata.group_id = Some(id),
         }
+        Entries::new()
     }
 
     pub(super) fn get_last_position(&self) -> Option<Position> {

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use sandplane_runtime::{Disk, File};
+use futures::FutureExt;
+use futures::future::OptionFuture;
+use sandplane_runtime::{Disk, File, Runtime, Task};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::contents::{Contents, Metadata};
@@ -21,7 +23,18 @@ struct SegmentInfo {
     max_index: u64,
 }
 
+async fn remove_segments(disk: Arc<dyn Disk>, numbers: Vec<u64>) -> io::Result<()> {
+    for number in numbers {
+        record_coverage("raft_log_segment_removed");
+        disk.remove(&segment::format_name(number)).await?;
+        // One at a time, so that a crash leaves no gap.
+        disk.sync_directory().await?;
+    }
+    Ok(())
+}
+
 pub(super) struct SegmentFiles {
+    runtime: Runtime,
     disk: Arc<dyn Disk>,
     replica_id: u64,
     segment_bytes: u64,
@@ -30,11 +43,14 @@ pub(super) struct SegmentFiles {
     current: SegmentInfo,
     file: Arc<dyn File>,
     length: u64,
+    /// Removes purged segments, which takes too long for commits to wait.
+    removal: Option<Task<io::Result<()>>>,
 }
 
 impl SegmentFiles {
     /// Replays the segments, drops a torn tail, and makes the result durable.
     pub(super) async fn recover(
+        runtime: Runtime,
         disk: Arc<dyn Disk>,
         replica_id: u64,
         segment_bytes: u64,
@@ -85,7 +101,17 @@ impl SegmentFiles {
         // The previous process can have ended between a write and its sync.
         file.sync().await?;
         disk.sync_directory().await?;
-        let mut files = Self { disk, replica_id, segment_bytes, closed, current, file, length };
+        let mut files = Self {
+            runtime,
+            disk,
+            replica_id,
+            segment_bytes,
+            closed,
+            current,
+            file,
+            length,
+            removal: None,
+        };
         if length == 0 {
             files.write_first_frame(contents.metadata).await?;
         }
@@ -111,16 +137,24 @@ impl SegmentFiles {
             self.length = 0;
             self.write_first_frame(metadata).await?;
         }
-        while let Some(oldest) = self.closed.front()
-            && metadata.purged.is_some_and(|purged| oldest.max_index <= purged.index)
-        {
-            record_coverage("raft_log_segment_removed");
-            self.disk.remove(&segment::format_name(oldest.number)).await?;
-            // One at a time, so that a crash leaves no gap.
-            self.disk.sync_directory().await?;
-            self.closed.pop_front();
+        if let Some(result) = self.removal.as_mut().and_then(FutureExt::now_or_never) {
+            self.removal = None;
+            result?;
+        }
+        let is_purged = |segment: &&SegmentInfo| {
+            metadata.purged.is_some_and(|it| segment.max_index <= it.index)
+        };
+        let purged_count = self.closed.iter().take_while(is_purged).count();
+        if self.removal.is_none() && purged_count > 0 {
+            let numbers = self.closed.drain(..purged_count).map(|segment| segment.number).collect();
+            self.removal = Some(self.runtime.spawn(remove_segments(self.disk.clone(), numbers)));
         }
         Ok(())
+    }
+
+    /// Waits for a removal in progress.
+    pub(super) async fn close(self) -> io::Result<()> {
+        OptionFuture::from(self.removal).await.unwrap_or(Ok(()))
     }
 
     async fn write_first_frame(&mut self, metadata: Metadata) -> io::Result<()> {

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use openraft::Instant as _;
 use parking_lot::Mutex;
-use sandplane_runtime::Disk;
+use sandplane_runtime::{Disk, Runtime};
 use tokio::sync::{mpsc, oneshot};
 
 use self::contents::{Contents, Metadata};
@@ -25,7 +25,7 @@ pub(crate) use self::files::read_file;
 use self::segment::{Record, StoredVote};
 pub(crate) use self::storage::{LogStorage, MAX_BATCH_BYTES};
 use crate::StartError;
-use crate::executor::{Instant, Watched};
+use crate::executor::{Instant, Watched, drop_in_background};
 use crate::image::append_encoded;
 use crate::types::{Leader, Position};
 
@@ -66,11 +66,13 @@ pub(crate) struct Writer {
 
 impl Log {
     pub(crate) async fn open(
+        runtime: Runtime,
         disk: Arc<dyn Disk>,
         replica_id: u64,
         segment_bytes: u64,
     ) -> Result<(Arc<Self>, Writer), StartError> {
-        let (files, contents) = SegmentFiles::recover(disk, replica_id, segment_bytes).await?;
+        let (files, contents) =
+            SegmentFiles::recover(runtime, disk, replica_id, segment_bytes).await?;
         let (sender, receiver) = mpsc::channel(QUEUE_CAPACITY);
         // Leadership does not survive a restart.
         let leader = contents.metadata.vote.and_then(get_leader).filter(|it| it.id != replica_id);
@@ -161,7 +163,8 @@ impl Log {
         let permit = self.queue.reserve().await.map_err(describe_stopped_writer)?;
         // The lock is held while sending, so the disk receives changes in the order of the memory.
         let mut contents = self.contents.lock();
-        records.into_iter().for_each(|record| contents.apply(record));
+        let removed = records.into_iter().map(|record| contents.apply(record));
+        removed.filter(|entries| !entries.is_empty()).for_each(drop_in_background);
         let (metadata, last_position) = (contents.metadata, contents.get_last_position());
         permit.send(Change { payload, metadata, last_position, on_durable });
         Ok(())
@@ -179,14 +182,14 @@ fn describe_stopped_writer<E>(_: E) -> io::Error {
 impl Writer {
     /// Persists changes until `stop` completes or a disk operation fails. A failed operation is
     /// never retried: after a failed sync the file's contents are unknown.
-    pub(crate) async fn run(&mut self, stop: impl Future<Output = ()>) -> io::Result<()> {
+    pub(crate) async fn run(mut self, stop: impl Future<Output = ()>) -> io::Result<()> {
         let mut stop = std::pin::pin!(stop);
         let mut changes = Vec::new();
         loop {
             let receive = self.queue.recv_many(&mut changes, QUEUE_CAPACITY);
             crate::node::run_until(stop.as_mut(), receive).await;
             let Some(&Change { metadata, last_position, .. }) = changes.last() else {
-                return Ok(());
+                return self.files.close().await;
             };
             let payload = changes.iter().map(|it| &it.payload[..]).collect::<Vec<_>>().concat();
             let positions = changes.iter().filter_map(|change| change.last_position);

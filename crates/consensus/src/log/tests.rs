@@ -82,7 +82,7 @@ fn arbitrary_payloads_with_valid_checksums_do_not_panic() {
         bytes.extend(encode_frame(NUMBER, bytes.len() as u64, &payload));
         if let Ok(segment) = decode_segment(NUMBER, &bytes) {
             let mut contents = Contents::default();
-            segment.records.into_iter().for_each(|record| contents.apply(record));
+            segment.records.into_iter().for_each(|record| drop(contents.apply(record)));
             // Random indexes are never consecutive.
             assert_eq!(contents.is_contiguous(), contents.entries.is_empty());
             decoded_count += 1;
