@@ -4,7 +4,6 @@
 
 mod cluster;
 mod operation;
-#[cfg(feature = "planted-bugs")]
 mod planted;
 mod recovery;
 mod storage;

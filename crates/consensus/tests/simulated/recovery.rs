@@ -140,7 +140,12 @@ fn each_replica_can_be_replaced_by_an_empty_one_at_a_new_address() {
         for config in &mut cluster.configs {
             config.peers.insert(id as u64, format!("http://new{id}"));
         }
-        cluster.start_all();
+        // The replacement starts first, and then its peers restart with its address.
+        for restarted_id in [id, (id + 1) % 3, (id + 2) % 3] {
+            cluster.start(restarted_id);
+            cluster.simulation.run_for(3 * SECOND);
+            assert!(restarted_id == id || cluster.get_replica(restarted_id).is_ready());
+        }
         cluster.check_convergence();
     }
 }
