@@ -56,8 +56,11 @@ predecessor's grants early. The duration is therefore part of each incarnation's
 **The wrong bucket.** A host with a wrong bucket would store snapshots where no other host finds
 them, and would report every snapshot as missing, which kills sessions for good. Hosts require a
 marker object. Writing it at every start would defeat it when all nodes share the typo; writing it
-once would leave a cluster whose store was really emptied unable to save anything. Coordinators
-rewrite it only in the store location that was recorded at initialization.
+once would leave a cluster whose store was really emptied unable to save anything. The first version
+rewrote it if the endpoint and bucket equalled those recorded at initialization. That was wrong: a
+store that starts on an unmounted volume has the same address. Coordinators now write it only while
+the cluster has stored nothing, or with `--accept-empty-store`. `sandplane dev` sets that flag for
+its own local store, whose directory it controls.
 
 **Idle detection.** Replicas could poll activity, but the host already knows it. The host reports
 an idle VM to whichever replica it talks to, and the report is the eviction command.

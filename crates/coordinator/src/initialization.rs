@@ -3,12 +3,30 @@
 use std::time::Duration;
 
 use sandplane_lifecycle::{ClusterId, Command};
-use sandplane_snapshot::SnapshotEngine;
+use sandplane_protocol::ApiError;
+use sandplane_runtime::StoreError;
+use sandplane_snapshot::{SnapshotEngine, StallError};
 
 use crate::node::Node;
 
 const INITIALIZE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+const MARKER_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+enum MarkerError {
+    #[error(
+        "it lacks this cluster's marker; check the endpoint and bucket, or if its contents are lost \
+         for good, restart one coordinator with --accept-empty-store"
+    )]
+    Missing,
+    #[error(transparent)]
+    Read(#[from] StoreError),
+    #[error(transparent)]
+    Write(#[from] StallError),
+    #[error(transparent)]
+    State(#[from] ApiError),
+}
 
 /// Returns the cluster's id. The first leader of a new cluster proposes one.
 pub(crate) async fn initialize_cluster(node: &Node) -> ClusterId {
@@ -20,9 +38,7 @@ pub(crate) async fn initialize_cluster(node: &Node) -> ClusterId {
             let id = format!("{:016x}", node.runtime.random_u64())
                 .parse()
                 .expect("hexadecimal is a valid name");
-            let command =
-                Command::Initialize { id, store_location: node.config.store_location.clone() };
-            if node.propose(command).await.is_ok() {
+            if node.propose(Command::Initialize(id)).await.is_ok() {
                 continue;
             }
         }
@@ -30,28 +46,29 @@ pub(crate) async fn initialize_cluster(node: &Node) -> ClusterId {
     }
 }
 
-/// Keeps the cluster's marker in the store with which the cluster was initialized.
+/// Writes the cluster's marker to a store that lacks it, while the cluster has stored nothing.
 ///
 /// Hosts neither upload to a store without the marker nor declare its objects missing. So a wrong
-/// endpoint or bucket, even on every node, delays evictions and resumes but kills no session.
+/// bucket or an unmounted volume delays evictions and resumes, but kills no session.
 pub(crate) async fn maintain_store_marker(node: &Node, engine: &SnapshotEngine) {
-    let configured = &node.config.store_location;
-    let expected = node.read(|state| state.store_location().to_owned());
     loop {
-        let result = match engine.has_cluster_marker().await {
-            Ok(true) => Ok(()),
-            Ok(false) if *configured == expected => {
-                engine.write_cluster_marker().await.map_err(|error| error.to_string())
-            }
-            Ok(false) => Err(format!(
-                "it has no marker of this cluster, which was initialized with {expected}"
-            )),
-            Err(error) => Err(error.to_string()),
-        };
-        if let Err(cause) = &result {
-            tracing::warn!(store = configured, cause, "cannot use the object store");
+        let result = ensure_store_marker(node, engine).await;
+        if let Err(error) = &result {
+            tracing::warn!(%error, "cannot use the object store");
         }
-        let delay = if result.is_ok() { MARKER_CHECK_INTERVAL } else { MARKER_CHECK_INTERVAL / 10 };
+        let delay = if result.is_ok() { MARKER_CHECK_INTERVAL } else { MARKER_RETRY_DELAY };
         node.runtime.sleep(delay).await;
     }
+}
+
+async fn ensure_store_marker(node: &Node, engine: &SnapshotEngine) -> Result<(), MarkerError> {
+    if engine.has_cluster_marker().await? {
+        return Ok(());
+    }
+    if !node.config.accept_empty_store
+        && node.read_linearizable(Clone::clone).await?.has_stored_data()
+    {
+        return Err(MarkerError::Missing);
+    }
+    Ok(engine.write_cluster_marker().await?)
 }

@@ -45,8 +45,11 @@ pub struct CoordinatorConfig {
     /// Each replica examines every session's objects once in this time. That finds late PUTs and
     /// whatever the collection after each change missed.
     pub sweep_interval: Duration,
-    /// The object store's endpoint and bucket, as text.
-    pub store_location: String,
+    /// Accepts an object store that has lost its contents, so that sessions can be saved again and
+    /// those whose snapshots are missing become dead. Off by default, since a wrong bucket or an
+    /// unmounted volume looks the same; turn it on once the loss is certain. See
+    /// `journal/fencing.md`.
+    pub accept_empty_store: bool,
 }
 
 /// A coordinator cannot start.

@@ -131,6 +131,7 @@ pub(crate) fn write_configuration(
             suspect_timeout = (format_duration(timeouts.suspect_timeout).to_string())
             lease_duration = (format_duration(timeouts.lease_duration).to_string())
             host_lost_timeout = (format_duration(timeouts.host_lost_timeout).to_string())
+            accept_empty_store = true
         };
         settings.extend(
             member_settings.clone().into_iter().chain(options.coordinator_settings.clone()),

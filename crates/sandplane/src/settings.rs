@@ -116,10 +116,11 @@ fn convert_file_value(
         let text = match value {
             toml::Value::String(text) => text,
             toml::Value::Integer(number) => number.to_string(),
+            toml::Value::Boolean(flag) => flag.to_string(),
             other => {
                 let kind = other.type_str();
                 return Err(create_error(format!(
-                    "{source}: expected a string or an integer, found {kind}"
+                    "{source}: expected a string, an integer or a boolean, found {kind}"
                 )));
             }
         };

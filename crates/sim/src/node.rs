@@ -180,7 +180,7 @@ impl Cluster {
             api_token: create_token("api"),
             timeouts: settings.timeouts,
             sweep_interval: settings.sweep_interval,
-            store_location: "simulated".to_owned(),
+            accept_empty_store: false,
         };
         let machine = process.machine();
         let (disk, store) = (Arc::new(machine.disk()), self.store().connect(machine));

@@ -15,13 +15,8 @@ use crate::{
 /// when it is applied, so any replica may propose it, at any time and any number of times.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Sets the cluster's identity, unless it has one.
-    Initialize {
-        /// A random id.
-        id: ClusterId,
-        /// The endpoint and bucket of the object store.
-        store_location: String,
-    },
+    /// Sets the cluster's id, unless it has one.
+    Initialize(ClusterId),
     /// Registers an uploaded base image.
     AddTemplate(Template),
     /// Creates a session and starts its first VM.

@@ -31,7 +31,6 @@ use crate::{ClusterId, HostId, LogIndex, SessionId, SessionState, TemplateName, 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterState {
     id: Option<ClusterId>,
-    store_location: String,
     sessions: OrdMap<SessionId, Arc<Session>>,
     hosts: OrdMap<HostId, Arc<Host>>,
     templates: OrdMap<TemplateName, Arc<Template>>,
@@ -54,11 +53,8 @@ impl ClusterState {
             _ if !command.is_allowed_in(transaction.state.recovery_phase) => {
                 Err(Refusal::Recovering)
             }
-            Command::Initialize { id, store_location } => {
-                if transaction.state.id.is_none() {
-                    transaction.state.id = Some(id);
-                    transaction.state.store_location = store_location;
-                }
+            Command::Initialize(id) => {
+                transaction.state.id.get_or_insert(id);
                 Ok(())
             }
             Command::AddTemplate(template) => transaction.add_template(template),
@@ -92,9 +88,9 @@ impl ClusterState {
         self.id.as_ref()
     }
 
-    /// Returns the object store with which the cluster was initialized.
-    pub fn store_location(&self) -> &str {
-        &self.store_location
+    /// Returns whether any template or saved snapshot is in the object store.
+    pub fn has_stored_data(&self) -> bool {
+        !self.templates.is_empty() || self.sessions.values().any(|session| session.saved.is_some())
     }
 
     /// Returns a session that clients can see.

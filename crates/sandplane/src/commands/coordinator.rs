@@ -56,6 +56,9 @@ pub(crate) struct CoordinatorArguments {
     /// them. Unsafe if this replica's --data-dir was emptied or rolled back
     #[arg(long, env = "SANDPLANE_LOST_PEERS", value_name = "IDS", value_delimiter = ',')]
     lost_peers: Vec<u64>,
+    /// Keep using an object store that has lost its contents; sessions saved in it become dead
+    #[arg(long, env = "SANDPLANE_ACCEPT_EMPTY_STORE")]
+    accept_empty_store: bool,
     #[command(flatten)]
     timeouts: TimeoutArguments,
     #[command(flatten)]
@@ -87,11 +90,7 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
         api_token: API_TOKEN.read_token(arguments.api_token_file.as_deref())?,
         timeouts: arguments.timeouts.get_timeouts()?,
         sweep_interval: arguments.sweep_interval,
-        store_location: format!(
-            "{}/{}",
-            s3_config.endpoint.as_deref().unwrap_or_default(),
-            s3_config.bucket
-        ),
+        accept_empty_store: arguments.accept_empty_store,
     };
     let store = Arc::new(S3Store::new(s3_config)?);
     let disk = Arc::new(DirectoryDisk::open(&arguments.data_dir)?);
