@@ -199,10 +199,15 @@ impl S3Arguments {
 #[derive(Args)]
 #[command(next_help_heading = "Connection")]
 pub(crate) struct ConnectionArguments {
-    /// The cluster.json of `sandplane dev`, or its directory
-    #[arg(long, global = true, visible_alias = "data-dir", env = "SANDPLANE_CLUSTER", value_name = "PATH",
-        default_value = DEFAULT_CLUSTER_DIRECTORY)]
-    cluster: PathBuf,
+    /// The cluster.json of `sandplane dev`, or its directory [default, except for bench: sandplane-data]
+    #[arg(
+        long,
+        global = true,
+        visible_alias = "data-dir",
+        env = "SANDPLANE_CLUSTER",
+        value_name = "PATH"
+    )]
+    cluster: Option<PathBuf>,
     /// Comma-separated base URLs of the coordinators, instead of --cluster
     #[arg(long, global = true, env = "SANDPLANE_COORDINATORS", value_name = "URLS", value_delimiter = ',', value_parser = parse_base_url)]
     pub(crate) coordinators: Vec<String>,
@@ -215,15 +220,27 @@ pub(crate) struct ConnectionArguments {
 }
 
 impl ConnectionArguments {
+    pub(crate) fn is_cluster_named(&self) -> bool {
+        self.cluster.is_some() || !self.coordinators.is_empty()
+    }
+
     pub(crate) fn create_client(&self) -> anyhow::Result<Client> {
-        let mut config = if self.coordinators.is_empty() {
+        self.connect(self.create_client_config()?)
+    }
+
+    pub(crate) fn create_client_config(&self) -> anyhow::Result<ClientConfig> {
+        Ok(if self.coordinators.is_empty() {
             self.read_description()?.create_client_config()
         } else {
             ClientConfig::new(
                 self.coordinators.clone(),
                 API_TOKEN.read_token(self.api_token_file.as_deref())?,
             )
-        };
+        })
+    }
+
+    /// Creates a client with `config`, whose timeouts --timeout replaces.
+    pub(crate) fn connect(&self, mut config: ClientConfig) -> anyhow::Result<Client> {
         if let Some(timeout) = self.timeout {
             (config.timeout, config.transfer_timeout, config.guest_timeout) =
                 (timeout, timeout, timeout);
@@ -240,7 +257,8 @@ impl ConnectionArguments {
     }
 
     pub(crate) fn read_description(&self) -> anyhow::Result<ClusterDescription> {
-        match ClusterDescription::read(&self.cluster) {
+        let path = self.cluster.as_deref().unwrap_or(Path::new(DEFAULT_CLUSTER_DIRECTORY));
+        match ClusterDescription::read(path) {
             Err(ClusterError::Io(error)) if error.kind() == io::ErrorKind::NotFound => Err(error)
                 .context(
                     "no cluster found; start `sandplane dev`, or set --cluster or --coordinators",

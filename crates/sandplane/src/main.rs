@@ -23,7 +23,9 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sandplane_client::{ClientError, Outcome};
 use tracing_subscriber::EnvFilter;
 
-use crate::commands::{coordinator, demo, dev, fleet, host, session, sim, store, template};
+use crate::commands::{
+    bench, check, coordinator, demo, dev, fleet, host, session, sim, store, template,
+};
 
 /// Exit code of a request that may have been applied. 1 is any other failure, and 2 a usage error.
 const EXIT_OUTCOME_UNKNOWN: u8 = 3;
@@ -67,6 +69,10 @@ enum Command {
     Template(template::TemplateArguments),
     /// Simulate a cluster under faults, deterministically, and check its promises
     Sim(sim::SimArguments),
+    /// Run a workload on a real cluster, verify every answer and report latencies
+    Bench(bench::BenchArguments),
+    /// Check a recorded history against the promises
+    Check(check::CheckArguments),
     /// Run one coordinator replica
     Coordinator(coordinator::CoordinatorArguments),
     /// Run one host agent
@@ -102,6 +108,8 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
         }
         Command::Store(arguments) => run(Box::pin(store::run_store(arguments))),
         Command::Sim(arguments) => sim::run_sim(&arguments),
+        Command::Bench(arguments) => run(Box::pin(bench::run_bench(arguments))),
+        Command::Check(arguments) => check::run_check(&arguments),
         Command::Vm { .. } => {
             sandplane_vm_process::run_vm_process()?;
             Ok(ExitCode::SUCCESS)

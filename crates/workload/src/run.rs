@@ -48,7 +48,7 @@ pub enum RunError {
 pub struct RunContext {
     /// The load's process.
     pub runtime: Runtime,
-    /// Its `transfer_timeout` should be at least the workload's `settle_timeout`.
+    /// Configured with [`Workload::apply_timeouts`].
     pub client: Client,
     /// A new recorder.
     pub recorder: Recorder,
@@ -240,10 +240,9 @@ impl Run<'_> {
     async fn drain_hosts(&self, drain: &Drain) -> Result<Option<Instant>, EnvironmentError> {
         let RunContext { runtime, client, .. } = self.context;
         let hosts = client.list_hosts().await?;
-        let indexes = drain.first_index as usize..(drain.first_index + drain.count.get()) as usize;
-        let too_few_hosts = || format!("the cluster has only {} hosts", hosts.len());
-        let ids: Vec<_> =
-            hosts.get(indexes).ok_or_else(too_few_hosts)?.iter().map(|it| it.id.clone()).collect();
+        let get_id = |index| hosts.get(index as usize).map(|host| host.id.clone());
+        let ids: Option<Vec<_>> = drain.get_indexes().map(get_id).collect();
+        let ids = ids.ok_or_else(|| format!("the cluster has only {} hosts", hosts.len()))?;
         self.set_draining(&ids, true).await?;
         let wait_until_drained = async {
             while !client.list_hosts().await.is_ok_and(|hosts| {

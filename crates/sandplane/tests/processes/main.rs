@@ -10,6 +10,7 @@
 mod api;
 mod backup;
 mod bad_input;
+mod bench;
 mod commands;
 mod configuration;
 mod dev;

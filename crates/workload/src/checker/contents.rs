@@ -114,6 +114,10 @@ impl ContentModel {
         }
     }
 
+    pub(super) fn has_candidates(&self) -> bool {
+        !self.candidates.is_empty()
+    }
+
     pub(super) fn add_answer(&mut self, answer: Answer) {
         let index = self.queue.partition_point(|queued| queued.get_order() <= answer.get_order());
         self.queue.insert(index, answer);

@@ -113,8 +113,8 @@ impl SessionChecker {
         report.verified_answer_count += self.contents.verified_count;
         report.unverified_answer_count += self.contents.unverified_count;
         report.rollback_count += self.lifecycle.knowledge.rollback_count.min(self.request_count);
-        report.audited_session_count +=
-            u64::from(self.unaudited_ranges.as_ref().is_some_and(Vec::is_empty));
+        let is_audited = self.unaudited_ranges.as_ref().is_some_and(Vec::is_empty);
+        report.audited_session_count += u64::from(is_audited && self.contents.has_candidates());
         report.violations.extend(self.violation().cloned());
     }
 

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 pub use class::{Activity, Content, Sandbox, SessionClass, TemplateFamily, WorkingSet, Writes};
+use sandplane_client::ClientConfig;
 use sandplane_lifecycle::Timeouts;
 use sandplane_throttle::StoreProfile;
 use serde::Deserialize;
@@ -63,6 +64,21 @@ pub struct Workload {
     /// Actions at fixed times.
     #[serde(default)]
     pub timeline: Vec<TimelineEntry>,
+}
+
+impl Workload {
+    /// Sets the timeouts of a client that runs this workload.
+    pub fn apply_timeouts(&self, config: &mut ClientConfig) {
+        let ClientLimits { request_timeout, settle_timeout, .. } = self.client;
+        (config.timeout, config.guest_timeout) = (request_timeout.0, request_timeout.0);
+        // The open-loop load waits for evictions, and limits its resumes itself.
+        config.transfer_timeout = if self.classes.is_empty() {
+            request_timeout
+        } else {
+            settle_timeout.max(request_timeout)
+        }
+        .0;
+    }
 }
 
 impl FromStr for Workload {

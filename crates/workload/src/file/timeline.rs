@@ -1,6 +1,7 @@
 //! Waves, drains and faults at fixed times.
 
 use std::num::NonZeroU32;
+use std::ops::Range;
 
 use sandplane_throttle::StoreProfile;
 use serde::Deserialize;
@@ -82,6 +83,12 @@ pub struct Drain {
     /// How long the hosts stay out of service after the last is drained.
     #[serde(default)]
     pub downtime: Time,
+}
+
+impl Drain {
+    pub(crate) fn get_indexes(&self) -> Range<u32> {
+        self.first_index..self.first_index + self.count.get()
+    }
 }
 
 /// A fault of consecutive nodes of one kind.

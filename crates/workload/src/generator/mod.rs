@@ -26,7 +26,7 @@ use sandplane_runtime::Instant;
 use self::schedule::{Schedule, build_schedule};
 use self::session::{SessionDriver, SessionState};
 use crate::environment::Environment;
-use crate::file::InvalidWorkload;
+use crate::file::{Action, InvalidWorkload};
 use crate::recorded_session::RecordedSession;
 use crate::run::{Measurements, RunContext, RunError};
 
@@ -103,7 +103,7 @@ impl Generator {
         let runtime = &self.context.runtime;
         let classes = &self.population.workload.classes;
         let pins_resumes = classes.iter().any(|class| class.activity.cold_share.0 > 0.0);
-        let _host_refresh = pins_resumes.then(|| runtime.spawn(self.clone().refresh_hosts()));
+        let _host_refresh = pins_resumes.then(|| runtime.spawn(self.clone().refresh_hosts(start)));
         let mut tasks = stream::FuturesUnordered::new();
         for period in &self.schedule.periods {
             let spawn_time = start + period.start.saturating_sub(LEAD_TIME);
@@ -166,11 +166,25 @@ impl Generator {
         SessionDriver { generator: self, index, session, state: state.lock_owned().await }
     }
 
-    async fn refresh_hosts(self: Arc<Self>) -> Infallible {
+    /// A resume that is pinned to a draining host would wait for the undrain.
+    fn is_drain_imminent(&self, host_index: u32, elapsed: Duration) -> bool {
+        self.population.workload.timeline.iter().any(|entry| {
+            matches!(&entry.action, Action::Drain(drain) if drain.get_indexes().contains(&host_index))
+                && entry.at.0.abs_diff(elapsed) < 2 * HOST_REFRESH_INTERVAL
+        })
+    }
+
+    async fn refresh_hosts(self: Arc<Self>, start: Instant) -> Infallible {
         let max_vms = self.population.workload.host.max_vms.get().into();
         loop {
             if let Ok(mut hosts) = self.context.client.list_hosts().await {
-                hosts.retain(|host| host.state == HostState::Ready && host.vm_count < max_vms);
+                let elapsed = self.context.runtime.now() - start;
+                let mut indexes = 0..;
+                hosts.retain(|host| {
+                    indexes.next().is_some_and(|index| !self.is_drain_imminent(index, elapsed))
+                        && host.state == HostState::Ready
+                        && host.vm_count < max_vms
+                });
                 // The emptier half is unlikely to fill up before the next refresh.
                 hosts.sort_by_key(|host| host.vm_count);
                 hosts.truncate(hosts.len().div_ceil(2).max(2));

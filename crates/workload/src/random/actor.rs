@@ -246,8 +246,11 @@ impl<'a> Actor<'a> {
 
     fn choose_resume_request(&mut self, target: &Target) -> ResumeSession {
         let epoch = self.rng.random_bool(0.25).then(|| self.choose_epoch(target));
-        let allow_rollback =
-            epoch.is_some() && self.rng.random_bool(self.load.config.rollback_probability);
+        // With the current epoch, a late duplicate could roll back at any time, and the checker
+        // could attribute no proxied answer to a VM. `recover` requests the real rollbacks.
+        let newest_epoch =
+            self.update_notes(target, |notes| notes.bound_sessions.last().map(|it| it.epoch));
+        let allow_rollback = epoch.is_some() && epoch < newest_epoch;
         let host = self.load.state.lock().hosts.choose(&mut self.rng).cloned();
         ResumeSession { allow_rollback, epoch, host: host.filter(|_| self.rng.random_bool(0.25)) }
     }
