@@ -37,7 +37,7 @@ pub use snapshot::{ManifestDigest, SnapshotId, SnapshotOrigin, SnapshotRef};
 pub use spec::{Capacity, VmSize};
 pub use states::{DeadReason, HostState, SessionState};
 pub use time::Instant;
-pub use timeouts::{InvalidTimeout, MAX_CLOCK_DRIFT_PPM, Timeouts};
+pub use timeouts::{BASE_SETTLING_TIME, InvalidTimeout, MAX_CLOCK_DRIFT_PPM, Timeouts};
 pub use vm::{
     Action, AdmissionError, DestroyPermit, HostView, Observation, RequestTicket, UploadPlan,
     VmMachine,

@@ -9,6 +9,9 @@ use crate::LeaseState;
 /// Largest rate error of any node's clock under which leases are safe, in parts per million.
 pub const MAX_CLOCK_DRIFT_PPM: u32 = 10_000;
 
+/// The part of the settling bound that covers elections, retries and reports.
+pub const BASE_SETTLING_TIME: Duration = Duration::from_secs(30);
+
 /// Time that a VM may take to freeze after its deadline.
 const FREEZE_ALLOWANCE: Duration = Duration::from_millis(250);
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(2500);
@@ -71,6 +74,15 @@ impl Timeouts {
     /// Returns the interval between a host's heartbeats.
     pub fn heartbeat_interval(&self) -> Duration {
         (self.silence_before(LeaseState::Suspect) / 4).min(MAX_HEARTBEAT_INTERVAL)
+    }
+
+    /// Returns the time after the end of all faults within which every session settles.
+    ///
+    /// Pending uploads and restores take `transfer_time`. `has_lost_host` says that a host, or the
+    /// disk through which it finds its VMs, never returns.
+    pub fn compute_settling_bound(&self, transfer_time: Duration, has_lost_host: bool) -> Duration {
+        let lost_time = has_lost_host.then(|| self.silence_before(LeaseState::Lost));
+        BASE_SETTLING_TIME + transfer_time + lost_time.unwrap_or_default()
     }
 
     /// Returns how long after its last grant the leader moves a lease to `state`.

@@ -21,13 +21,15 @@ const COORDINATOR_COUNT: usize = 3;
 ///
 /// Linux lets a node bind and listen on the same port, but never assigns the port to another
 /// socket automatically. Connections are refused while the node is down.
-pub(crate) struct PortReservation {
+#[derive(Debug)]
+pub struct PortReservation {
     _socket: TcpSocket,
     address: SocketAddr,
 }
 
 impl PortReservation {
-    fn new(port: u16) -> Result<Self, ClusterError> {
+    /// Reserves `port` on 127.0.0.1, or any free port if it is 0.
+    pub fn new(port: u16) -> Result<Self, ClusterError> {
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
         let reserve = || {
             let socket = TcpSocket::new_v4()?;
@@ -36,6 +38,11 @@ impl PortReservation {
             Ok(Self { address: socket.local_addr()?, _socket: socket })
         };
         reserve().map_err(describe_io_error("bind", address))
+    }
+
+    /// Returns the reserved address.
+    pub fn address(&self) -> SocketAddr {
+        self.address
     }
 
     fn get_url(&self) -> String {
@@ -76,7 +83,6 @@ pub(crate) fn write_configuration(
     let admin_token_file = create_secret("store-admin-token")?;
     let secret_key_file = create_secret("s3-secret-key")?;
     let (coordinator_ports, store_port) = (&ports[..COORDINATOR_COUNT], &ports[COORDINATOR_COUNT]);
-    let coordinator_urls: Vec<_> = coordinator_ports.iter().map(PortReservation::get_url).collect();
 
     let program = convert_path(&std::path::absolute(&options.program)?)?;
     let bucket_settings = toml! {
@@ -117,10 +123,20 @@ pub(crate) fn write_configuration(
     };
     let store = write_node("store", "store", store_port, store_settings)?;
 
-    let member_settings = toml! {
-        coordinators = (coordinator_urls)
-        node_token_file = (node_token_file)
-        s3_endpoint = (store.url.as_str())
+    let create_url = |source: Option<&str>, target: &str, port: &PortReservation| {
+        let Some(factory) = &options.proxy_factory else { return Ok(port.get_url()) };
+        factory.create_proxy(source, target, port.address).map(|it| format!("http://{it}"))
+    };
+    let create_member_settings = |id: &str| {
+        let coordinator_urls = (1..)
+            .zip(coordinator_ports)
+            .map(|(number, port)| create_url(Some(id), &number.to_string(), port))
+            .collect::<Result<Vec<_>, _>>()?;
+        Ok::<_, ClusterError>(toml! {
+            coordinators = (coordinator_urls)
+            node_token_file = (node_token_file.as_str())
+            s3_endpoint = (create_url(Some(id), &store.id, store_port)?)
+        })
     };
     let timeouts = options.timeouts;
     let coordinators = (1_i64..).zip(coordinator_ports).map(|(id, port)| {
@@ -133,15 +149,18 @@ pub(crate) fn write_configuration(
             host_lost_timeout = (format_duration(timeouts.host_lost_timeout).to_string())
             accept_empty_store = true
         };
-        settings.extend(
-            member_settings.clone().into_iter().chain(options.coordinator_settings.clone()),
-        );
+        settings.extend(create_member_settings(&id.to_string())?);
+        settings.extend(options.coordinator_settings.clone());
         write_node("coordinator", &id.to_string(), port, settings)
     });
     let hosts = (1..).zip(&ports[COORDINATOR_COUNT + 1..]).map(|(number, port)| {
         let id = format!("host-{number}");
-        let mut settings = toml! { id = (id.as_str()) };
-        settings.extend(member_settings.clone().into_iter().chain(options.host_settings.clone()));
+        let mut settings = toml! {
+            id = (id.as_str())
+            advertise_url = (create_url(None, &id, port)?)
+        };
+        settings.extend(create_member_settings(&id)?);
+        settings.extend(options.host_settings.clone());
         write_node("host", &id, port, settings)
     });
 

@@ -1,9 +1,14 @@
 //! What to start.
 
+use std::fmt::Debug;
+use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use sandplane_lifecycle::Timeouts;
 use sandplane_throttle::StoreProfile;
+
+use crate::ClusterError;
 
 /// The local store's bucket.
 pub const BUCKET: &str = "sandplane";
@@ -11,6 +16,18 @@ pub const BUCKET: &str = "sandplane";
 pub const REGION: &str = "us-east-1";
 /// The local store's access key id.
 pub const STORE_ACCESS_KEY_ID: &str = "sandplane";
+
+/// Puts a proxy between nodes.
+pub trait ProxyFactory: Debug + Send + Sync {
+    /// Returns the address at which node `source` reaches node `target`, which listens on
+    /// `address`. `source` is `None` for the one address that a host advertises to everyone.
+    fn create_proxy(
+        &self,
+        source: Option<&str>,
+        target: &str,
+        address: SocketAddr,
+    ) -> Result<SocketAddr, ClusterError>;
+}
 
 /// Settings of a [`LocalCluster`](crate::LocalCluster).
 #[derive(Clone, Debug)]
@@ -31,6 +48,8 @@ pub struct ClusterOptions {
     pub coordinator_settings: toml::Table,
     /// Additional keys for each host's configuration file.
     pub host_settings: toml::Table,
+    /// Without it, nodes connect to each other directly.
+    pub proxy_factory: Option<Arc<dyn ProxyFactory>>,
 }
 
 impl ClusterOptions {
@@ -45,6 +64,7 @@ impl ClusterOptions {
             store_profile: StoreProfile::default(),
             coordinator_settings: toml::Table::new(),
             host_settings: toml::Table::new(),
+            proxy_factory: None,
         }
     }
 }

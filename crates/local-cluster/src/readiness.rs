@@ -9,7 +9,7 @@ use sandplane_lifecycle::HostState;
 use sandplane_runtime::{Body, TransportError};
 
 use crate::node::create_exit_error;
-use crate::{ClusterDescription, ClusterError, LocalCluster, NodeDescription};
+use crate::{ClusterError, LocalCluster, NodeDescription};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -26,14 +26,12 @@ impl LocalCluster {
         &self,
         nodes: &[&NodeDescription],
     ) -> Result<(), ClusterError> {
-        let description = &self.get_description();
         let deadline = self.runtime.now() + READY_TIMEOUT;
         let wait = async |node: &NodeDescription| loop {
             if let Some(status) = self.reap_node(&node.id)? {
                 return Err(create_exit_error(node, status));
             }
-            let probe = self.is_node_ready(description, node);
-            if self.runtime.timeout(PROBE_TIMEOUT, probe).await == Ok(true) {
+            if self.is_node_ready(node).await {
                 return Ok(());
             }
             if self.runtime.now() >= deadline {
@@ -49,11 +47,13 @@ impl LocalCluster {
         try_join_all(waits).await.map(drop)
     }
 
-    async fn is_node_ready(
-        &self,
-        description: &ClusterDescription,
-        node: &NodeDescription,
-    ) -> bool {
+    /// Probes a node once for what [`Self::wait_for_node`] waits for.
+    pub async fn is_node_ready(&self, node: &NodeDescription) -> bool {
+        self.runtime.timeout(PROBE_TIMEOUT, self.probe_readiness(node)).await == Ok(true)
+    }
+
+    async fn probe_readiness(&self, node: &NodeDescription) -> bool {
+        let description = self.get_description();
         if node.id == description.store.id {
             return self.probe_node(node, "/healthz").await == Ok(StatusCode::OK);
         }

@@ -24,7 +24,7 @@ use sandplane_client::{ClientError, Outcome};
 use tracing_subscriber::EnvFilter;
 
 use crate::commands::{
-    bench, check, coordinator, demo, dev, fleet, host, session, sim, store, template,
+    bench, chaos, check, coordinator, demo, dev, fleet, host, session, sim, store, template,
 };
 
 /// Exit code of a request that may have been applied. 1 is any other failure, and 2 a usage error.
@@ -73,6 +73,8 @@ enum Command {
     Bench(bench::BenchArguments),
     /// Check a recorded history against the promises
     Check(check::CheckArguments),
+    /// Inject faults into a local cluster under load, and check its promises
+    Chaos(chaos::ChaosArguments),
     /// Run one coordinator replica
     Coordinator(coordinator::CoordinatorArguments),
     /// Run one host agent
@@ -97,6 +99,7 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
     let run = |future| run_async(&cli.log, future);
     match cli.command {
         Command::Demo(arguments) => run(Box::pin(demo::run_demo(arguments))),
+        Command::Chaos(arguments) => run(Box::pin(chaos::run_chaos(arguments))),
         Command::Dev(arguments) => run(Box::pin(dev::run_dev(arguments, cli.log.clone()))),
         Command::Session(arguments) => run(Box::pin(session::run_session_command(arguments))),
         Command::Fleet(arguments) => run(Box::pin(fleet::run_fleet_command(arguments))),

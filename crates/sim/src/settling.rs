@@ -2,15 +2,12 @@
 
 use std::time::Duration;
 
-use sandplane_lifecycle::{DeadReason, HostState, LeaseState, Session, SessionId, SessionState};
+use sandplane_lifecycle::{DeadReason, HostState, Session, SessionId, SessionState};
 
 use crate::monitor::{
     Finding, MonitorState, SessionTruth, find_activated_vm, find_intent, parse_session_key, require,
 };
 use crate::{Cluster, ClusterConfig, Node};
-
-/// The part of the settling bound that covers elections, retries and reports.
-pub(crate) const BASE_SETTLING_TIME: Duration = Duration::from_secs(30);
 
 type CheckResult = Result<(), (Option<SessionId>, Finding)>;
 
@@ -31,9 +28,8 @@ pub fn compute_settling_bound(
         .flatten()
         .map(|limit| limit.0)
         .fold(config.machine.network_bandwidth, u64::min);
-    let transfer_time = pending_bytes as f64 / bandwidth as f64;
-    let lost_time = has_lost_host.then(|| config.timeouts.silence_before(LeaseState::Lost));
-    BASE_SETTLING_TIME + Duration::from_secs_f64(transfer_time) + lost_time.unwrap_or_default()
+    let transfer_time = Duration::from_secs_f64(pending_bytes as f64 / bandwidth as f64);
+    config.timeouts.compute_settling_bound(transfer_time, has_lost_host)
 }
 
 impl Cluster {

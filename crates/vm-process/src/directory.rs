@@ -66,7 +66,7 @@ impl VmDirectory {
 }
 
 /// Returns the key of every VM that has a directory. Unrelated files are ignored.
-pub(crate) fn list_vm_directories(data_dir: &Path) -> io::Result<Vec<VmKey>> {
+pub fn list_vm_directories(data_dir: &Path) -> io::Result<Vec<VmKey>> {
     let vms_directory = data_dir.join(VMS_DIRECTORY);
     let mut keys = Vec::new();
     for cluster in list_subdirectories(&vms_directory)? {

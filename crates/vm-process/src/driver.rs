@@ -6,7 +6,7 @@ use std::fmt::Display;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::Arc;
 
@@ -54,7 +54,7 @@ struct Host {
     vms: Mutex<BTreeMap<VmKey, Connection>>,
 }
 
-fn describe_failure(action: impl Display) -> impl FnOnce(io::Error) -> VmError {
+pub(crate) fn describe_failure(action: impl Display) -> impl FnOnce(io::Error) -> VmError {
     move |error| VmError::Failed(format!("cannot {action}: {error}"))
 }
 
@@ -267,24 +267,4 @@ impl VmDriver for ProcessDriver {
     fn set_lease(&self, period: LeasePeriod, deadline: Instant) {
         self.host.lease.set_lease(period, deadline);
     }
-}
-
-/// Kills every VM process of `data_dir`, waits for their exits and removes their memory and disk
-/// files. Unsaved work is lost, and a later agent finds these VMs exited. Stop the agent first.
-pub async fn terminate_all_vms(data_dir: &Path) -> Result<(), VmError> {
-    let terminate = async {
-        let path = data_dir.to_owned();
-        for (pid, name) in run_blocking(move || scan_vm_processes(&HostTag::new(&path)?)).await? {
-            if let Some(process) = Process::open_vm(pid, &name)? {
-                process.kill()?;
-                process.wait_for_exit().await;
-            }
-            let directory = VmDirectory::new(data_dir, &name.key);
-            run_blocking(move || directory.remove_devices()).await?;
-        }
-        Ok(())
-    };
-    terminate
-        .await
-        .map_err(describe_failure(format!("terminate the VMs of {}", data_dir.display())))
 }

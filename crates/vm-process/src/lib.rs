@@ -17,6 +17,7 @@ mod connection;
 mod directory;
 mod driver;
 mod identity;
+mod inventory;
 mod key_lock;
 mod process;
 mod shared_page;
@@ -24,4 +25,6 @@ mod vm;
 mod wire;
 
 pub use child::run_vm_process;
-pub use driver::{ProcessDriver, ProcessDriverConfig, terminate_all_vms};
+pub use directory::list_vm_directories;
+pub use driver::{ProcessDriver, ProcessDriverConfig};
+pub use inventory::{VmProcess, find_vm_processes, terminate_all_vms};

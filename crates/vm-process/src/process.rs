@@ -52,7 +52,11 @@ impl Process {
     }
 
     pub(crate) fn kill(&self) -> io::Result<()> {
-        let result = pidfd_send_signal(self.pidfd.get_ref(), Signal::KILL);
+        self.send_signal(Signal::KILL)
+    }
+
+    pub(crate) fn send_signal(&self, signal: Signal) -> io::Result<()> {
+        let result = pidfd_send_signal(self.pidfd.get_ref(), signal);
         ignore_missing_process(result.map_err(io::Error::from)).map(drop)
     }
 }

@@ -55,13 +55,18 @@ impl Recorder {
         self.0.first_violation.lock().clone()
     }
 
+    /// Adds the sessions so far to `report` and frees their models. They must not be used again.
+    pub fn finish_sessions(&self, report: &mut CheckReport) {
+        for checker in std::mem::take(&mut *self.0.sessions.lock()).into_values() {
+            checker.lock().finish(report);
+        }
+    }
+
     /// Ends the recording. Requests in flight count as having an unknown outcome. Fails if the
     /// history could not be written.
     pub fn finish(&self) -> io::Result<CheckReport> {
         let mut report = CheckReport::default();
-        for checker in std::mem::take(&mut *self.0.sessions.lock()).into_values() {
-            checker.lock().finish(&mut report);
-        }
+        self.finish_sessions(&mut report);
         if let Some(writer) = &self.0.writer {
             std::mem::replace(
                 &mut *writer.lock(),

@@ -11,6 +11,7 @@ mod api;
 mod backup;
 mod bad_input;
 mod bench;
+mod chaos;
 mod commands;
 mod configuration;
 mod dev;

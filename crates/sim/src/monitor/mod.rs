@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use sandplane_lifecycle::{ClusterState, LogIndex, SessionId};
+use sandplane_lifecycle::{BASE_SETTLING_TIME, ClusterState, LogIndex, SessionId};
 use sandplane_runtime_sim::{Process, SimStore, World};
 use sandplane_vm_sim::{DiskImage, DiskLoss, MachineConfig, SimVm, VmEvent, VmMachine};
 
@@ -29,7 +29,6 @@ pub(crate) use self::objects::parse_session_key;
 pub(crate) use self::truth::SessionTruth;
 pub(crate) use self::vms::find_intent;
 use crate::metrics::{Annotation, Metrics, MetricsRecorder};
-use crate::settling::BASE_SETTLING_TIME;
 use crate::timeline::Timeline;
 use crate::{ClusterConfig, Invariant, Trigger, Violation};
 

@@ -1,6 +1,6 @@
 //! Running the binary.
 
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 
 use super::PROGRAM;
 
@@ -18,9 +18,14 @@ pub(crate) fn create_command(arguments: &str) -> Command {
 }
 
 pub(crate) fn run_command(command: &mut Command) -> CommandResult {
-    let output = command.output().unwrap();
-    let stderr = String::from_utf8(output.stderr).unwrap();
-    CommandResult { code: output.status.code(), stdout: output.stdout, stderr }
+    command.output().unwrap().into()
+}
+
+impl From<Output> for CommandResult {
+    fn from(output: Output) -> Self {
+        let stderr = String::from_utf8(output.stderr).unwrap();
+        Self { code: output.status.code(), stdout: output.stdout, stderr }
+    }
 }
 
 impl CommandResult {

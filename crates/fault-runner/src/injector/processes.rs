@@ -1,0 +1,166 @@
+//! Faults of node processes and of their directories.
+
+use std::io;
+use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
+use std::slice;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use rustix::process::Signal;
+use sandplane_local_cluster::NodeDescription;
+use sandplane_runtime_tokio::run_blocking;
+use sandplane_vm_process::find_vm_processes;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::Injection;
+use crate::checks::describe_exit;
+use crate::directories::{erase_directory, has_image, restore_image, save_image};
+use crate::{Failure, FaultKind as Kind};
+
+const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
+
+type DirectoryChange = fn(&Path) -> io::Result<()>;
+
+impl Injection<'_> {
+    /// Stops `nodes` at once, changes their directories as the fault's kind says, and restarts them.
+    pub(super) async fn kill_nodes(&self, nodes: &[NodeDescription]) -> Result<(), Failure> {
+        let Some(_guards) = self.lock_nodes(nodes).await else { return Ok(()) };
+        let ids: Vec<_> = nodes.iter().map(|node| node.id.as_str()).collect();
+        self.record_start(&ids.join(","));
+        let end_time = self.get_end_time();
+        try_join_all(nodes.iter().map(|node| self.stop_node(node, end_time))).await?;
+        for node in nodes {
+            self.damage_node(node).await?;
+        }
+        sleep_until(end_time).await;
+        ids.iter().try_for_each(|id| self.injector.start_node(id))
+    }
+
+    /// A node without an image of its directory is first restarted to take one, and gets the
+    /// fault's duration to move on from it.
+    pub(super) async fn roll_back_node(&self, node: NodeDescription) -> Result<(), Failure> {
+        if !has_image(&node.data_dir)
+            && let Some(_guards) = self.lock_nodes(slice::from_ref(&node)).await
+        {
+            self.stop_node(&node, Instant::now()).await?;
+            change_directory(&node, save_image).await?;
+            self.injector.start_node(&node.id)?;
+            sleep_until(self.get_end_time()).await;
+        }
+        self.kill_nodes(&[node]).await
+    }
+
+    /// While another replica has not caught up since it forgot, that one forgets again instead:
+    /// two forgetful disks can lose a committed command.
+    pub(super) async fn forget_replica_directory(
+        &self,
+        mut node: NodeDescription,
+    ) -> Result<(), Failure> {
+        let mut forgetful_replica = self.injector.forgetful_replica.lock().await;
+        if let Some(previous) = forgetful_replica.take()
+            && !self.injector.cluster.is_node_ready(&previous).await
+        {
+            node = previous;
+        }
+        *forgetful_replica = Some(node.clone());
+        match self.fault.kind {
+            Kind::RollBackCoordinator => self.roll_back_node(node).await,
+            _ => self.kill_nodes(&[node]).await,
+        }
+    }
+
+    /// Destroys a host for the rest of the round, unless another one is lost.
+    pub(super) async fn lose_host(&self, host: NodeDescription) -> Result<(), Failure> {
+        let Some(_guards) = self.lock_nodes(slice::from_ref(&host)).await else { return Ok(()) };
+        if self.injector.lost_host.lock().get_or_insert(host.clone()).id != host.id {
+            return Ok(());
+        }
+        self.record_start(&host.id);
+        self.stop_node(&host, self.round_end_time).await?;
+        self.damage_node(&host).await
+    }
+
+    pub(super) async fn pause_node(&self, node: &NodeDescription) -> Result<(), Failure> {
+        let Some(_guards) = self.lock_nodes(slice::from_ref(node)).await else { return Ok(()) };
+        let end_time = self.get_end_time();
+        self.record_start(&node.id);
+        self.record_silence(node, end_time);
+        self.injector.cluster.pause_node(&node.id)?;
+        sleep_until(end_time).await;
+        Ok(self.injector.cluster.continue_node(&node.id)?)
+    }
+
+    /// A fault of a host can silence it, and a fault of a coordinator can silence every host.
+    pub(super) fn record_silence(&self, node: &NodeDescription, end_time: Instant) {
+        let description = self.injector.cluster.get_description();
+        let is_among = |nodes: &[NodeDescription]| nodes.iter().any(|it| it.id == node.id);
+        if is_among(&description.hosts) {
+            self.injector.losses.lock().add_silence(Some(&node.id), end_time);
+        } else if is_among(&description.coordinators) {
+            self.injector.losses.lock().add_silence(None, end_time);
+        }
+    }
+
+    /// Fails if the node had exited by itself, or does not exit cleanly after SIGTERM.
+    async fn stop_node(&self, node: &NodeDescription, end_time: Instant) -> Result<(), Failure> {
+        let cluster = &self.injector.cluster;
+        self.record_silence(node, end_time);
+        let (status, signal) = match self.fault.kind {
+            Kind::RestartNode => {
+                (timeout(EXIT_TIMEOUT, cluster.terminate_node(&node.id)).await, Signal::TERM)
+            }
+            _ => (timeout(EXIT_TIMEOUT, cluster.kill_node(&node.id)).await, Signal::KILL),
+        };
+        let status = status.map_err(|_| {
+            let message = format!("node {} still runs {EXIT_TIMEOUT:?} after {signal:?}", node.id);
+            Failure::from_rule("node_not_stopped", message)
+        })??;
+        // SIGTERM has its default action until a starting node has installed its handler.
+        if status.signal() != Some(signal.as_raw()) && !(signal == Signal::TERM && status.success())
+        {
+            return Err(describe_exit(node, status));
+        }
+        self.injector.network.update_state(|state| {
+            state.stopped_nodes.insert(node.id.clone());
+        });
+        Ok(())
+    }
+
+    /// Does to the VMs and the directory of a stopped node what the fault's kind says.
+    async fn damage_node(&self, node: &NodeDescription) -> Result<(), Failure> {
+        let (kills_vms, change): (_, DirectoryChange) = match self.fault.kind {
+            Kind::EraseCoordinator | Kind::EraseAgent => (false, erase_directory),
+            Kind::EraseHost | Kind::LoseHost => (true, erase_directory),
+            // Another rollback may have used the image while this one waited for the node.
+            Kind::RollBackCoordinator | Kind::RollBackAgent | Kind::RollBackHost => {
+                change_directory(node, save_image).await?;
+                (self.fault.kind == Kind::RollBackHost, restore_image)
+            }
+            Kind::KillHost => (true, save_image),
+            Kind::KillCoordinator | Kind::KillLeader | Kind::KillAgent => (false, save_image),
+            _ => return Ok(()),
+        };
+        if kills_vms {
+            for vm in find_vm_processes(&node.data_dir).await? {
+                self.injector.losses.lock().add_killed_vm(&vm.key);
+            }
+            self.injector.cluster.kill_vms(&node.id).await?;
+        }
+        if let Kind::EraseAgent
+        | Kind::RollBackAgent
+        | Kind::EraseHost
+        | Kind::RollBackHost
+        | Kind::LoseHost = self.fault.kind
+        {
+            self.injector.has_lost_evidence.store(true, Ordering::Relaxed);
+        }
+        Ok(change_directory(node, change).await?)
+    }
+}
+
+async fn change_directory(node: &NodeDescription, change: DirectoryChange) -> io::Result<()> {
+    let data_dir = node.data_dir.clone();
+    run_blocking(move || change(&data_dir)).await
+}

@@ -1,0 +1,29 @@
+//! Injects seeded faults into a local cluster of real processes under load, and checks the
+//! promises. `docs/fault-testing.md` lists the faults and the checks.
+//!
+//! A run is a series of rounds. In each, clients use new sessions while `injector` executes a
+//! `schedule` of faults and `losses` compares every reported loss with what was really done. Then
+//! all faults end, and `checks` verifies settling, contents and cleanup.
+
+#![allow(
+    clippy::disallowed_methods,
+    clippy::disallowed_macros,
+    clippy::disallowed_types,
+    reason = "this crate manages real processes and never runs under the simulator"
+)]
+
+mod checks;
+mod directories;
+mod injector;
+mod losses;
+mod network;
+mod proxy;
+mod report;
+mod runner;
+mod schedule;
+mod settings;
+
+pub use report::{Failure, Report};
+pub use runner::FaultRunner;
+pub use schedule::FaultKind;
+pub use settings::RunnerConfig;

@@ -1,0 +1,91 @@
+//! The cluster, the clients and the load of a run.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use sandplane_client::ClientConfig;
+use sandplane_lifecycle::{SessionId, Timeouts, VmSize};
+use sandplane_local_cluster::{ClusterDescription, ClusterOptions};
+use sandplane_throttle::{Latency, StoreProfile};
+use sandplane_workload::RandomLoadConfig;
+use toml::toml;
+
+/// Short enough that a fault can outlast each of them.
+pub(crate) const TIMEOUTS: Timeouts = Timeouts {
+    idle_timeout: Duration::from_secs(2),
+    suspect_timeout: Duration::from_secs(1),
+    lease_duration: Duration::from_secs(3),
+    host_lost_timeout: Duration::from_secs(6),
+};
+pub(crate) const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+pub(crate) const VM_SIZE: VmSize = VmSize { memory_bytes: 1 << 20, disk_bytes: 2 << 20 };
+pub(crate) const STORE_BANDWIDTH: ByteSize = ByteSize::mb(20);
+pub(crate) const CLIENT_COUNT: u64 = 32;
+const CLIENT_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// Parameters of a [`FaultRunner`](crate::FaultRunner).
+#[derive(Clone, Debug)]
+pub struct RunnerConfig {
+    /// The `sandplane` executable.
+    pub program: PathBuf,
+    /// An empty directory for the cluster's files.
+    pub data_dir: PathBuf,
+    /// Determines the faults, their times and the clients' choices.
+    pub seed: u64,
+    /// Number of hosts. At least 3, because one can be lost while another is drained.
+    pub host_count: u16,
+    /// No fault is active later than this after the cluster's start.
+    pub duration: Duration,
+    /// How long the faults of one round last.
+    pub round_duration: Duration,
+    /// The kinds of fault to inject.
+    pub fault_kinds: Vec<crate::FaultKind>,
+}
+
+pub(crate) fn create_store_profile() -> StoreProfile {
+    let latency =
+        Latency::LogNormal { p50: Duration::from_millis(10), p99: Duration::from_millis(80) };
+    StoreProfile {
+        upload_bandwidth: Some(STORE_BANDWIDTH),
+        download_bandwidth: Some(STORE_BANDWIDTH),
+        get_latency: latency,
+        put_latency: latency,
+        ..StoreProfile::default()
+    }
+}
+
+pub(crate) fn create_cluster_options(config: &RunnerConfig) -> ClusterOptions {
+    let sweep_interval = format!("{}s", SWEEP_INTERVAL.as_secs());
+    ClusterOptions {
+        host_count: config.host_count,
+        timeouts: TIMEOUTS,
+        store_profile: create_store_profile(),
+        coordinator_settings: toml! { sweep_interval = sweep_interval },
+        ..ClusterOptions::new(&config.program, &config.data_dir)
+    }
+}
+
+/// Returns timeouts with which a client soon gives up on a faulty node, and so keeps the others
+/// under load.
+pub(crate) fn create_client_config(description: &ClusterDescription) -> ClientConfig {
+    ClientConfig {
+        timeout: CLIENT_TIMEOUT,
+        transfer_timeout: CLIENT_TIMEOUT,
+        guest_timeout: CLIENT_TIMEOUT,
+        hedge_delay: Duration::from_millis(200),
+        ..description.create_client_config()
+    }
+}
+
+pub(crate) fn create_load_config(seed: u64, id_prefix: SessionId) -> RandomLoadConfig {
+    RandomLoadConfig {
+        id_prefix,
+        session_count: 16,
+        size: VM_SIZE,
+        max_transfer_bytes: 256 << 10,
+        max_think_time: Duration::from_millis(120),
+        rollback_probability: 0.1,
+        ..RandomLoadConfig::new(seed, TIMEOUTS.idle_timeout)
+    }
+}
