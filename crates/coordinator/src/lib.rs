@@ -33,6 +33,9 @@ pub use crate::recovery::decode_backup;
 /// Default of [`CoordinatorConfig::sweep_interval`].
 pub const DEFAULT_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 
+/// Default of [`CoordinatorConfig::max_requests`].
+pub const DEFAULT_MAX_REQUESTS: usize = 8192;
+
 /// Settings of a coordinator.
 #[derive(Clone, Debug)]
 pub struct CoordinatorConfig {
@@ -50,6 +53,8 @@ pub struct CoordinatorConfig {
     /// unmounted volume looks the same; turn it on once the loss is certain. See
     /// `journal/fencing.md`.
     pub accept_empty_store: bool,
+    /// Open API requests beyond this many get 429. Requests of hosts and replicas do not count.
+    pub max_requests: usize,
 }
 
 /// A coordinator cannot start.

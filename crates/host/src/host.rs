@@ -9,8 +9,8 @@ use sandplane_lifecycle::{
     AssignmentUpdate, HostLease, HostView, Instant, Intent, LogIndex, SessionId, Timeouts, VmId,
     VmKey, VmMachine,
 };
-use sandplane_protocol::BindingKey;
 use sandplane_protocol::node::HostIdentity;
+use sandplane_protocol::{BindingKey, RequestLimit};
 use sandplane_runtime::{ObjectStore, Runtime};
 use sandplane_snapshot::SnapshotEngine;
 use sandplane_vm::{Vm, VmDriver};
@@ -31,6 +31,7 @@ pub(crate) struct Host {
     pub(crate) coordinators: Coordinators,
     pub(crate) identity: HostIdentity,
     pub(crate) binding_key: BindingKey,
+    pub(crate) request_limit: RequestLimit,
     /// Lock order: this, then one [`VmSlot::machine`].
     pub(crate) state: Mutex<HostState>,
     /// Signals that a VM may have a new report.
@@ -57,6 +58,8 @@ pub(crate) struct VmSlot {
     pub(crate) task_signal: Notify,
     /// Signals open requests that they may have been aborted.
     pub(crate) request_signal: Notify,
+    /// Keeps one VM that hangs or is flooded from taking all of the host's requests.
+    pub(crate) request_limit: RequestLimit,
 }
 
 impl Host {
@@ -83,6 +86,7 @@ impl Host {
                 config.snapshot.clone(),
             ),
             binding_key: BindingKey::derive(&config.node_token),
+            request_limit: RequestLimit::new(config.max_requests, "guest requests on this host"),
             state: Mutex::new(state),
             report_signal: Notify::new(),
             lease_signal: Notify::new(),
@@ -165,6 +169,10 @@ impl Host {
             vm: Mutex::new(None),
             task_signal: Notify::new(),
             request_signal: Notify::new(),
+            request_limit: RequestLimit::new(
+                self.config.max_requests.div_ceil(4),
+                "guest requests to this VM",
+            ),
         });
         self.runtime.spawn_detached(run_vm_task(self.clone(), slot.clone()));
         slot

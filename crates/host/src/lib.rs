@@ -34,6 +34,9 @@ use crate::host::Host;
 /// Default of [`HostConfig::eviction_grace_period`].
 pub const DEFAULT_EVICTION_GRACE_PERIOD: Duration = Duration::from_secs(5);
 
+/// Default of [`HostConfig::max_requests`].
+pub const DEFAULT_MAX_REQUESTS: usize = 4096;
+
 /// Settings of a host agent.
 #[derive(Clone, Debug)]
 pub struct HostConfig {
@@ -51,6 +54,8 @@ pub struct HostConfig {
     pub eviction_grace_period: Duration,
     /// Settings of uploads and restores.
     pub snapshot: EngineConfig,
+    /// Open guest requests beyond this many get 429, as do those beyond a quarter of it to one VM.
+    pub max_requests: usize,
 }
 
 /// The agent cannot continue. Its VMs are kept, and freeze when its lease ends.

@@ -14,6 +14,7 @@ use sandplane_protocol::proxy::{rewrite_request, rewrite_response};
 use sandplane_protocol::{ApiError, ErrorCode, get_bearer_token};
 use sandplane_runtime::{Body, Request, Response};
 use sandplane_vm::VmError;
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::host::{Host, VmSlot};
 
@@ -22,6 +23,7 @@ struct OpenRequest {
     host: Arc<Host>,
     slot: Arc<VmSlot>,
     ticket: RequestTicket,
+    _permits: [OwnedSemaphorePermit; 2],
 }
 
 impl OpenRequest {
@@ -29,10 +31,11 @@ impl OpenRequest {
         let epoch = host.binding_key.verify_token(&host.identity.cluster, session, token)?;
         let slot = host.state.lock().find_session_vm(session).cloned();
         let slot = slot.ok_or_else(|| to_api_error(AdmissionError::NotServing))?;
+        let _permits = [slot.request_limit.admit_request()?, host.request_limit.admit_request()?];
         let ticket = host
             .with_machine(&slot, |machine, view| machine.admit_request(epoch, view))
             .map_err(to_api_error)?;
-        Ok(Self { host, slot, ticket })
+        Ok(Self { host, slot, ticket, _permits })
     }
 
     fn check_may_respond(&self) -> Result<(), ApiError> {

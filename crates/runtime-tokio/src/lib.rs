@@ -7,6 +7,7 @@
 )]
 
 mod clock;
+mod connections;
 mod disk;
 mod s3;
 mod s3_http;
@@ -18,6 +19,7 @@ mod transport;
 use std::sync::Arc;
 
 pub use clock::read_boot_clock;
+pub use connections::get_connection_limit;
 pub use disk::{DirectoryDisk, DirectoryLock, lock_directory, run_blocking};
 pub use s3::{InvalidS3Config, S3Config, S3Credentials, S3Store};
 use sandplane_runtime::Runtime;

@@ -12,11 +12,11 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::server::graceful::GracefulShutdown;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinSet;
 use tower::ServiceExt;
 
+use crate::connections::{ConnectionTable, get_connection_limit};
 use crate::socket::{SharedStream, SocketHandle};
 
 /// A client sends this request header to say that it accepts any number of interim responses.
@@ -45,7 +45,7 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 ///
 /// Returning, or dropping the future, closes every connection.
 pub async fn serve(mut listener: TcpListener, router: Router, shutdown: impl Future<Output = ()>) {
-    let graceful_shutdown = GracefulShutdown::new();
+    let mut table = ConnectionTable::new(get_connection_limit());
     let mut connections = JoinSet::new();
     let mut shutdown = pin!(shutdown);
     // Builds the route table once instead of for each request.
@@ -62,7 +62,9 @@ pub async fn serve(mut listener: TcpListener, router: Router, shutdown: impl Fut
         }
         let stream = SharedStream::new(stream);
         let (router, socket) = (router.clone(), stream.create_handle());
+        let (last_use, close_signal) = table.add_connection();
         let service = service_fn(move |mut request: http::Request<Incoming>| {
+            last_use.update();
             if request.headers().contains_key(PROGRESS_HEADER) {
                 request.extensions_mut().insert(ProgressReporter(socket.clone()));
             }
@@ -72,10 +74,19 @@ pub async fn serve(mut listener: TcpListener, router: Router, shutdown: impl Fut
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)
             .serve_connection(TokioIo::new(stream), service);
-        connections.spawn(graceful_shutdown.watch(connection));
+        connections.spawn(async move {
+            let mut connection = pin!(connection);
+            tokio::select! {
+                biased;
+                result = &mut connection => return result,
+                _ = close_signal => connection.as_mut().graceful_shutdown(),
+            }
+            connection.await
+        });
     }
-    drop(listener);
-    if tokio::time::timeout(SHUTDOWN_GRACE_PERIOD, graceful_shutdown.shutdown()).await.is_err() {
+    drop((listener, table));
+    let join_all = async { while connections.join_next().await.is_some() {} };
+    if tokio::time::timeout(SHUTDOWN_GRACE_PERIOD, join_all).await.is_err() {
         tracing::debug!("closing connections that are still in use");
     }
     connections.shutdown().await;

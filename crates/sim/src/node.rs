@@ -181,6 +181,7 @@ impl Cluster {
             timeouts: settings.timeouts,
             sweep_interval: settings.sweep_interval,
             accept_empty_store: false,
+            max_requests: sandplane_coordinator::DEFAULT_MAX_REQUESTS,
         };
         let machine = process.machine();
         let (disk, store) = (Arc::new(machine.disk()), self.store().connect(machine));
@@ -203,6 +204,7 @@ impl Cluster {
             capacity: settings.capacity,
             eviction_grace_period: settings.eviction_grace_period,
             snapshot: settings.engine.clone(),
+            max_requests: sandplane_host::DEFAULT_MAX_REQUESTS,
         };
         let driver = self.get_vms(number).create_driver(process.runtime());
         let store = self.store().connect(process.machine());

@@ -15,18 +15,16 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::routing::{any, get, post};
 use axum::{Json, Router};
 use sandplane_lifecycle::{Accepted, Command};
-use sandplane_protocol::{ApiError, ErrorCode, require_token};
+use sandplane_protocol::{ApiError, RequestLimit, require_token};
 use sandplane_runtime::{Request, Response};
-use tokio::sync::Semaphore;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
 use self::conversions::to_api_error;
 use crate::node::Node;
 
-/// Requests beyond this many get 429. It is below the replica's limit of pending operations, which
-/// leaves room for the hosts' heartbeats and reports.
-const MAX_CONCURRENT_REQUESTS: usize = 8192;
+/// Each export holds a copy of the whole state.
+const MAX_CONCURRENT_BACKUPS: usize = 2;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -43,6 +41,11 @@ const MAX_CONCURRENT_REQUESTS: usize = 8192;
 struct ApiDocument;
 
 pub(crate) fn create_router(node: &Arc<Node>) -> Router {
+    // The other half of the replica's queues is for the hosts' heartbeats and reports.
+    let queue_share = node.config.replica.tuning.max_pending_operations.div_ceil(2);
+    let request_limit =
+        RequestLimit::new(node.config.max_requests.min(queue_share), "API requests");
+    let backup_limit = RequestLimit::new(MAX_CONCURRENT_BACKUPS, "backups");
     Router::new()
         .route("/v1/sessions", post(sessions::create_session).get(sessions::list_sessions))
         .route("/v1/sessions/{id}", get(sessions::get_session).delete(sessions::delete_session))
@@ -56,13 +59,13 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/hosts/{id}/undrain", post(hosts::undrain_host))
         .route("/v1/hosts/{id}/confirm-lost", post(hosts::confirm_host_lost))
         .route("/v1/hosts/{id}/vms", get(fleet::compare_vms))
-        .route("/v1/backup", get(fleet::export_backup))
+        .route(
+            "/v1/backup",
+            get(fleet::export_backup).layer(from_fn_with_state(backup_limit, limit_concurrency)),
+        )
         .route("/v1/templates", get(cluster::list_templates).post(cluster::add_template))
         .route("/v1/cluster", get(cluster::get_cluster))
-        .route_layer(from_fn_with_state(
-            Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS)),
-            limit_concurrency,
-        ))
+        .route_layer(from_fn_with_state(request_limit, limit_concurrency))
         .route("/metrics", get(cluster::get_metrics))
         .route("/openapi.json", get(get_api_document))
         .route_layer(from_fn_with_state(node.config.api_token.clone(), require_token))
@@ -71,14 +74,11 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
 }
 
 async fn limit_concurrency(
-    State(permits): State<Arc<Semaphore>>,
+    State(limit): State<RequestLimit>,
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let _permit = permits.try_acquire().map_err(|_| {
-        ErrorCode::Overloaded
-            .with_message(format_args!("the replica is serving {MAX_CONCURRENT_REQUESTS} requests"))
-    })?;
+    let _permit = limit.admit_request()?;
     Ok(next.run(request).await)
 }
 

@@ -8,10 +8,13 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
+use clap::builder::RangedU64ValueParser;
 use sandplane_client::parse_base_url;
 use sandplane_consensus::{ReplicaConfig, Tuning};
-use sandplane_coordinator::{Coordinator, CoordinatorConfig, DEFAULT_SWEEP_INTERVAL};
-use sandplane_runtime_tokio::{DirectoryDisk, S3Store, create_runtime};
+use sandplane_coordinator::{
+    Coordinator, CoordinatorConfig, DEFAULT_MAX_REQUESTS, DEFAULT_SWEEP_INTERVAL,
+};
+use sandplane_runtime_tokio::{DirectoryDisk, S3Store, create_runtime, get_connection_limit};
 
 use crate::arguments::{
     API_TOKEN, NODE_TOKEN, S3Arguments, TimeoutArguments, format_duration, parse_positive_duration,
@@ -48,6 +51,10 @@ pub(crate) struct CoordinatorArguments {
     #[arg(long, env = "SANDPLANE_SWEEP_INTERVAL", value_name = "DURATION", value_parser = parse_positive_duration,
         default_value = format_duration(DEFAULT_SWEEP_INTERVAL))]
     sweep_interval: Duration,
+    /// Answer 429 beyond this many open API requests; at most a quarter of the open-file limit
+    #[arg(long, env = "SANDPLANE_MAX_REQUESTS", value_name = "N", default_value_t = DEFAULT_MAX_REQUESTS,
+        value_parser = RangedU64ValueParser::<usize>::new().range(1..=DEFAULT_MAX_REQUESTS as u64))]
+    max_requests: usize,
     /// Start from this file of `fleet backup`. Every replica needs the same file and an empty
     /// --data-dir; it is ignored once any replica holds data
     #[arg(long, env = "SANDPLANE_RESTORE", value_name = "FILE")]
@@ -91,6 +98,7 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
         timeouts: arguments.timeouts.get_timeouts()?,
         sweep_interval: arguments.sweep_interval,
         accept_empty_store: arguments.accept_empty_store,
+        max_requests: arguments.max_requests.min(get_connection_limit()),
     };
     let store = Arc::new(S3Store::new(s3_config)?);
     let disk = Arc::new(DirectoryDisk::open(&arguments.data_dir)?);

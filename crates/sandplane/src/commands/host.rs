@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use clap::builder::RangedU64ValueParser;
 use sandplane_client::parse_base_url;
-use sandplane_host::{Agent, DEFAULT_EVICTION_GRACE_PERIOD, HostConfig};
+use sandplane_host::{Agent, DEFAULT_EVICTION_GRACE_PERIOD, DEFAULT_MAX_REQUESTS, HostConfig};
 use sandplane_lifecycle::{Capacity, HostId, VmSize};
-use sandplane_runtime_tokio::{S3Store, create_runtime, lock_directory};
+use sandplane_runtime_tokio::{S3Store, create_runtime, get_connection_limit, lock_directory};
 use sandplane_snapshot::EngineConfig;
 use sandplane_vm_process::{ProcessDriver, ProcessDriverConfig};
 
@@ -56,6 +57,11 @@ pub(crate) struct HostArguments {
     #[arg(long, env = "SANDPLANE_EVICTION_GRACE_PERIOD", value_name = "DURATION", value_parser = parse_duration,
         default_value = format_duration(DEFAULT_EVICTION_GRACE_PERIOD))]
     eviction_grace_period: Duration,
+    /// Answer 429 beyond this many open guest requests, or a quarter of them to one VM; at most a
+    /// quarter of the open-file limit
+    #[arg(long, env = "SANDPLANE_MAX_REQUESTS", value_name = "N", default_value_t = DEFAULT_MAX_REQUESTS,
+        value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
+    max_requests: usize,
     #[command(flatten)]
     s3: S3Arguments,
 }
@@ -113,6 +119,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         capacity,
         eviction_grace_period: arguments.eviction_grace_period,
         snapshot: EngineConfig::default(),
+        max_requests: arguments.max_requests.min(get_connection_limit()),
     };
     let agent = Agent::start(config, create_runtime(), driver, store);
     let failure = async { agent.wait_for_failure().await.into() };

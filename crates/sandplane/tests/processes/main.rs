@@ -18,6 +18,7 @@ mod dev;
 mod eviction;
 mod failures;
 mod host_faults;
+mod overload;
 mod replicas;
 mod support;
 mod verify;

@@ -50,12 +50,13 @@ async fn create_resets_only_a_vm_that_never_ran<M: Machine>() {
     let (driver, key) = (machine.open_driver().await, create_key(1));
     let (pages, data) = (RoaringBitmap::from([0]), Bytes::from(vec![1; PAGE]));
     let vm = driver.create_vm(&key, SMALL).await.unwrap();
-    assert_eq!(vm.is_frozen().await, Ok(true));
+    assert_eq!((vm.is_frozen().await, vm.has_run().await), (Ok(true), Ok(false)));
     vm.write_pages(Device::Memory, &pages, data.clone()).await.unwrap();
     assert_failed(driver.create_vm(&key, VmSize::DEFAULT).await, "already exists");
 
     let vm = boot_vm(&*driver, &key, SMALL).await;
     fill_memory_page(&*vm, 1, 2).await;
+    assert_eq!(vm.has_run().await, Ok(true));
     assert_failed(driver.create_vm(&key, SMALL).await, "has run");
     assert_failed(vm.write_pages(Device::Memory, &pages, data).await, "has run");
     assert_failed(vm.finish_restore(Bytes::new(), None).await, "has run");
