@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sandplane_lifecycle::{ClusterId, Command};
+use sandplane_lifecycle::{ClusterId, ClusterState, Command};
 use sandplane_protocol::ApiError;
 use sandplane_runtime::StoreError;
 use sandplane_snapshot::{SnapshotEngine, StallError};
@@ -65,8 +65,9 @@ async fn ensure_store_marker(node: &Node, engine: &SnapshotEngine) -> Result<(),
     if engine.has_cluster_marker().await? {
         return Ok(());
     }
-    if !node.config.accept_empty_store
-        && node.read_linearizable(Clone::clone).await?.has_stored_data()
+    // A backup does not show what was stored after it.
+    let may_have_data = |state: &ClusterState| state.has_stored_data() || state.recovery_phase().is_some();
+    if !node.config.accept_empty_store && node.read_linearizable(may_have_data).await?
     {
         return Err(MarkerError::Missing);
     }

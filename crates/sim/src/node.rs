@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use sandplane_consensus::ReplicaConfig;
 use sandplane_coordinator::{Coordinator, CoordinatorConfig};
 use sandplane_host::{Agent, AgentError, HostConfig};
+use sandplane_protocol::node::Fenced;
 use sandplane_runtime_sim::{Machine, Process};
 use sandplane_testpoint::record_coverage;
 use sandplane_vm_sim::Faults;
@@ -99,6 +100,16 @@ impl Cluster {
         }
     }
 
+    /// Kills all replicas, erases their disks and starts them from `backup`.
+    pub fn restore_backup(&self, backup: bytes::Bytes) {
+        for node in self.list_replicas() {
+            self.cut_power(node);
+            self.get_machine(node).disk().erase();
+        }
+        self.monitor().restore_backup(backup);
+        self.list_replicas().for_each(|node| self.start_node(node));
+    }
+
     /// Pauses or resumes a replica or host agent, and separately a host's VMs.
     pub fn set_paused(&self, node: Node, is_paused: bool, are_vms_paused: bool) {
         let state = self.get_server(node).state.lock();
@@ -175,8 +186,9 @@ impl Cluster {
         let peers = (1..).zip(self.list_replicas().map(Node::to_url)).collect();
         let id = self.list_replicas().take_while(|&other| other != node).count() as u64 + 1;
         let replica = ReplicaConfig::new(id, peers, create_token("node"));
+        let backup = self.monitor().state.lock().backup.clone();
         let config = CoordinatorConfig {
-            replica: ReplicaConfig { tuning: settings.tuning.clone(), ..replica },
+            replica: ReplicaConfig { tuning: settings.tuning.clone(), backup, ..replica },
             api_token: create_token("api"),
             timeouts: settings.timeouts,
             sweep_interval: settings.sweep_interval,
@@ -211,7 +223,13 @@ impl Cluster {
         let agent = Agent::start(config, process.runtime(), driver, store);
         process.serve(&url, agent.router());
         let error = agent.wait_for_failure().await;
-        Exit { is_expected: matches!(error, AgentError::ListVms(_)), cause: error.to_string() }
+        let is_expected = match error {
+            AgentError::Fenced(Fenced::StateRestored) => {
+                self.monitor().state.lock().backup.is_some()
+            }
+            _ => matches!(error, AgentError::ListVms(_)),
+        };
+        Exit { is_expected, cause: error.to_string() }
     }
 }
 

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use sandplane_coordinator::AppliedCommand;
 use sandplane_lifecycle::{
-    ClusterId, Command, DeadReason, Intent, SavedSnapshot, Session, SessionId, SessionState, VmId,
+    ClusterId, Command, DeadReason, Intent, RecoveryPhase, SavedSnapshot, Session, SessionId,
+    SessionState, VmId,
 };
 use sandplane_protocol::rpc::encode_message;
 use sandplane_testpoint::record_coverage;
@@ -40,6 +41,17 @@ impl Monitor {
             let text = format_args!("commits {index}: {text}{}", refusal.unwrap_or_default());
             self.timeline.record(session.as_ref(), text);
         }
+        if let Some(RecoveryPhase::Restored | RecoveryPhase::Reconciling { .. }) =
+            previous_state.recovery_phase()
+        {
+            let is_searched = committed.recovery_phase() == Some(RecoveryPhase::Adopting);
+            let Some(cluster) = committed.id().filter(|_| is_searched) else { return };
+            for (id, truth) in sessions {
+                let result = self.check_recovered_session(cluster, truth, committed.get_record(id));
+                self.report_result(Some(id), result);
+            }
+            return;
+        }
         for id in &effect.sessions {
             let (Some(cluster), Some(record)) = (committed.id(), committed.get_record(id)) else {
                 continue;
@@ -48,6 +60,16 @@ impl Monitor {
             self.record_metrics(|recorder, now| recorder.observe_session(now, record));
             let change = Change { previous: previous_state.get_record(id), record };
             let truth = sessions.entry(id.clone()).or_default();
+            let was_resuming =
+                change.previous.is_some_and(|it| it.state() == SessionState::Resuming);
+            truth.lost_record.take_if(|_| was_resuming && record.state() == SessionState::Active);
+            if truth.lost_record.is_some() {
+                self.report_result(
+                    Some(id),
+                    self.check_recovered_session(cluster, truth, Some(record)),
+                );
+                continue;
+            }
             for result in [
                 change.check_epoch(),
                 self.check_saved_snapshot(cluster, truth, record),
@@ -82,7 +104,7 @@ impl Monitor {
     }
 
     /// Restores a newly recorded snapshot from the store alone, and compares it with its capture.
-    fn check_saved_snapshot(
+    pub(super) fn check_saved_snapshot(
         &self,
         cluster: &ClusterId,
         truth: &mut SessionTruth,
@@ -275,7 +297,7 @@ fn check_writes_saved(truth: &SessionTruth) -> Result<(), Finding> {
     Ok(())
 }
 
-fn check_clean_idle(truth: &SessionTruth, record: &Session) -> Result<(), Finding> {
+pub(super) fn check_clean_idle(truth: &SessionTruth, record: &Session) -> Result<(), Finding> {
     if record.state() != SessionState::Idle {
         return Ok(());
     }

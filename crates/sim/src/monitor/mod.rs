@@ -7,6 +7,7 @@
 
 mod commands;
 mod objects;
+mod recovery;
 mod restore;
 mod truth;
 mod vms;
@@ -73,6 +74,8 @@ pub(crate) struct Monitor {
 #[derive(Default)]
 pub(crate) struct MonitorState {
     pub(crate) committed: ClusterState,
+    /// The backup from which empty replicas start.
+    pub(crate) backup: Option<bytes::Bytes>,
     pub(crate) sessions: BTreeMap<SessionId, SessionTruth>,
     /// The time until which a fault can explain that an intact VM becomes unreachable.
     expiry_deadline: Duration,

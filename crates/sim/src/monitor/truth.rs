@@ -6,6 +6,8 @@ use std::sync::Arc;
 use sandplane_lifecycle::{SnapshotId, VmId, VmKey};
 use sandplane_vm_sim::SimVm;
 
+use super::recovery::LostRecord;
+
 /// Identifies a VM's memory, disk and device state at one instant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Contents {
@@ -71,6 +73,8 @@ pub(crate) struct SessionTruth {
     pub(crate) saved: Option<VerifiedSnapshot>,
     /// The snapshot from which the most recently activated VM was restored.
     pub(crate) base: Option<VerifiedSnapshot>,
+    /// Set from the restore of a backup until a client has accepted the rollback.
+    pub(crate) lost_record: Option<LostRecord>,
 }
 
 impl SessionTruth {

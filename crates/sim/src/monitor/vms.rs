@@ -19,6 +19,8 @@ impl Monitor {
         });
         let MonitorState { committed, sessions, .. } = &mut *self.state.lock();
         let (truth, record) = (sessions.entry(id.clone()).or_default(), committed.get_record(id));
+        // After a restore, hosts still follow the lost cluster's leases and assignments.
+        let record = record.filter(|_| committed.recovery_phase().is_none());
         let result = match event {
             VmEvent::Created => self.add_vm(truth, host, vm),
             event => self.update_vm(truth, record, vm, event),

@@ -5,12 +5,14 @@
 
 mod coverage;
 mod faults;
+mod restore;
 mod settings;
 
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use sandplane_client::{Client, ClientConfig};
+use sandplane_runtime::Task;
 use sandplane_testpoint::record_coverage;
 use sandplane_workload::{RandomLoad, RandomLoadConfig};
 
@@ -73,20 +75,7 @@ impl Plan {
         let (world, runtime) = (cluster.world(), cluster.client_runtime());
         cluster.wait_until_ready(STARTUP_TIMEOUT).await;
 
-        let config = ClientConfig {
-            timeout: self.client_timeout,
-            transfer_timeout: self.client_timeout,
-            guest_timeout: self.client_timeout,
-            ..cluster.create_client_config()
-        };
-        let clients = (0..self.client_count).map(|index| {
-            let client = Client::new(runtime.clone(), config.clone()).expect("the URLs are valid");
-            let (load, client_runtime, duration) = (load.clone(), runtime.clone(), self.duration);
-            runtime.spawn(async move {
-                load.run_client(index, &client_runtime, &client, duration).await
-            })
-        });
-        let clients = join_all(clients);
+        let clients = join_all(self.spawn_clients(cluster, load));
         let settle = async {
             inject_faults(cluster, &self.faults, self.duration).await;
             let healed_at = world.now();
@@ -103,6 +92,24 @@ impl Plan {
             .sleep((healed_at + self.cluster.network.max_late_delay).saturating_sub(world.now()))
             .await;
         cluster.wait_until_collected(world.now() + self.cluster.sweep_interval + bound).await;
+    }
+
+    fn spawn_clients(&self, cluster: &Cluster, load: &RandomLoad) -> Vec<Task<()>> {
+        let runtime = cluster.client_runtime();
+        let config = ClientConfig {
+            timeout: self.client_timeout,
+            transfer_timeout: self.client_timeout,
+            guest_timeout: self.client_timeout,
+            ..cluster.create_client_config()
+        };
+        let tasks = (0..self.client_count).map(|index| {
+            let client = Client::new(runtime.clone(), config.clone()).expect("the URLs are valid");
+            let (load, client_runtime, duration) = (load.clone(), runtime.clone(), self.duration);
+            runtime.spawn(async move {
+                load.run_client(index, &client_runtime, &client, duration).await
+            })
+        });
+        tasks.collect()
     }
 
     async fn stop_dead_nodes(&self, cluster: &Cluster) {

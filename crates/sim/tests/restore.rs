@@ -1,0 +1,24 @@
+//! Recovery from a stale backup, after a swarm run's load and faults.
+
+use sandplane_sim::swarm::Plan;
+use sandplane_sim::{Coverage, RunOptions};
+
+fn run_seeds(seeds: std::ops::Range<u64>) -> Coverage {
+    let mut coverage = Coverage::default();
+    for seed in seeds {
+        let report = Plan::generate(seed).run_with_restore(&RunOptions::default());
+        assert!(report.violations.is_empty(), "seed {seed}: {:?}", report.violations);
+        coverage.extend(report.coverage);
+    }
+    coverage
+}
+
+#[test]
+fn restore_loses_no_saved_snapshot_and_no_vm() {
+    let coverage = run_seeds(0..12);
+    for name in
+        ["session_after_backup_recovered", "vm_after_backup_adopted", "recovered_session_resumed"]
+    {
+        assert!(coverage.contains_key(name), "no seed reached {name}");
+    }
+}
