@@ -66,9 +66,9 @@ async fn ensure_store_marker(node: &Node, engine: &SnapshotEngine) -> Result<(),
         return Ok(());
     }
     // A backup does not show what was stored after it.
-    let may_have_data = |state: &ClusterState| state.has_stored_data() || state.recovery_phase().is_some();
-    if !node.config.accept_empty_store && node.read_linearizable(may_have_data).await?
-    {
+    let may_have_data =
+        |state: &ClusterState| state.has_stored_data() || state.recovery_phase().is_some();
+    if !node.config.accept_empty_store && node.read_linearizable(may_have_data).await? {
         return Err(MarkerError::Missing);
     }
     Ok(engine.write_cluster_marker().await?)

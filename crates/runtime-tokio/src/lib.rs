@@ -23,7 +23,7 @@ pub use connections::get_connection_limit;
 pub use disk::{DirectoryDisk, DirectoryLock, lock_directory, run_blocking};
 pub use s3::{InvalidS3Config, S3Config, S3Credentials, S3Store};
 use sandplane_runtime::Runtime;
-pub use server::{ProgressReporter, bind_listener, serve};
+pub use server::{ProgressReporter, bind_listener, serve, serve_with_client_runtime};
 
 /// Creates a runtime whose tasks run on the current tokio runtime.
 ///

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use axum::Router;
-use sandplane_runtime_tokio::{bind_listener, serve};
+use sandplane_runtime_tokio::{bind_listener, serve_with_client_runtime};
 use tokio::net::TcpListener;
 
 use crate::signals::StopSignals;
@@ -48,7 +48,12 @@ impl NodeProcess {
                 signals.run_until_signal(shut_down).await;
             }
         };
-        serve(listener, router, stop).await;
+        let clients = tokio::runtime::Builder::new_multi_thread()
+            .thread_name("client")
+            .enable_all()
+            .build()?;
+        serve_with_client_runtime(listener, router, Some(clients.handle().clone()), stop).await;
+        clients.shutdown_background();
         error.map_or(Ok(()), Err)
     }
 }
