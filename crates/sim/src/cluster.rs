@@ -4,12 +4,13 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use sandplane_client::{Client, ClientConfig};
 use sandplane_lifecycle::{ClusterState, HostId, SessionId};
 use sandplane_protocol::Token;
 use sandplane_runtime::Runtime;
 use sandplane_runtime_sim::{Machine, MachineConfig, Process, SimStore, World};
-use sandplane_throttle::InvalidProfile;
+use sandplane_throttle::{InvalidProfile, StoreProfile};
 use sandplane_vm_sim::VmMachine;
 
 use crate::monitor::Monitor;
@@ -29,6 +30,8 @@ struct Shared {
     world: World,
     config: ClusterConfig,
     store: SimStore,
+    /// The store's profile without faults.
+    store_profile: Mutex<StoreProfile>,
     monitor: Arc<Monitor>,
     replicas: Vec<Server>,
     hosts: Vec<Server>,
@@ -67,7 +70,18 @@ impl Cluster {
             .collect();
         let clients = add_machine(Node::Clients).start_process();
         let operator = world.start_process("operator");
-        let shared = Shared { world, config, store, monitor, replicas, hosts, clients, operator };
+        let store_profile = Mutex::new(config.store.profile.clone());
+        let shared = Shared {
+            world,
+            config,
+            store,
+            store_profile,
+            monitor,
+            replicas,
+            hosts,
+            clients,
+            operator,
+        };
         let cluster = Self(Arc::new(shared));
         cluster.list_servers().for_each(|node| cluster.start_node(node));
         Ok(cluster)
@@ -86,6 +100,16 @@ impl Cluster {
     /// Returns the object store.
     pub fn store(&self) -> &SimStore {
         &self.0.store
+    }
+
+    pub(crate) fn get_store_profile(&self) -> StoreProfile {
+        self.0.store_profile.lock().clone()
+    }
+
+    /// Replaces the profile of the store without faults. `profile` must be valid.
+    pub(crate) fn set_store_profile(&self, profile: StoreProfile) {
+        self.store().model().set_profile(profile.clone()).expect("the profile is valid");
+        *self.0.store_profile.lock() = profile;
     }
 
     pub(crate) fn monitor(&self) -> &Arc<Monitor> {

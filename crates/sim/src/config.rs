@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sandplane_consensus::Tuning;
-use sandplane_lifecycle::{Capacity, MAX_CLOCK_DRIFT_PPM, Timeouts, VmSize};
+use sandplane_lifecycle::{Capacity, MAX_CLOCK_DRIFT_PPM, SessionId, Timeouts, VmSize};
 use sandplane_runtime_sim::{MachineConfig, NetworkConfig, StoreConfig};
 use sandplane_snapshot::EngineConfig;
 
@@ -95,6 +95,8 @@ pub struct RunOptions {
     pub planted_bug: Option<String>,
     /// Whether to record `RunReport::timeline`, which does not change the run.
     pub records_timeline: bool,
+    /// Limits the timeline to this session and to the events of no session.
+    pub timeline_session: Option<SessionId>,
     /// Whether to record `RunReport::metrics`, which does not change the run.
     pub records_metrics: bool,
 }

@@ -168,6 +168,24 @@ impl FaultKind {
         }
     }
 
+    /// Returns the fault's parameters, with counts in place of long lists of nodes.
+    pub(crate) fn describe(&self) -> String {
+        let describe_nodes = |nodes: &[Node]| match nodes {
+            [first, _, _, _, _, _, _, _, ..] => format!("{} nodes from {first} on", nodes.len()),
+            _ => nodes.iter().map(Node::to_string).collect::<Vec<_>>().join(", "),
+        };
+        match self {
+            Self::Partition { sources, destinations, is_one_way } => {
+                let direction = if *is_one_way { "to" } else { "and" };
+                let (sources, destinations) =
+                    (describe_nodes(sources), describe_nodes(destinations));
+                format!("Partition: {sources} {direction} {destinations}")
+            }
+            Self::StorePartition(nodes) => format!("StorePartition: {}", describe_nodes(nodes)),
+            kind => format!("{kind:?}"),
+        }
+    }
+
     /// Returns every [`Node`] that the fault names.
     pub(crate) fn list_nodes_mut(&mut self) -> Vec<&mut Node> {
         match self {

@@ -24,7 +24,8 @@ impl Cluster {
         let recorder = Recorder::new(self.operator_runtime(), writer);
         let watch = Box::pin(self.watch_history(&recorder));
         futures::future::select(Box::pin(load(&recorder)), watch).await;
-        let report = recorder.finish().expect("writing to the timeline cannot fail");
+        // This fails only if `load` has finished the recording and examined the result itself.
+        let report = recorder.finish().unwrap_or_default();
         report.violations.iter().for_each(|violation| self.report_client_violation(violation));
         if report.verified_answer_count > 0 {
             sandplane_testpoint::record_coverage("client_answers_verified");
@@ -40,7 +41,7 @@ impl Cluster {
         }
     }
 
-    fn report_client_violation(&self, violation: &Violation) {
+    pub(crate) fn report_client_violation(&self, violation: &Violation) {
         let invariant = match violation.promise {
             Promise::P1 => Invariant::P1,
             Promise::P2 => Invariant::P2,

@@ -81,7 +81,7 @@ impl Injector<'_> {
         cluster.record_event(None, format_args!("fault {index} starts: {kind:?}"));
         record_coverage(kind.get_coverage_name());
         let name = kind.get_coverage_name().trim_start_matches("fault_");
-        cluster.monitor().annotate(name, fault.duration, format_args!("{kind:?}"));
+        cluster.monitor().annotate(name, fault.duration, kind.describe());
         self.active.borrow_mut().insert(index, kind.clone());
         self.apply_conditions(LATE_WRITE_PROBABILITY);
         let end = world.sleep(fault.duration);
@@ -182,7 +182,7 @@ impl Injector<'_> {
         let (network, store) = (cluster.world().network(), cluster.store());
         let mut network_config = config.network.clone();
         let mut message_faults = Vec::new();
-        let mut profile = config.store.profile.clone();
+        let mut profile = cluster.get_store_profile();
         let mut store_faults = StoreFaults {
             late_probability: late_write_probability,
             max_late_delay: config.network.max_late_delay,

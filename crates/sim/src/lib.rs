@@ -9,6 +9,7 @@
 mod cluster;
 mod config;
 mod fault;
+pub mod fleet;
 mod history;
 mod html;
 mod injector;

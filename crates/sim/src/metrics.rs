@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sandplane_lifecycle::{
-    ClusterState, HostState, Session, SessionId, SessionState, SnapshotId, VmKey,
+    ClusterState, HostState, Session, SessionId, SessionState, SnapshotId, Term, VmKey,
 };
 use sandplane_throttle::StoreModel;
 
@@ -54,6 +54,8 @@ pub struct Metrics {
     pub samples: Vec<Sample>,
     /// Each upload, from its capture until it was stored or stopped.
     pub uploads: Vec<Span>,
+    /// Each eviction, from its commit until the session left `evicting`.
+    pub evictions: Vec<Span>,
     /// Each start of a VM, from the commit of the resume or create to that of the activation.
     pub restores: Vec<Span>,
     /// Each return of a user to an evicted session, until its first verified answer. Only a
@@ -61,6 +63,8 @@ pub struct Metrics {
     pub returns: Vec<Span>,
     /// Faults and waves in order of their start.
     pub annotations: Vec<Annotation>,
+    /// Number of times that a command was committed in a later term than the one before it.
+    pub leader_change_count: u64,
 }
 
 /// Returns the `quantile`, from 0 to 1, of the durations of `spans` by the nearest-rank method.
@@ -78,7 +82,9 @@ pub(crate) fn compute_quantile<'a>(
 pub(crate) struct MetricsRecorder {
     pub(crate) metrics: Metrics,
     capture_times: BTreeMap<(VmKey, SnapshotId), Duration>,
-    resume_times: BTreeMap<SessionId, Duration>,
+    /// The state of each resuming or evicting session, and when it entered that state.
+    transitions: BTreeMap<SessionId, (SessionState, Duration)>,
+    term: Option<Term>,
     peak_upload_count: usize,
 }
 
@@ -96,13 +102,25 @@ impl MetricsRecorder {
         }
     }
 
+    pub(crate) fn observe_term(&mut self, term: Term) {
+        let is_change = self.term.replace(term).is_some_and(|previous| previous != term);
+        self.metrics.leader_change_count += u64::from(is_change);
+    }
+
     pub(crate) fn observe_session(&mut self, now: Duration, record: &Session) {
-        if record.state() == SessionState::Resuming {
-            self.resume_times.entry(record.id().clone()).or_insert(now);
-        } else if let Some(start) = self.resume_times.remove(record.id())
-            && record.state() == SessionState::Active
-        {
-            self.metrics.restores.push(Span { start, duration: now - start });
+        let (id, state) = (record.id(), record.state());
+        if let Some(&(previous, start)) = self.transitions.get(id) {
+            let span = Span { start, duration: now - start };
+            match (previous, state) {
+                _ if previous == state => return,
+                (SessionState::Resuming, SessionState::Active) => self.metrics.restores.push(span),
+                (SessionState::Evicting, _) => self.metrics.evictions.push(span),
+                _ => {}
+            }
+            self.transitions.remove(id);
+        }
+        if matches!(state, SessionState::Resuming | SessionState::Evicting) {
+            self.transitions.insert(id.clone(), (state, now));
         }
     }
 

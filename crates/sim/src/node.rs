@@ -180,15 +180,19 @@ impl Cluster {
         });
     }
 
-    /// Returns the error that ended the coordinator.
-    async fn run_coordinator(&self, node: Node, process: &Process) -> String {
-        let settings = self.config();
+    pub(crate) fn create_replica_config(&self, node: Node) -> ReplicaConfig {
         let peers = (1..).zip(self.list_replicas().map(Node::to_url)).collect();
         let id = self.list_replicas().take_while(|&other| other != node).count() as u64 + 1;
         let replica = ReplicaConfig::new(id, peers, create_token("node"));
+        ReplicaConfig { tuning: self.config().tuning.clone(), ..replica }
+    }
+
+    /// Returns the error that ended the coordinator.
+    async fn run_coordinator(&self, node: Node, process: &Process) -> String {
+        let settings = self.config();
         let backup = self.monitor().state.lock().backup.clone();
         let config = CoordinatorConfig {
-            replica: ReplicaConfig { tuning: settings.tuning.clone(), backup, ..replica },
+            replica: ReplicaConfig { backup, ..self.create_replica_config(node) },
             api_token: create_token("api"),
             timeouts: settings.timeouts,
             sweep_interval: settings.sweep_interval,

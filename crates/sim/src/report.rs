@@ -28,6 +28,8 @@ pub enum Invariant {
     Consensus,
     /// No node panics, spins or exits without cause.
     Process,
+    /// What a scenario file requires of its run.
+    Scenario,
 }
 
 /// A broken invariant.

@@ -1,15 +1,16 @@
 //! The checks of P4 that follow the faults: every session settles, and nothing leaks.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use sandplane_lifecycle::{DeadReason, HostState, Session, SessionId, SessionState};
+use sandplane_lifecycle::{DeadReason, HostState, Session, SessionId, SessionState, VmKey};
 
 use crate::monitor::{
     Finding, MonitorState, SessionTruth, find_activated_vm, find_intent, parse_session_key, require,
 };
 use crate::{Cluster, ClusterConfig, Node};
 
-type CheckResult = Result<(), (Option<SessionId>, Finding)>;
+pub(crate) type CheckResult = Result<(), (Option<SessionId>, Finding)>;
 
 /// Returns the time after the end of all faults within which every session settles.
 ///
@@ -53,13 +54,15 @@ impl Cluster {
     pub async fn wait_until_collected(&self, deadline: Duration) {
         let check = || {
             self.check_all_settled()?;
-            self.check_vm_leaks()?;
-            self.check_object_leaks()
+            self.list_vms()
+                .iter()
+                .try_for_each(|(number, key)| self.check_vm_leak(*number, key))?;
+            self.store().list_keys().iter().try_for_each(|key| self.check_object_leak(key))
         };
         self.require_by(deadline, check).await;
     }
 
-    async fn require_by(&self, deadline: Duration, check: impl FnMut() -> CheckResult) {
+    pub(crate) async fn require_by(&self, deadline: Duration, check: impl FnMut() -> CheckResult) {
         if let Err((session, finding)) = self.wait_until(deadline, check).await {
             self.monitor().report_result(session.as_ref(), Err(finding));
             // Yielding ends the event, and with it the run.
@@ -88,11 +91,17 @@ impl Cluster {
 
     fn check_all_settled(&self) -> CheckResult {
         self.check_nodes_ready().map_err(|finding| (None, finding))?;
+        let committed = self.monitor().get_committed_state();
+        let mut records = committed.list_sessions(None, None, None);
+        records.try_for_each(|record| self.check_session_settled(record.id()))
+    }
+
+    pub(crate) fn check_session_settled(&self, id: &SessionId) -> CheckResult {
         let MonitorState { committed, sessions, .. } = &*self.monitor().state.lock();
-        committed.list_sessions(None, None, None).try_for_each(|record| {
-            self.check_settled(record, &sessions[record.id()])
-                .map_err(|finding| (Some(record.id().clone()), finding))
-        })
+        let Some((record, truth)) = committed.get_session(id).zip(sessions.get(id)) else {
+            return Ok(());
+        };
+        self.check_settled(record, truth).map_err(|finding| (Some(id.clone()), finding))
     }
 
     fn check_settled(&self, record: &Session, truth: &SessionTruth) -> Result<(), Finding> {
@@ -122,53 +131,59 @@ impl Cluster {
         Ok(())
     }
 
-    fn check_vm_leaks(&self) -> CheckResult {
-        let MonitorState { committed, sessions, .. } = &*self.monitor().state.lock();
-        for number in (1..=self.config().host_count).filter(|&it| self.is_enabled(Node::Host(it))) {
+    /// Returns the VMs that have a process or files on an enabled host, with that host's number.
+    pub(crate) fn list_vms(&self) -> BTreeSet<(usize, VmKey)> {
+        let hosts = (1..=self.config().host_count).filter(|&it| self.is_enabled(Node::Host(it)));
+        let list_host_vms = |number| {
             let machine = self.get_vms(number);
             let processes = machine.get_vms().into_iter().map(|vm| vm.key().clone());
-            for key in processes.chain(machine.get_vms_with_files()) {
-                let intent = find_intent(committed.get_record(&key.session), key.vm);
-                let is_hidden =
-                    sessions[&key.session].vms.get(&key.vm).is_some_and(|vm| vm.is_hidden);
-                let check = || {
-                    require!(
-                        is_hidden
-                            || intent.is_some_and(|it| it != sandplane_lifecycle::Intent::Retire),
-                        P4,
-                        "vm_leaked",
-                        "host-{number} still has VM {}, whose intent is {intent:?}",
-                        key.vm
-                    );
-                    Ok(())
-                };
-                check().map_err(|finding| (Some(key.session.clone()), finding))?;
-            }
-        }
-        Ok(())
+            processes.chain(machine.get_vms_with_files()).map(move |key| (number, key))
+        };
+        hosts.flat_map(list_host_vms).collect()
     }
 
-    fn check_object_leaks(&self) -> CheckResult {
+    /// Fails if host `number` has VM `key` without need.
+    pub(crate) fn check_vm_leak(&self, number: usize, key: &VmKey) -> CheckResult {
         let MonitorState { committed, sessions, .. } = &*self.monitor().state.lock();
-        for key in self.store().list_keys() {
-            if let Some((id, writer)) = parse_session_key(&key) {
-                let (truth, record) = (&sessions[&id], committed.get_record(&id));
-                let activated_id = record.and_then(find_activated_vm);
-                // An unretired VM keeps its base snapshot and the packs that it has not recorded.
-                let roots = truth.saved.iter().chain(activated_id.and(truth.base.as_ref()));
-                let check = || {
-                    require!(
-                        activated_id == Some(writer)
-                            || roots.clone().any(|it| it.keys.contains(&key)),
-                        P4,
-                        "object_leaked",
-                        "{key} remains, but no saved snapshot or VM needs it"
-                    );
-                    Ok(())
-                };
-                check().map_err(|finding| (Some(id), finding))?;
-            }
-        }
-        Ok(())
+        let intent = find_intent(committed.get_record(&key.session), key.vm);
+        let is_hidden = sessions[&key.session].vms.get(&key.vm).is_some_and(|vm| vm.is_hidden);
+        let machine = self.get_vms(number);
+        let check = || {
+            require!(
+                is_hidden
+                    || intent.is_some_and(|it| it != sandplane_lifecycle::Intent::Retire)
+                    || (machine.get_vm(key).is_none()
+                        && !machine.get_vms_with_files().contains(key)),
+                P4,
+                "vm_leaked",
+                "host-{number} still has VM {}, whose intent is {intent:?}",
+                key.vm
+            );
+            Ok(())
+        };
+        check().map_err(|finding| (Some(key.session.clone()), finding))
+    }
+
+    /// Fails if the store has the object `key` without need.
+    pub(crate) fn check_object_leak(&self, key: &str) -> CheckResult {
+        let MonitorState { committed, sessions, .. } = &*self.monitor().state.lock();
+        let Some((id, writer)) = parse_session_key(key) else { return Ok(()) };
+        // A preloaded session that never changed has only its snapshot's objects.
+        let Some(truth) = sessions.get(&id) else { return Ok(()) };
+        let activated_id = committed.get_record(&id).and_then(find_activated_vm);
+        // An unretired VM keeps its base snapshot and the packs that it has not recorded.
+        let roots = truth.saved.iter().chain(activated_id.and(truth.base.as_ref()));
+        let check = || {
+            require!(
+                activated_id == Some(writer)
+                    || roots.clone().any(|it| it.keys.contains(key))
+                    || self.store().get_object(key).is_none(),
+                P4,
+                "object_leaked",
+                "{key} remains, but no saved snapshot or VM needs it"
+            );
+            Ok(())
+        };
+        check().map_err(|finding| (Some(id), finding))
     }
 }

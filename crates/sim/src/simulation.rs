@@ -30,7 +30,7 @@ impl ClusterSimulation {
         options: &RunOptions,
     ) -> Result<Self, InvalidProfile> {
         let simulation = Simulation::new(seed);
-        let timeline = Timeline::new(simulation.world(), options.records_timeline);
+        let timeline = Timeline::new(simulation.world(), options);
         let _log_guard = timeline.capture_logs();
         let cluster = Cluster::start(simulation.world(), config, timeline)?;
         if options.records_metrics {

@@ -13,6 +13,8 @@ use tracing_subscriber::Layer;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::layer::{Context, SubscriberExt};
 
+use crate::RunOptions;
+
 /// One line of a timeline.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TimelineEntry {
@@ -38,11 +40,13 @@ impl fmt::Display for TimelineEntry {
 pub(crate) struct Timeline {
     world: World,
     entries: Option<Arc<Mutex<Vec<TimelineEntry>>>>,
+    selected_session: Option<SessionId>,
 }
 
 impl Timeline {
-    pub(crate) fn new(world: World, is_enabled: bool) -> Self {
-        Self { world, entries: is_enabled.then(Arc::default) }
+    pub(crate) fn new(world: World, options: &RunOptions) -> Self {
+        let selected_session = options.timeline_session.clone();
+        Self { world, entries: options.records_timeline.then(Arc::default), selected_session }
     }
 
     pub(crate) fn is_enabled(&self) -> bool {
@@ -63,7 +67,9 @@ impl Timeline {
         session: Option<&SessionId>,
         text: fmt::Arguments<'_>,
     ) {
-        if let Some(entries) = &self.entries {
+        let is_selected =
+            session.zip(self.selected_session.as_ref()).is_none_or(|(id, it)| id == it);
+        if let Some(entries) = self.entries.as_ref().filter(|_| is_selected) {
             let (source, session, text) = (source.to_owned(), session.cloned(), text.to_string());
             entries.lock().push(TimelineEntry { time: self.world.now(), source, session, text });
         }

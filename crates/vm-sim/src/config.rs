@@ -17,8 +17,6 @@ pub struct MachineConfig {
     pub page_bytes: u32,
     /// Fixed costs of operations.
     pub latencies: Latencies,
-    /// Charges time for the bytes of restored and captured pages. `None` charges no time.
-    pub charge_disk: Option<ChargeDisk>,
     /// Time for which a guest request is busy for each MiB that it reads, writes or hashes.
     pub guest_time_per_mib: Duration,
 }
@@ -28,7 +26,6 @@ impl Default for MachineConfig {
         Self {
             page_bytes: PAGE_BYTES,
             latencies: Latencies::default(),
-            charge_disk: None,
             guest_time_per_mib: Duration::from_micros(700),
         }
     }

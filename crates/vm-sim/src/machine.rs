@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,7 +14,7 @@ use sandplane_testpoint::record_coverage;
 use sandplane_vm::{VmDriver, VmError};
 
 use crate::driver::SimDriver;
-use crate::{Faults, MachineConfig, Observer, SimVm, VmEvent};
+use crate::{ChargeDisk, Faults, MachineConfig, Observer, SimVm, VmEvent};
 
 /// The VMs of one machine. Clones share them.
 #[derive(Clone)]
@@ -27,6 +27,7 @@ pub struct VmMachine {
 pub(crate) struct Environment {
     pub(crate) config: MachineConfig,
     pub(crate) observer: Observer,
+    disk_model: OnceLock<ChargeDisk>,
     pub(crate) faults: Arc<Mutex<Faults>>,
 }
 
@@ -68,7 +69,8 @@ impl VmMachine {
             files: BTreeSet::new(),
             hidden: BTreeSet::new(),
         };
-        let environment = Environment { config, observer, faults: Arc::default() };
+        let environment =
+            Environment { config, observer, disk_model: OnceLock::new(), faults: Arc::default() };
         Self { environment: Arc::new(environment), state: Arc::new(Mutex::new(state)) }
     }
 
@@ -92,6 +94,12 @@ impl VmMachine {
     /// Returns every VM that has files on the disk, in ascending order.
     pub fn get_vms_with_files(&self) -> Vec<VmKey> {
         self.state.lock().files.iter().cloned().collect()
+    }
+
+    /// Charges time for the bytes of later restored and captured pages, which take none before.
+    /// Only the first model is kept.
+    pub fn set_disk_model(&self, model: ChargeDisk) {
+        self.environment.disk_model.get_or_init(|| model);
     }
 
     /// Replaces the lasting faults.
@@ -192,7 +200,7 @@ impl Environment {
     }
 
     pub(crate) async fn charge_disk(&self, byte_count: usize) {
-        if let Some(charge_disk) = &self.config.charge_disk {
+        if let Some(charge_disk) = self.disk_model.get() {
             charge_disk(byte_count as u64).await;
         }
     }

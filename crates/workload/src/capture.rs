@@ -31,6 +31,13 @@ impl GeneratedCapture {
             CaptureInfo { geometry, device_state: Bytes::new(), pages, is_incremental: false };
         Self { runtime, info, image: Arc::new(Image::from_extents(extents)) }
     }
+
+    /// Makes the pages outside the extents equal the parent snapshot's instead of zero.
+    #[must_use]
+    pub fn into_incremental(mut self) -> Self {
+        self.info.is_incremental = true;
+        self
+    }
 }
 
 #[async_trait]

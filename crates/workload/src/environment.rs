@@ -45,11 +45,18 @@ pub trait Environment: Send + Sync {
     /// Uploads and registers `template`, unless one of its name exists.
     async fn add_template(&self, template: &TemplateImage) -> Result<(), EnvironmentError>;
 
-    /// Puts every session of `population` into the cluster without the API, after the templates
-    /// were added. Returns `false` to have them created and written through the API instead.
+    /// Puts every session of `population` into the cluster as an idle one, without the API, after
+    /// the templates were added. The active sessions are then warmed up for one `idle_timeout`.
+    /// Returns `false` to have them created and written through the API instead.
     async fn preload_sessions(&self, _population: &Population) -> Result<bool, EnvironmentError> {
         Ok(false)
     }
+
+    /// Called after the setup. The timeline starts when it returns.
+    async fn begin_load(&self) {}
+
+    /// Called after the load and the timeline. The audit starts when it returns.
+    async fn end_load(&self) {}
 
     /// Injects `fault`, and returns once it has healed. It returns at once if `fault` has no
     /// `duration`.

@@ -160,6 +160,7 @@ impl Run<'_> {
         if let Load::OpenLoop(generator) = &self.load {
             generator.set_up(self.environment).await?;
         }
+        self.environment.begin_load().await;
         measurements.lock().written_bytes = 0;
         let initial_usage = self.environment.read_store_usage().await;
         let start = runtime.now();
@@ -174,6 +175,7 @@ impl Run<'_> {
         let Measurements { samples, errors, written_bytes, wave_ends } =
             std::mem::take(&mut *measurements.lock());
 
+        self.environment.end_load().await;
         match &self.load {
             Load::OpenLoop(generator) => generator.audit().await,
             Load::Random(load, _) => {
@@ -248,7 +250,7 @@ impl Run<'_> {
             while !client.list_hosts().await.is_ok_and(|hosts| {
                 hosts.iter().all(|host| host.state == HostState::Drained || !ids.contains(&host.id))
             }) {
-                runtime.sleep(DRAIN_POLL_INTERVAL).await;
+                runtime.sleep(self.workload.client.poll_interval.0.max(DRAIN_POLL_INTERVAL)).await;
             }
             runtime.now()
         };

@@ -10,5 +10,6 @@ pub(crate) mod fleet;
 pub(crate) mod host;
 pub(crate) mod session;
 pub(crate) mod sim;
+mod sim_scenario;
 pub(crate) mod store;
 pub(crate) mod template;

@@ -6,22 +6,25 @@ use std::num::NonZeroUsize;
 use std::ops::{ControlFlow, Range};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
+use sandplane_lifecycle::SessionId;
 use sandplane_sim::swarm::{EXPECTED_COVERAGE, MIN_SEEDS_FOR_COVERAGE, Plan};
 use sandplane_sim::{RunOptions, RunReport, render_report, run_sweep};
 
+use super::sim_scenario::SimScenario;
 use crate::output::{print_diagnostic, print_line};
 
 /// Number of timeline entries that are printed before a violation, without `--timeline`.
 const TIMELINE_TAIL_LENGTH: usize = 200;
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("selection").required(true).args(["seed", "seeds"]))]
+#[command(group = clap::ArgGroup::new("selection").required(true).args(["seed", "seeds", "print"]))]
 pub(crate) struct SimArguments {
-    /// The scenario: `swarm`
+    /// `swarm`, `idle-wave`, `fleet-roll`, `heartbeat-partition`, `replica-race`, another built-in
+    /// scenario, or a scenario file
     #[arg(long, value_name = "NAME_OR_FILE")]
     scenario: String,
     /// Run one seed
@@ -30,16 +33,25 @@ pub(crate) struct SimArguments {
     /// Run the seeds from A up to but excluding B
     #[arg(long, value_name = "A..B", value_parser = parse_seed_range)]
     seeds: Option<Range<u64>>,
+    /// Print the scenario's file, to copy and edit it, and run nothing
+    #[arg(long)]
+    print: bool,
+    /// Stop a scenario file's run this long after its warm-up, without the final checks
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    stop_after: Option<Duration>,
     /// Print one line of JSON for each seed
     #[arg(long)]
     json: bool,
     /// Print the timeline of all sessions, also if the seed passes
     #[arg(long, conflicts_with_all = ["seeds", "json"])]
     timeline: bool,
+    /// Limit the timeline to this session, which a fleet-size run needs to fit in memory
+    #[arg(long, value_name = "ID", requires = "timeline")]
+    session: Option<SessionId>,
     /// Write one self-contained HTML page with plots of the run
     #[arg(long, value_name = "FILE", conflicts_with = "seeds")]
     report: Option<PathBuf>,
-    /// Number of seeds that run at once [default: the number of cores]
+    /// Number of seeds that run at once [default: as many as the cores and the memory allow]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
     /// Enable a deliberate bug, in a build with the `planted-bugs` feature
@@ -55,11 +67,13 @@ fn parse_seed_range(text: &str) -> anyhow::Result<Range<u64>> {
 }
 
 pub(crate) fn run_sim(arguments: &SimArguments) -> anyhow::Result<ExitCode> {
-    ensure!(
-        arguments.scenario == "swarm",
-        "unknown scenario {:?}; expected swarm",
-        arguments.scenario
-    );
+    let scenario = SimScenario::load(&arguments.scenario, arguments.stop_after)?;
+    if arguments.print {
+        let SimScenario::File { text, .. } = &scenario else {
+            bail!("swarm has no scenario file: the seed picks its configuration")
+        };
+        return print_line(text.trim_end()).map(|()| ExitCode::SUCCESS);
+    }
     ensure!(
         cfg!(feature = "planted-bugs") || arguments.planted_bug.is_none(),
         "--planted-bug needs a build with `--features planted-bugs`"
@@ -67,24 +81,30 @@ pub(crate) fn run_sim(arguments: &SimArguments) -> anyhow::Result<ExitCode> {
     let options = RunOptions {
         planted_bug: arguments.planted_bug.clone(),
         records_timeline: arguments.timeline,
+        timeline_session: arguments.session.clone(),
         records_metrics: arguments.report.is_some(),
     };
     let has_passed = match (arguments.seed, arguments.seeds.clone()) {
-        (Some(seed), _) => run_one_seed(arguments, seed, &options)?,
-        (None, Some(seeds)) => run_seeds(arguments, seeds, &options)?,
+        (Some(seed), _) => run_one_seed(arguments, &scenario, seed, &options)?,
+        (None, Some(seeds)) => run_seeds(arguments, &scenario, seeds, &options)?,
         (None, None) => bail!("either --seed or --seeds is required"),
     };
     Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn run_one_seed(arguments: &SimArguments, seed: u64, options: &RunOptions) -> anyhow::Result<bool> {
+fn run_one_seed(
+    arguments: &SimArguments,
+    scenario: &SimScenario,
+    seed: u64,
+    options: &RunOptions,
+) -> anyhow::Result<bool> {
     let write_page = |page: &str| {
         let Some(path) = &arguments.report else { return Ok(()) };
         std::fs::write(path, page).with_context(|| format!("cannot write {}", path.display()))
     };
     // A path that cannot be written fails before the run, which can take minutes.
     write_page("")?;
-    let report = Plan::generate(seed).run(options);
+    let report = scenario.run(seed, options);
     if arguments.report.is_some() {
         write_page(
             &render_report(&arguments.scenario, &report).map_err(anyhow::Error::from_boxed)?,
@@ -93,18 +113,19 @@ fn run_one_seed(arguments: &SimArguments, seed: u64, options: &RunOptions) -> an
     report.timeline.iter().try_for_each(print_line)?;
     print_report(arguments, &report)?;
     if !report.violations.is_empty() && !arguments.timeline {
-        print_diagnostic(explain_failure(&report, options));
+        print_diagnostic(explain_failure(arguments, scenario, &report, options));
     }
     Ok(report.violations.is_empty())
 }
 
 fn run_seeds(
     arguments: &SimArguments,
+    scenario: &SimScenario,
     seeds: Range<u64>,
     options: &RunOptions,
 ) -> anyhow::Result<bool> {
     let seed_count = seeds.end - seeds.start;
-    let thread_count = arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?;
+    let thread_count = arguments.threads.map_or_else(|| scenario.choose_thread_count(), Ok)?;
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} seeds, {eta} left {msg}")?;
     let progress = ProgressBar::new(seed_count).with_style(style);
     let (started_at, mut simulated_seconds) = (Instant::now(), 0.0);
@@ -126,15 +147,16 @@ fn run_seeds(
         }
         ControlFlow::Continue(())
     };
-    let outcome = run_sweep(seeds, thread_count, |seed| Plan::generate(seed).run(options), visit);
+    let outcome = run_sweep(seeds, thread_count, |seed| scenario.run(seed, options), visit);
     progress.finish_and_clear();
     outcome.break_value().map_or(Ok(()), Err)?;
 
     let elapsed_seconds = started_at.elapsed().as_secs_f64();
     if let Some(report) = &first_failure {
-        print_diagnostic(explain_failure(report, options));
+        print_diagnostic(explain_failure(arguments, scenario, report, options));
     }
-    let lacks_coverage = seed_count >= MIN_SEEDS_FOR_COVERAGE && !unreached.is_empty();
+    let is_swarm = matches!(scenario, SimScenario::Swarm);
+    let lacks_coverage = is_swarm && seed_count >= MIN_SEEDS_FOR_COVERAGE && !unreached.is_empty();
     if lacks_coverage {
         print_diagnostic(format_args!(
             "error: no seed reached {}",
@@ -165,11 +187,32 @@ fn print_report(arguments: &SimArguments, report: &RunReport) -> anyhow::Result<
          {simulated_seconds:.1} simulated seconds, {event_count} events, trace hash {}",
         report.trace_hash
     ))?;
+    for (name, value) in &report.measurements {
+        let precision = if value.fract() == 0.0 { 0 } else { 3 };
+        print_line(format_args!("  {name:<28}{value:>12.precision$}"))?;
+    }
     report.violations.iter().try_for_each(|violation| print_line(format_args!("  {violation}")))
 }
 
+/// A scenario file's run can take minutes, so it is not repeated unasked.
+fn explain_failure(
+    arguments: &SimArguments,
+    scenario: &SimScenario,
+    report: &RunReport,
+    options: &RunOptions,
+) -> String {
+    if matches!(scenario, SimScenario::Swarm) {
+        return explain_swarm_failure(report, options);
+    }
+    let bug = options.planted_bug.as_ref().map(|name| format!(" --planted-bug {name}"));
+    let session = report.violations[0].session.as_ref();
+    let timeline = session.map(|id| format!(" --timeline --session {id}"));
+    let flags: String = [bug, timeline].into_iter().flatten().collect();
+    format!("replay: sandplane sim --scenario {} --seed {}{flags}", arguments.scenario, report.seed)
+}
+
 /// Shrinks a failed run, and describes its timeline, its faults and how to replay it.
-fn explain_failure(report: &RunReport, options: &RunOptions) -> String {
+fn explain_swarm_failure(report: &RunReport, options: &RunOptions) -> String {
     let plan = Plan::generate(report.seed);
     let shrunk = plan.shrink(&report.violations[0], options);
     let rerun = shrunk.run(&RunOptions { records_timeline: true, ..options.clone() });

@@ -10,6 +10,7 @@ mod objects;
 mod recovery;
 mod restore;
 mod truth;
+mod undisturbed;
 mod vms;
 
 use std::collections::BTreeMap;
@@ -27,7 +28,8 @@ use sandplane_vm_sim::{DiskImage, DiskLoss, MachineConfig, SimVm, VmEvent, VmMac
 
 pub(crate) use self::commands::find_activated_vm;
 pub(crate) use self::objects::parse_session_key;
-pub(crate) use self::truth::SessionTruth;
+pub(crate) use self::restore::create_inline_runtime;
+pub(crate) use self::truth::{SessionTruth, VmTruth};
 pub(crate) use self::vms::find_intent;
 use crate::metrics::{Annotation, Metrics, MetricsRecorder};
 use crate::timeline::Timeline;
@@ -76,7 +78,9 @@ pub(crate) struct MonitorState {
     pub(crate) committed: ClusterState,
     /// The backup from which empty replicas start.
     pub(crate) backup: Option<bytes::Bytes>,
+    /// A preloaded session is absent until its record changes.
     pub(crate) sessions: BTreeMap<SessionId, SessionTruth>,
+    pub(crate) undisturbed: undisturbed::Undisturbed,
     /// The time until which a fault can explain that an intact VM becomes unreachable.
     expiry_deadline: Duration,
     pub(crate) settling_time: Option<Duration>,
@@ -104,7 +108,6 @@ impl Monitor {
         let vm_config = MachineConfig {
             page_bytes: config.page_bytes,
             latencies: config.vm_latencies.clone(),
-            charge_disk: None,
             guest_time_per_mib: config.guest_time_per_mib,
         };
         Arc::new_cyclic(|weak: &Weak<Self>| {
@@ -193,6 +196,7 @@ impl Monitor {
         self.waiters.lock().retain(|waiter| !is_due(waiter));
     }
 
+    /// Discards the metrics so far.
     pub(crate) fn start_metrics(&self) {
         *self.metrics.lock() = Some(MetricsRecorder::default());
     }

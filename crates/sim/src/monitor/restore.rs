@@ -31,8 +31,7 @@ pub(super) fn restore_snapshot(
     snapshot: &SnapshotRef,
     geometry: Geometry,
 ) -> Result<(Contents, BTreeSet<String>), Box<dyn Error>> {
-    let scheduler = Arc::new(InlineScheduler::default());
-    let runtime = Runtime::new(scheduler.clone(), scheduler);
+    let runtime = create_inline_runtime();
     let store = Arc::new(RecordingStore { store: store.clone(), keys: Mutex::default() });
     let config = MachineConfig { page_bytes: geometry.page_bytes, ..MachineConfig::default() };
     let machine = VmMachine::new(runtime.clone(), config, Arc::new(|_, _| {}));
@@ -50,6 +49,12 @@ pub(super) fn restore_snapshot(
     let vm = suspend_testpoints(|| futures::executor::block_on(&mut restore))?;
     let keys = std::mem::take(&mut *store.keys.lock());
     Ok((Contents::read(&vm), keys))
+}
+
+/// Returns a runtime outside the simulated world, whose futures `block_on` completes at once.
+pub(crate) fn create_inline_runtime() -> Runtime {
+    let scheduler = Arc::new(InlineScheduler::default());
+    Runtime::new(scheduler.clone(), scheduler)
 }
 
 /// Runs tasks and jobs when they are spawned, and ends each sleep by advancing its own clock.

@@ -49,6 +49,8 @@ pub(crate) struct VmTruth {
     pub(crate) answered_sequence: u64,
     /// Number of PUTs of its snapshots that are in flight.
     pub(crate) put_count: u64,
+    /// Number of pages in its latest capture.
+    pub(crate) captured_page_count: u64,
 }
 
 impl VmTruth {

@@ -17,7 +17,8 @@ impl Monitor {
             VmEvent::CaptureReleased { id } => recorder.end_upload(now, vm.key(), id),
             _ => {}
         });
-        let MonitorState { committed, sessions, .. } = &mut *self.state.lock();
+        let MonitorState { committed, sessions, undisturbed, .. } = &mut *self.state.lock();
+        self.report_result(Some(id), super::undisturbed::check_vm(undisturbed, vm, event));
         let (truth, record) = (sessions.entry(id.clone()).or_default(), committed.get_record(id));
         // After a restore, hosts still follow the lost cluster's leases and assignments.
         let record = record.filter(|_| committed.recovery_phase().is_none());
@@ -64,6 +65,7 @@ impl Monitor {
             is_discarded: false,
             answered_sequence: 0,
             put_count: 0,
+            captured_page_count: 0,
         };
         let replaced = truth.vms.insert(key.vm, added);
         require!(
@@ -94,7 +96,8 @@ impl Monitor {
             }
             VmEvent::Wrote { .. } => self.fire_trigger(Trigger::Write, vm.host),
             VmEvent::Answered => vm.answered_sequence = process.get_write_sequence(),
-            VmEvent::Captured { id, .. } => {
+            VmEvent::Captured { id, info, .. } => {
+                vm.captured_page_count = info.pages.iter().map(|pages| pages.len()).sum();
                 truth.captures.insert(id, Contents::read(process));
                 self.fire_trigger(Trigger::Capture, vm.host);
             }

@@ -108,6 +108,12 @@ pub(crate) fn decode_index(id: Hash, data: &[u8]) -> Result<(Pack, Vec<Hash>), F
     Ok((pack, index.page_hashes))
 }
 
+/// Returns the number of pages in `object`, without verifying it, or `None` if it is not a pack.
+pub fn count_pack_pages(object: &[u8]) -> Option<u64> {
+    // The layout is the first field of the index.
+    Some(decode_record::<Layout>(MAGIC, object).ok()?.0.pages.len())
+}
+
 /// Verifies every byte of the complete pack `data`, and returns its description.
 pub(crate) fn verify_pack(id: Hash, data: &[u8]) -> Result<Pack, FormatError> {
     let (pack, _) = decode_index(id, data)?;

@@ -81,9 +81,9 @@ async fn tiny_pages_are_tracked_hashed_and_charged() {
         recorded.lock().push(byte_count);
         async {}.boxed()
     });
-    let config =
-        MachineConfig { page_bytes: 16, charge_disk: Some(charge_disk), ..Default::default() };
+    let config = MachineConfig { page_bytes: 16, ..Default::default() };
     let machine = VmMachine::new(create_runtime(), config, Arc::new(|_, _| ()));
+    machine.set_disk_model(charge_disk);
     let driver = machine.create_driver(create_runtime());
     let size = VmSize { memory_bytes: 4096, disk_bytes: 4096 };
     let vm = boot_vm(&*driver, &create_key(1), size).await;

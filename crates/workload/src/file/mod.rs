@@ -17,7 +17,9 @@ use sandplane_client::ClientConfig;
 use sandplane_lifecycle::Timeouts;
 use sandplane_throttle::StoreProfile;
 use serde::Deserialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
 pub use timeline::{Action, Drain, Fault, FaultKind, FaultTarget, TimelineEntry, Wave};
+pub use validation::require;
 pub use values::{Distribution, Number, Quantity, Share, Time};
 
 /// Maximum length of a workload file.
@@ -64,6 +66,9 @@ pub struct Workload {
     /// Actions at fixed times.
     #[serde(default)]
     pub timeline: Vec<TimelineEntry>,
+    /// Settings that only the simulator reads; see `docs/scenarios.md`.
+    #[serde(default)]
+    pub simulation: IgnoredAny,
 }
 
 impl Workload {
@@ -85,17 +90,31 @@ impl FromStr for Workload {
     type Err = InvalidWorkload;
 
     fn from_str(text: &str) -> Result<Self, InvalidWorkload> {
-        let document = toml::Deserializer::parse(text)
-            .map_err(|error| InvalidWorkload(error.to_string().trim_end().to_owned()))?;
-        let workload: Self = serde_path_to_error::deserialize(document).map_err(|error| {
-            let cause = error.inner().to_string();
-            InvalidWorkload(match error.path().iter().len() {
-                0 => error.inner().message().to_owned(),
-                _ => format!("`{}`: {}", error.path(), cause.trim_end()),
-            })
-        })?;
+        let workload: Self = parse_document(text)?;
         workload.validate()?;
         Ok(workload)
+    }
+}
+
+/// Parses the tables of a workload file that `T` has. An error names the field and its line.
+pub fn parse_document<T: DeserializeOwned>(text: &str) -> Result<T, InvalidWorkload> {
+    let document = toml::Deserializer::parse(text)
+        .map_err(|error| InvalidWorkload(error.to_string().trim_end().to_owned()))?;
+    serde_path_to_error::deserialize(document).map_err(|error| {
+        let cause = error.inner().to_string();
+        InvalidWorkload(match error.path().iter().len() {
+            0 => error.inner().message().to_owned(),
+            _ => format!("`{}`: {}", error.path(), cause.trim_end()),
+        })
+    })
+}
+
+impl Workload {
+    /// Returns the class of the session with `index`. Classes have consecutive ranges of indexes.
+    pub fn find_class(&self, mut index: u32) -> Option<&SessionClass> {
+        self.classes.iter().find(|class| {
+            index.checked_sub(class.session_count.get()).map(|rest| index = rest).is_none()
+        })
     }
 }
 
@@ -107,6 +126,8 @@ pub struct ClientLimits {
     pub request_timeout: Time,
     /// Limit on a wait for an eviction or a drain, and on an audit without progress.
     pub settle_timeout: Time,
+    /// Least time between two polls of an eviction or a drain. It limits their cost and precision.
+    pub poll_interval: Time,
     /// Share of the open-loop sessions that are compared in full at the end, rounded up.
     pub audit_share: Share,
     /// Number of sessions that are set up, audited or deleted at a time.
@@ -118,6 +139,7 @@ impl Default for ClientLimits {
         Self {
             request_timeout: Time(Duration::from_secs(60)),
             settle_timeout: Time(Duration::from_secs(15 * 60)),
+            poll_interval: Time::default(),
             audit_share: Share(0.05),
             setup_concurrency: const { NonZeroU32::new(8).unwrap() },
         }

@@ -23,7 +23,8 @@ const MAX_WRITES_PER_PAGE: f64 = 100.0;
 
 type Validity = Result<(), InvalidWorkload>;
 
-fn require(is_valid: bool, field: impl Display, requirement: impl Display) -> Validity {
+/// Fails with "`field` must `requirement`" unless `is_valid`.
+pub fn require(is_valid: bool, field: impl Display, requirement: impl Display) -> Validity {
     is_valid.then_some(()).ok_or_else(|| InvalidWorkload(format!("`{field}` must {requirement}")))
 }
 

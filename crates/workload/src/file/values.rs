@@ -30,6 +30,11 @@ impl TryFrom<f64> for Share {
 }
 
 impl Share {
+    /// Returns the value.
+    pub fn get(self) -> f64 {
+        self.0
+    }
+
     /// Returns `true` with this probability.
     pub(crate) fn draw(self, rng: &mut impl Rng) -> bool {
         rng.random_bool(self.0)
@@ -40,6 +45,13 @@ impl Share {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
 #[serde(try_from = "f64")]
 pub struct Number(pub(crate) f64);
+
+impl Number {
+    /// Returns the value.
+    pub fn get(self) -> f64 {
+        self.0
+    }
+}
 
 impl TryFrom<f64> for Number {
     type Error = String;

@@ -81,7 +81,7 @@ impl Generator {
         }
         if environment.preload_sessions(&self.population).await.map_err(RunError::Setup)? {
             self.is_preloaded.store(true, Ordering::Relaxed);
-            return Ok(());
+            return self.warm_up().await;
         }
         // The active sessions come last, so that they are least likely to reach `idle_timeout`.
         let mut indexes: Vec<u32> = (0..self.population.session_count()).collect();
@@ -98,6 +98,25 @@ impl Generator {
         tasks.buffer_unordered(self.get_concurrency()).try_collect().await
     }
 
+    /// Resumes and writes each active session at the time of its last request before the run, so
+    /// that it has dirty pages and reaches `idle_timeout` when the schedule says.
+    async fn warm_up(self: &Arc<Self>) -> Result<(), RunError> {
+        let runtime = &self.context.runtime;
+        let start = runtime.now();
+        let mut tasks = Vec::new();
+        for &(idle_time, index) in &self.schedule.initial_idle_times {
+            runtime.sleep_until(start + idle_time).await;
+            let generator = self.clone();
+            tasks.push(runtime.spawn(async move {
+                let result = generator.lock_session(index).await.warm_up().await;
+                let id = generator.population.get_session_id(index);
+                result.map_err(|error| RunError::SessionSetup(id, error))
+            }));
+        }
+        runtime.sleep_until(start + self.population.workload.cluster.idle_timeout.0).await;
+        stream::iter(tasks).then(|task| task).try_collect().await
+    }
+
     /// Runs the schedule from `start`, and returns once every period has ended.
     pub(crate) async fn run(self: &Arc<Self>, start: Instant) {
         let runtime = &self.context.runtime;
@@ -105,7 +124,9 @@ impl Generator {
         let pins_resumes = classes.iter().any(|class| class.activity.cold_share.0 > 0.0);
         let _host_refresh = pins_resumes.then(|| runtime.spawn(self.clone().refresh_hosts(start)));
         let mut tasks = stream::FuturesUnordered::new();
-        for period in &self.schedule.periods {
+        // After a warm-up, the hosts evict the sessions whose initial wait reaches `idle_timeout`.
+        let is_preloaded = self.is_preloaded.load(Ordering::Relaxed);
+        for period in self.schedule.periods.iter().filter(|it| it.has_requests || !is_preloaded) {
             let spawn_time = start + period.start.saturating_sub(LEAD_TIME);
             let mut completions = (&mut tasks).take_until(runtime.sleep_until(spawn_time));
             while completions.next().await.is_some() {}

@@ -264,7 +264,21 @@ impl Ending<'_> {
             request_result?;
             context.runtime.sleep_until(self.origin + start).await;
             let timeout = workload.client.settle_timeout.0;
-            let polling = context.client.wait_for_session(&self.session.id, has_ended);
+            let interval = workload.client.poll_interval.0;
+            let polling = async {
+                while !interval.is_zero() {
+                    context.runtime.sleep(interval).await;
+                    if context
+                        .client
+                        .get_session(&self.session.id)
+                        .await
+                        .is_ok_and(|it| has_ended(&it))
+                    {
+                        break;
+                    }
+                }
+                context.client.wait_for_session(&self.session.id, has_ended).await
+            };
             let timed_out = |_| Err(Cause::Timeout(timeout).into());
             context.runtime.timeout(timeout, polling).await.unwrap_or_else(timed_out)
         };

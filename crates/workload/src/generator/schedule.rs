@@ -67,6 +67,7 @@ struct Planner<'a> {
     sessions: Vec<SessionSchedule>,
     queue: BinaryHeap<Reverse<(Duration, Trigger)>>,
     periods: Vec<Period>,
+    initial_idle_times: Vec<(Duration, u32)>,
 }
 
 /// The work periods of a run.
@@ -77,6 +78,9 @@ pub(super) struct Schedule {
     /// For each timeline entry, the number of sessions that take part. It is below the entry's
     /// `count` if too few sessions are in the required state.
     pub(super) member_counts: Vec<u32>,
+    /// When each initially active session would reach `idle_timeout` if it got no further request,
+    /// in ascending order.
+    pub(super) initial_idle_times: Vec<(Duration, u32)>,
 }
 
 pub(super) fn build_schedule(population: &Population) -> Result<Schedule, InvalidWorkload> {
@@ -87,6 +91,7 @@ pub(super) fn build_schedule(population: &Population) -> Result<Schedule, Invali
         sessions: vec![SessionSchedule::default(); population.session_count() as usize],
         queue: BinaryHeap::new(),
         periods: Vec::new(),
+        initial_idle_times: Vec::new(),
     };
     for session in 0..population.session_count() {
         if population.is_initially_active(session) {
@@ -129,7 +134,9 @@ pub(super) fn build_schedule(population: &Population) -> Result<Schedule, Invali
         }
     }
     planner.periods.sort_by_key(|period| period.start);
-    Ok(Schedule { periods: planner.periods, member_counts })
+    let Planner { periods, mut initial_idle_times, .. } = planner;
+    initial_idle_times.sort_unstable();
+    Ok(Schedule { periods, member_counts, initial_idle_times })
 }
 
 impl Planner<'_> {
@@ -150,7 +157,10 @@ impl Planner<'_> {
         let &(work, wait, lifetime) = cycle.unwrap_or(&cycles[0]);
         let elapsed = lifetime.mul_f64(rng.random());
         if let Some(remaining) = work.checked_sub(elapsed) {
-            let delay = activity.request_interval.draw_duration(&mut rng).mul_f64(rng.random());
+            let interval = activity.request_interval.draw_duration(&mut rng);
+            let delay = interval.mul_f64(rng.random());
+            let idle_time = (delay + self.idle_timeout).saturating_sub(interval);
+            self.initial_idle_times.push((idle_time, session));
             self.sessions[session as usize].idle_time = Duration::MAX;
             self.add_period(session, delay.min(remaining)).end = remaining;
             self.schedule_wait(session, remaining + self.idle_timeout, remaining + wait);
@@ -158,6 +168,7 @@ impl Planner<'_> {
             let idle_time = (work + self.idle_timeout).saturating_sub(elapsed);
             self.schedule_wait(session, idle_time, (work + wait).saturating_sub(elapsed));
             self.queue.push(Reverse((idle_time, Trigger::InitialTimeout(session))));
+            self.initial_idle_times.push((idle_time, session));
         }
     }
 

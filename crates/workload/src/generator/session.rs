@@ -131,6 +131,19 @@ impl SessionDriver<'_> {
         Ok(())
     }
 
+    /// Resumes a preloaded session, and sends it the writes of one work period.
+    pub(super) async fn warm_up(&mut self) -> Result<(), ClientError> {
+        let (population, runtime) = (&self.generator.population, &self.generator.context.runtime);
+        let mut attempt = Attempt::new(runtime.now(), population.workload.client.settle_timeout.0);
+        let mut rng = population.create_rng(self.index, Stream::History, 0);
+        self.resume(&mut attempt).await?;
+        self.state.was_resumed = true;
+        for extent in population.draw_writes(self.index, self.state.layouts, &mut rng) {
+            self.write(extent, &mut attempt).await?;
+        }
+        Ok(())
+    }
+
     async fn evict_during_setup(&mut self) -> Result<(), ClientError> {
         let context = &self.generator.context;
         let start = context.runtime.now();

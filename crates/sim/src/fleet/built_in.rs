@@ -1,0 +1,23 @@
+//! The scenario files that are part of the program.
+
+macro_rules! embed_scenarios {
+    ($($name:literal,)*) => {
+        &[$(($name, include_str!(concat!("../../scenarios/", $name, ".toml"))),)*]
+    };
+}
+
+/// The name and the text of each built-in scenario file.
+pub const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
+    "combined",
+    "fleet-roll",
+    "fleet-roll-full",
+    "heartbeat-partition",
+    "heartbeat-partition-dead-hosts",
+    "heartbeat-partition-one-way",
+    "heartbeat-partition-past-lease",
+    "heartbeat-partition-past-lost-timeout",
+    "heartbeat-partition-store",
+    "idle-wave",
+    "idle-wave-full",
+    "replica-race",
+];

@@ -1,0 +1,97 @@
+//! Translating a scenario's faults to the injector's.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use sandplane_vm_sim::DiskLoss;
+use sandplane_workload::file::{self, Action, FaultTarget};
+
+use super::Scenario;
+use super::file::MessageEffect;
+use crate::{Cluster, DiskFault, Fault, FaultKind, MessageFault, Node, inject_faults};
+
+/// Returns what `action` must be, if the simulator cannot perform it.
+pub(super) fn check_action(action: &Action) -> Result<(), &'static str> {
+    match action {
+        Action::Fault(file::Fault { target: FaultTarget::Store, kind, .. })
+            if !matches!(kind, file::FaultKind::Kill | file::FaultKind::Pause) =>
+        {
+            Err("be `kill` or `pause` if its target is the store")
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns the numbers of `count` hosts from `first_index` on, in ascending order of id.
+pub(super) fn select_hosts(cluster: &Cluster, first_index: u32, count: u32) -> Vec<usize> {
+    let mut numbers: Vec<_> = (1..=cluster.config().host_count).collect();
+    numbers.sort_by_cached_key(|&number| cluster.get_host_id(number));
+    numbers.drain(first_index as usize..(first_index + count) as usize).collect()
+}
+
+impl Scenario {
+    /// Returns the timeline's faults, each with its start.
+    pub(super) fn list_node_faults(&self) -> impl Iterator<Item = (Duration, &file::Fault)> {
+        self.workload.timeline.iter().filter_map(|entry| match &entry.action {
+            Action::Fault(fault) => Some((entry.at.0, fault)),
+            _ => None,
+        })
+    }
+}
+
+/// Injects every fault of `scenario`, whose timeline starts now.
+pub(super) async fn inject_scenario_faults(scenario: &Scenario, cluster: &Cluster) -> Infallible {
+    let mut faults = Vec::new();
+    for (start, fault) in scenario.list_node_faults() {
+        let duration = fault.duration.map_or(Duration::MAX, |duration| duration.0);
+        let kinds = translate_fault(cluster, fault).into_iter();
+        faults.extend(kinds.map(|kind| Fault { start, trigger: None, duration, kind }));
+    }
+    for fault in &scenario.settings.message_faults {
+        let kind = match &fault.effect {
+            MessageEffect::Loss(share) => FaultKind::MessageLoss(share.get()),
+            MessageEffect::Duplication(share) => FaultKind::MessageDuplication(share.get()),
+            MessageEffect::Delay(share) => FaultKind::LateMessages(share.get()),
+            MessageEffect::LostResponses(path) => {
+                FaultKind::Messages(path.clone(), MessageFault::DropResponse)
+            }
+        };
+        faults.push(Fault { start: fault.at.0, trigger: None, duration: fault.duration.0, kind });
+    }
+    if let Some(end) = faults.iter().map(|it| it.start.saturating_add(it.duration)).max() {
+        inject_faults(cluster, &faults, end).await;
+    }
+    futures::future::pending().await
+}
+
+fn translate_fault(cluster: &Cluster, fault: &file::Fault) -> Vec<FaultKind> {
+    let (first_index, count) = (fault.first_index, fault.count.get());
+    let nodes: Vec<_> = match fault.target {
+        FaultTarget::Host => {
+            select_hosts(cluster, first_index, count).into_iter().map(Node::Host).collect()
+        }
+        FaultTarget::Coordinator => {
+            cluster.list_replicas().skip(first_index as usize).take(count as usize).collect()
+        }
+        FaultTarget::Leader => vec![Node::Leader],
+        FaultTarget::Store => return vec![FaultKind::StoreOutage],
+    };
+    let replicas: Vec<_> = cluster.list_replicas().filter(|it| !nodes.contains(it)).collect();
+    let create_partition = |sources, destinations, is_one_way| {
+        vec![FaultKind::Partition { sources, destinations, is_one_way }]
+    };
+    let create_crashes = |is_power_loss, disk| {
+        let vm_loss = DiskLoss::Nothing;
+        nodes.iter().map(|&node| FaultKind::Crash { node, is_power_loss, disk, vm_loss }).collect()
+    };
+    match fault.kind {
+        file::FaultKind::Partition => create_partition(nodes, replicas, false),
+        file::FaultKind::PartitionOutbound => create_partition(nodes, replicas, true),
+        file::FaultKind::PartitionInbound => create_partition(replicas, nodes, true),
+        file::FaultKind::PartitionStore => vec![FaultKind::StorePartition(nodes)],
+        file::FaultKind::Pause => nodes.into_iter().map(FaultKind::Pause).collect(),
+        file::FaultKind::Kill => create_crashes(false, None),
+        file::FaultKind::PowerLoss => create_crashes(true, None),
+        file::FaultKind::EraseDisk => create_crashes(true, Some(DiskFault::Emptied)),
+    }
+}

@@ -1,0 +1,193 @@
+//! A scenario file: a workload file and its `[simulation]` table.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::num::NonZeroU32;
+use std::str::FromStr;
+use std::time::Duration;
+
+use sandplane_throttle::ByteSize;
+use sandplane_vm::PAGE_BYTES;
+use sandplane_workload::file::{InvalidWorkload, Share, Time, Workload, parse_document, require};
+use serde::Deserialize;
+
+use super::faults::check_action;
+use super::measurements::is_measurement;
+
+/// Limit on `duration` and on `sweep_interval`, which keeps a run within the executor's time limit.
+const MAX_PHASE_DURATION: Duration = Duration::from_secs(2 * 3600);
+const MAX_BYTES_PER_PAGE: u64 = 64 << 20;
+const MAX_HOST_COUNT: u32 = 10_000;
+const MAX_RACE_SESSION_COUNT: u32 = 100_000;
+
+/// A validated scenario file.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Scenario {
+    pub(super) workload: Workload,
+    pub(super) settings: Settings,
+}
+
+/// The `[simulation]` table.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct Settings {
+    /// Number of the workload's bytes that one simulated page stands for.
+    pub(super) bytes_per_page: Option<ByteSize>,
+    pub(super) sweep_interval: Time,
+    /// Limit on the delay of late messages, duplicates and late store writes.
+    pub(super) max_late_delay: Time,
+    #[serde(rename = "message_fault")]
+    pub(super) message_faults: Vec<MessageFault>,
+    #[serde(rename = "race")]
+    pub(super) races: Vec<Race>,
+    pub(super) undisturbed_hosts: Option<UndisturbedHosts>,
+    pub(super) expect: BTreeMap<String, Bounds>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            bytes_per_page: None,
+            sweep_interval: Time(Duration::from_secs(3600)),
+            max_late_delay: Time(Duration::from_secs(10)),
+            message_faults: Vec::new(),
+            races: Vec::new(),
+            undisturbed_hosts: None,
+            expect: BTreeMap::new(),
+        }
+    }
+}
+
+/// A fault of the whole network.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct MessageFault {
+    pub(super) at: Time,
+    pub(super) duration: Time,
+    pub(super) effect: MessageEffect,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum MessageEffect {
+    /// This share of all messages is lost.
+    Loss(Share),
+    /// This share of the requests, except guest requests, arrives again later.
+    Duplication(Share),
+    /// This share of all messages is late.
+    Delay(Share),
+    /// Every response to a request whose path contains this text is lost.
+    LostResponses(String),
+}
+
+/// Additional sessions on which stale evictions, resumes and collections race.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Race {
+    pub(super) at: Time,
+    pub(super) duration: Time,
+    pub(super) session_count: NonZeroU32,
+    /// Upper bound of the random delay between a session's rounds.
+    pub(super) max_round_delay: Time,
+}
+
+/// Consecutive hosts, in ascending order of id, whose VMs must keep serving.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct UndisturbedHosts {
+    pub(super) at: Time,
+    pub(super) duration: Time,
+    pub(super) count: NonZeroU32,
+    #[serde(default)]
+    pub(super) first_index: u32,
+}
+
+/// The inclusive range in which a measurement must lie.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Bounds {
+    pub(super) min: Option<f64>,
+    pub(super) max: Option<f64>,
+}
+
+impl FromStr for Scenario {
+    type Err = InvalidWorkload;
+
+    fn from_str(text: &str) -> Result<Self, InvalidWorkload> {
+        #[derive(Deserialize)]
+        struct Document {
+            #[serde(default)]
+            simulation: Settings,
+        }
+        let workload = text.parse()?;
+        let scenario = Self { workload, settings: parse_document::<Document>(text)?.simulation };
+        scenario.validate()?;
+        Ok(scenario)
+    }
+}
+
+type Validity = Result<(), InvalidWorkload>;
+
+impl Scenario {
+    fn validate(&self) -> Validity {
+        let Self { workload, settings } = self;
+        let host_count = workload.cluster.host_count.get();
+        let limit = format_args!("be at most {MAX_HOST_COUNT} in a simulation");
+        require(host_count <= MAX_HOST_COUNT, "cluster.host_count", limit)?;
+        for (field, Time(time)) in [
+            ("duration", workload.duration),
+            ("simulation.sweep_interval", settings.sweep_interval),
+            ("simulation.max_late_delay", settings.max_late_delay),
+        ] {
+            let is_valid = !time.is_zero() && time <= MAX_PHASE_DURATION;
+            require(is_valid, field, "be above 0 and at most 2 hours in a simulation")?;
+        }
+        require(
+            settings.bytes_per_page.is_none_or(|ByteSize(bytes)| {
+                bytes.is_power_of_two() && (PAGE_BYTES.into()..=MAX_BYTES_PER_PAGE).contains(&bytes)
+            }),
+            "simulation.bytes_per_page",
+            "be a power of two from 4 KiB to 64 MiB",
+        )?;
+        require(
+            settings.bytes_per_page.is_none() || workload.random_operations.is_none(),
+            "simulation.bytes_per_page",
+            "be omitted with `random_operations`",
+        )?;
+        for (index, entry) in workload.timeline.iter().enumerate() {
+            if let Err(requirement) = check_action(&entry.action) {
+                require(false, format_args!("timeline[{index}]"), requirement)?;
+            }
+        }
+        let require_within_run = |field: &dyn Display, at: Time, duration: Time| {
+            require(at.0 + duration.0 <= workload.duration.0, field, "end within `duration`")
+        };
+        for (index, fault) in settings.message_faults.iter().enumerate() {
+            let field = format_args!("simulation.message_fault[{index}]");
+            require_within_run(&field, fault.at, fault.duration)?;
+        }
+        for (index, race) in settings.races.iter().enumerate() {
+            require_within_run(&format_args!("simulation.race[{index}]"), race.at, race.duration)?;
+            require(
+                race.session_count.get() <= MAX_RACE_SESSION_COUNT,
+                format_args!("simulation.race[{index}].session_count"),
+                format_args!("be at most {MAX_RACE_SESSION_COUNT}"),
+            )?;
+        }
+        if let Some(hosts) = &settings.undisturbed_hosts {
+            require_within_run(&"simulation.undisturbed_hosts", hosts.at, hosts.duration)?;
+            require(
+                hosts.first_index.saturating_add(hosts.count.get()) <= host_count,
+                "simulation.undisturbed_hosts.count",
+                format_args!("not exceed the {host_count} hosts, with `first_index` added"),
+            )?;
+        }
+        settings.expect.iter().try_for_each(|(name, &Bounds { min, max })| {
+            let field = format!("simulation.expect.{name}");
+            require(is_measurement(name), &field, "name a measurement of docs/scenarios.md")?;
+            let is_ordered = min.unwrap_or(f64::MIN) <= max.unwrap_or(f64::MAX);
+            let is_valid = is_ordered && min.or(max).is_some();
+            require(is_valid, &field, "have a `min`, a `max`, or both in ascending order")
+        })
+    }
+}

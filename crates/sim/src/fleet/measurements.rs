@@ -1,0 +1,187 @@
+//! What a run measured, and whether that meets the scenario's expectations.
+
+use std::time::Duration;
+
+use sandplane_lifecycle::{HostState, SessionState};
+use sandplane_workload::file::Action;
+use sandplane_workload::report::{LatencyKind, Report};
+
+use super::Scenario;
+use super::file::Bounds;
+use crate::metrics::compute_quantile;
+use crate::{Invariant, RunReport, Sample, Span, Violation};
+
+/// An eviction that starts this long after a wave's end still belongs to the wave.
+const WAVE_MARGIN: Duration = Duration::from_secs(2);
+/// The returns to a session that has no running VM.
+const RETURN_KINDS: [LatencyKind; 5] = [
+    LatencyKind::ColdResume,
+    LatencyKind::FirstResume,
+    LatencyKind::SameHostResume,
+    LatencyKind::ReturnDuringUpload,
+    LatencyKind::OtherResume,
+];
+
+/// What a run's script observed.
+#[derive(Default)]
+pub(super) struct Observations {
+    /// Simulated time at which the warm-up ended.
+    pub(super) start: Duration,
+    /// `None` unless the run completed.
+    pub(super) load: Option<Report>,
+    pub(super) stale_eviction_count: u64,
+    /// The undisturbed VMs, and the requests that they answered.
+    pub(super) undisturbed_counts: Option<(usize, u64)>,
+}
+
+struct Run<'a> {
+    scenario: &'a Scenario,
+    observations: &'a Observations,
+    report: &'a RunReport,
+}
+
+/// Returns `None` if the run has no such value.
+type Measure = fn(&Run<'_>) -> Option<f64>;
+
+const MEASUREMENTS: &[(&str, Measure)] = &[
+    ("initial_active_sessions", |run| {
+        Some(
+            run.report.metrics.samples.first()?.session_counts[SessionState::Active as usize]
+                as f64,
+        )
+    }),
+    ("peak_evicting_sessions", |run| run.find_session_peak(SessionState::Evicting)),
+    ("peak_resuming_sessions", |run| run.find_session_peak(SessionState::Resuming)),
+    ("peak_unreachable_sessions", |run| run.find_session_peak(SessionState::Unreachable)),
+    ("peak_dead_sessions", |run| run.find_session_peak(SessionState::Dead)),
+    ("peak_suspect_hosts", |run| run.find_host_peak(HostState::Suspect)),
+    ("peak_expired_hosts", |run| run.find_host_peak(HostState::Expired)),
+    ("peak_lost_hosts", |run| run.find_host_peak(HostState::Lost)),
+    ("peak_uploads_in_flight", |run| run.find_peak(|sample| sample.upload_count)),
+    ("upload_p50_seconds", |run| compute_seconds(&run.report.metrics.uploads, 0.5)),
+    ("upload_max_seconds", |run| compute_seconds(&run.report.metrics.uploads, 1.0)),
+    ("first_wave_seconds", |run| run.list_wave_seconds().next()),
+    ("longest_wave_seconds", |run| run.list_wave_seconds().reduce(f64::max)),
+    ("uploaded_gigabytes", |run| run.measure_gigabytes(|sample| sample.uploaded_bytes)),
+    ("downloaded_gigabytes", |run| run.measure_gigabytes(|sample| sample.downloaded_bytes)),
+    ("resumes", |run| Some(run.report.metrics.returns.len() as f64)),
+    ("resume_p50_seconds", |run| compute_seconds(&run.report.metrics.returns, 0.5)),
+    ("resume_p99_seconds", |run| compute_seconds(&run.report.metrics.returns, 0.99)),
+    ("missed_resumes", |run| run.count_misses(&RETURN_KINDS)),
+    ("missed_requests", |run| run.count_misses(&[LatencyKind::Request, LatencyKind::RunningVm])),
+    ("returns_during_upload", |run| run.read_coverage("return_during_upload")),
+    ("verified_answers", |run| Some(run.get_load()?.check.verified_answer_count as f64)),
+    ("rollbacks", |run| Some(run.get_load()?.check.rollback_count as f64)),
+    ("leader_changes", |run| Some(run.report.metrics.leader_change_count as f64)),
+    ("rejected_stale_evictions", |run| Some(run.observations.stale_eviction_count as f64)),
+    ("rejected_stale_collections", |run| run.read_coverage("stale_collection_rejected")),
+    ("undisturbed_vms", |run| Some(run.observations.undisturbed_counts?.0 as f64)),
+    ("undisturbed_requests", |run| Some(run.observations.undisturbed_counts?.1 as f64)),
+];
+
+pub(super) fn is_measurement(name: &str) -> bool {
+    MEASUREMENTS.iter().any(|(known, _)| *known == name)
+}
+
+fn compute_seconds(spans: &[Span], quantile: f64) -> Option<f64> {
+    compute_quantile(spans, quantile).map(|duration| duration.as_secs_f64())
+}
+
+impl Run<'_> {
+    fn get_load(&self) -> Option<&Report> {
+        self.observations.load.as_ref()
+    }
+
+    fn find_peak(&self, read: impl Fn(&Sample) -> usize) -> Option<f64> {
+        self.report.metrics.samples.iter().map(read).max().map(|peak| peak as f64)
+    }
+
+    fn find_session_peak(&self, state: SessionState) -> Option<f64> {
+        self.find_peak(|sample| sample.session_counts[state as usize])
+    }
+
+    fn find_host_peak(&self, state: HostState) -> Option<f64> {
+        self.find_peak(|sample| sample.host_counts[state as usize])
+    }
+
+    fn measure_gigabytes(&self, read: impl Fn(&Sample) -> u64) -> Option<f64> {
+        let samples = &self.report.metrics.samples;
+        Some((read(samples.last()?) - read(samples.first()?)) as f64 / 1e9)
+    }
+
+    fn read_coverage(&self, name: &str) -> Option<f64> {
+        Some(self.report.coverage.get(name).copied().unwrap_or(0) as f64)
+    }
+
+    fn count_misses(&self, kinds: &[LatencyKind]) -> Option<f64> {
+        let latencies = &self.get_load()?.latencies;
+        let summaries = kinds.iter().filter_map(|kind| latencies.get(kind));
+        Some(summaries.map(|summary| summary.miss_count).sum::<u64>() as f64)
+    }
+
+    /// Returns, for each wave and drain, the time from its start until the end of the last eviction
+    /// that began during it.
+    fn list_wave_seconds(&self) -> impl Iterator<Item = f64> {
+        self.scenario.workload.timeline.iter().filter_map(|entry| {
+            let spread = match &entry.action {
+                Action::IdleWave(wave) | Action::EvictWave(wave) => wave.spread.0,
+                Action::Drain(_) => Duration::ZERO,
+                _ => return None,
+            };
+            let start = self.observations.start + self.scenario.get_effect_time(entry);
+            let interval = start..=start + spread + WAVE_MARGIN;
+            let evictions = self.report.metrics.evictions.iter();
+            let ends = evictions
+                .filter(|it| interval.contains(&it.start))
+                .map(|it| it.start + it.duration);
+            Some((ends.max()? - start).as_secs_f64())
+        })
+    }
+}
+
+impl Scenario {
+    /// Adds the measurements to `report`, and a violation for each unmet expectation of a run that
+    /// completed.
+    pub(super) fn evaluate_run(&self, observations: Observations, report: &mut RunReport) {
+        report.metrics.returns = self.list_returns(&observations);
+        let run = Run { scenario: self, observations: &observations, report };
+        let measure = |&(name, measure): &(&'static str, Measure)| Some((name, measure(&run)?));
+        report.measurements = MEASUREMENTS.iter().filter_map(measure).collect();
+        if observations.load.is_none() || !report.violations.is_empty() {
+            return;
+        }
+        for (name, &Bounds { min, max }) in &self.settings.expect {
+            let message = match (report.measurements.get(name.as_str()), min, max) {
+                (None, ..) => format!("{name} has no value in this run"),
+                (Some(&value), Some(min), _) if value < min => {
+                    format!("{name} is {value}; expected at least {min}")
+                }
+                (Some(&value), _, Some(max)) if value > max => {
+                    format!("{name} is {value}; expected at most {max}")
+                }
+                _ => continue,
+            };
+            report.violations.push(Violation {
+                invariant: Invariant::Scenario,
+                rule: "expectation_not_met",
+                session: None,
+                seconds: report.simulated_seconds,
+                message,
+            });
+        }
+    }
+
+    /// A miss counts as `request_timeout`, which is a lower bound of its latency.
+    fn list_returns(&self, observations: &Observations) -> Vec<Span> {
+        let Some(load) = &observations.load else { return Vec::new() };
+        let samples = RETURN_KINDS.iter().filter_map(|kind| load.samples.get(kind)).flatten();
+        let to_span = |sample: &sandplane_workload::report::Sample| Span {
+            start: observations.start + Duration::from_millis(sample.start_ms.into()),
+            duration: match sample.get_latency_ms() {
+                Some(millis) => Duration::from_secs_f64(millis / 1e3),
+                None => self.workload.client.request_timeout.0,
+            },
+        };
+        samples.map(to_span).collect()
+    }
+}

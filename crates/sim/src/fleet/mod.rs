@@ -1,0 +1,193 @@
+//! Scenario files: a workload file run against a simulated cluster of any size.
+//!
+//! A run preloads every session as idle, warms up the active ones, and then runs the workload's load
+//! and timeline with the additions of the `[simulation]` table. It ends with the checks that every
+//! session settles and nothing leaks, and compares its measurements with the file's expectations.
+//! See `docs/scenarios.md`.
+
+mod built_in;
+mod environment;
+mod faults;
+mod file;
+mod measurements;
+mod preload;
+mod race;
+mod scale;
+mod settling;
+mod undisturbed;
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use futures::future::{self, join, join_all};
+use parking_lot::Mutex;
+use sandplane_client::Client;
+use sandplane_workload::file::{Action, TimelineEntry};
+use sandplane_workload::report::Report;
+use sandplane_workload::{Recorder, RunContext, run_workload};
+
+pub use self::built_in::BUILT_IN_SCENARIOS;
+use self::environment::SimulatedEnvironment;
+pub use self::file::Scenario;
+use self::measurements::Observations;
+use self::scale::Scale;
+use crate::{Cluster, ClusterSimulation, Invariant, RunOptions, RunReport};
+
+/// Start of the id of each of the workload's sessions.
+const SESSION_PREFIX: &str = "s";
+
+/// Bytes of memory that a run needs for each session and for each VM, measured with some margin.
+const BYTES_PER_SESSION: u64 = 12 << 10;
+const BYTES_PER_VM: u64 = 24 << 10;
+
+impl Scenario {
+    /// Runs the scenario. `seed` is added to the file's.
+    ///
+    /// A run that reaches `limit`, a time since the warm-up ended, stops there. It has checked the
+    /// promises until then, but neither settling nor the expectations.
+    pub fn run(&self, seed: u64, options: &RunOptions, limit: Option<Duration>) -> RunReport {
+        let mut scenario = self.clone();
+        scenario.workload.seed = self.workload.seed.wrapping_add(seed);
+        let config = Scale::new(&scenario).create_cluster_config();
+        let recording = RunOptions { records_metrics: true, ..options.clone() };
+        let simulation = ClusterSimulation::new(seed, config, &recording);
+        let observations = RefCell::new(Observations::default());
+        let run_script = async |cluster: &Cluster| {
+            let run_phases = async |recorder: &Recorder| {
+                scenario.run_phases(cluster, recorder, limit, &observations).await;
+            };
+            cluster.check_history(run_phases).await;
+        };
+        let mut report = simulation.expect("the store profile was validated").run(run_script);
+        scenario.evaluate_run(observations.into_inner(), &mut report);
+        if !options.records_metrics {
+            report.metrics = Default::default();
+        }
+        report
+    }
+
+    /// Returns an estimate of one run's peak memory in bytes.
+    pub fn estimate_memory_bytes(&self) -> u64 {
+        let scale = Scale::new(self);
+        let slot_count = u64::from(self.workload.cluster.host_count.get())
+            * u64::from(self.workload.host.max_vms.get());
+        let class_bytes = self.workload.classes.iter().map(|class| {
+            let (session_count, sandbox) = (u64::from(class.session_count.get()), &class.sandbox);
+            let data_bytes = scale.to_simulated_bytes(sandbox.memory_size.0 + sandbox.disk_size.0);
+            let vm_count = session_count.min(slot_count);
+            session_count * (BYTES_PER_SESSION + data_bytes / 4)
+                + vm_count * (BYTES_PER_VM + data_bytes)
+        });
+        class_bytes.fold(0, u64::saturating_add)
+    }
+
+    async fn run_phases(
+        &self,
+        cluster: &Cluster,
+        recorder: &Recorder,
+        limit: Option<Duration>,
+        observations: &RefCell<Observations>,
+    ) {
+        let (start_sender, start) = oneshot::channel();
+        let environment = SimulatedEnvironment::new(self, cluster, start_sender);
+        let undisturbed = Arc::new(Mutex::default());
+        let recorder = undisturbed::watch_requests(cluster, recorder.clone(), undisturbed.clone());
+        let load = self.run_load(cluster, &recorder, &environment);
+        let checks = async {
+            if start.await.is_err() {
+                return future::pending().await;
+            }
+            observations.borrow_mut().start = cluster.world().now();
+            let checks = join(
+                self.perform_additions(cluster, &recorder, observations),
+                undisturbed::watch_hosts(self, cluster, &undisturbed, observations),
+            );
+            let settling = settling::check_settling(self, cluster);
+            let phases = Box::pin(join(checks, settling));
+            let stop = cluster.world().sleep(limit.unwrap_or(Duration::MAX));
+            let faults = Box::pin(faults::inject_scenario_faults(self, cluster));
+            match future::select(future::select(phases, faults), stop).await {
+                future::Either::Left((future::Either::Left((_, faults)), stop)) => {
+                    environment.release_audit();
+                    future::select(faults, stop).await;
+                }
+                future::Either::Left((future::Either::Right((never, _)), _)) => match never {},
+                future::Either::Right(_) => {}
+            }
+        };
+        let finish = async {
+            let report = load.await;
+            settling::check_leaks(self, cluster).await;
+            observations.borrow_mut().load = report;
+        };
+        future::select(Box::pin(finish), Box::pin(checks)).await;
+    }
+
+    /// Runs the workload, and reports what its checker found.
+    async fn run_load(
+        &self,
+        cluster: &Cluster,
+        recorder: &Recorder,
+        environment: &SimulatedEnvironment<'_>,
+    ) -> Option<Report> {
+        let runtime = cluster.client_runtime();
+        let mut config = cluster.create_client_config();
+        self.workload.apply_timeouts(&mut config);
+        let context = RunContext {
+            client: Client::new(runtime.clone(), config).expect("replica URLs are valid"),
+            runtime,
+            recorder: recorder.clone(),
+            scale: Scale::new(self).get_data_scale(),
+            id_prefix: SESSION_PREFIX.parse().expect("the prefix is a valid id"),
+            deletes_sessions: false,
+        };
+        match run_workload(&self.workload, &context, environment).await {
+            Ok(report) => {
+                report.check.violations.iter().for_each(|it| cluster.report_client_violation(it));
+                Some(report)
+            }
+            Err(error) => {
+                cluster.report_violation(Invariant::Scenario, "load_failed", None, error);
+                None
+            }
+        }
+    }
+
+    /// Runs the races, and marks the timeline's waves in the metrics.
+    async fn perform_additions(
+        &self,
+        cluster: &Cluster,
+        recorder: &Recorder,
+        observations: &RefCell<Observations>,
+    ) {
+        let annotate = async |entry: &TimelineEntry| {
+            let (duration, count) = match &entry.action {
+                Action::IdleWave(wave) | Action::EvictWave(wave) | Action::ReturnBurst(wave) => {
+                    (wave.spread.0, Some(wave.count))
+                }
+                Action::Drain(drain) => (Duration::ZERO, Some(drain.count)),
+                Action::SetStore(_) => (Duration::ZERO, None),
+                Action::Fault(_) => return,
+            };
+            cluster.world().sleep(self.get_effect_time(entry)).await;
+            let name = entry.action.as_str();
+            let details = count.map_or(name.to_owned(), |count| format!("{name}: count = {count}"));
+            cluster.monitor().annotate(name, duration, details);
+        };
+        let races = self.settings.races.iter().enumerate();
+        let races = races.map(|(index, race)| race::run_race(self, cluster, recorder, index, race));
+        let annotations = join_all(self.workload.timeline.iter().map(annotate));
+        let (rejected_counts, _) = join(join_all(races), annotations).await;
+        observations.borrow_mut().stale_eviction_count = rejected_counts.into_iter().sum();
+    }
+
+    /// Returns when `entry` takes effect, as a time since the warm-up ended.
+    fn get_effect_time(&self, entry: &TimelineEntry) -> Duration {
+        match entry.action {
+            Action::IdleWave(_) => entry.at.0 + self.workload.cluster.idle_timeout.0,
+            _ => entry.at.0,
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! The initial state of a cluster, built outside the simulated world.
+//!
+//! The real engine stores each session's snapshot, and real commands take each session through a
+//! create and an eviction. The replicas then start from disks that hold the resulting state.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::executor::block_on;
+use futures::future::try_join_all;
+use sandplane_consensus::{Backup, Replica, ReplicaConfig, StateMachine};
+use sandplane_lifecycle::{
+    Attempt, ClusterState, Command, Effect, Epoch, HostId, Incarnation, LogIndex, NewSession,
+    Outcome, Registration, SnapshotId, SnapshotOrigin, SnapshotPurpose, StoredSnapshot, Template,
+    Term, VmEvent, VmId, VmReport,
+};
+use sandplane_runtime::Runtime;
+use sandplane_snapshot::{SnapshotEngine, UploadRequest};
+use sandplane_workload::{EnvironmentError, GeneratedCapture, InitialSession, TemplateImage};
+use serde::{Deserialize, Serialize};
+
+use crate::monitor::create_inline_runtime;
+use crate::testpoints::suspend_testpoints;
+use crate::{Cluster, Node};
+
+const TERM: Term = Term(1);
+const FORMATION_TIMEOUT: Duration = Duration::from_secs(60);
+/// The snapshot of a session's first VM, under the first incarnation of its host.
+const FIRST_SNAPSHOT: SnapshotId =
+    SnapshotId { vm: VmId(1), incarnation: Incarnation(1), sequence: 1 };
+
+/// Has the stored form of the coordinator's state. A coordinator would treat a backup as possibly
+/// outdated and recover it, so replicas of this type write the initial disks instead.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct InitialState(ClusterState);
+
+impl StateMachine for InitialState {
+    type Command = Command;
+    type Output = Outcome;
+    type Effect = Effect;
+
+    fn apply(&mut self, term: Term, index: LogIndex, command: Command) -> (Outcome, Effect) {
+        self.0.apply(term, index, command)
+    }
+}
+
+/// Adds templates and idle sessions to a cluster whose nodes have not started.
+pub(super) struct Preloader {
+    state: ClusterState,
+    index: LogIndex,
+    runtime: Runtime,
+    engine: SnapshotEngine,
+    /// The only registered host, on which every session is created.
+    host: HostId,
+}
+
+impl Preloader {
+    pub(super) fn new(cluster: &Cluster) -> Result<Self, EnvironmentError> {
+        let id: sandplane_lifecycle::ClusterId =
+            format!("{:016x}", cluster.world().seed()).parse()?;
+        let (runtime, config) = (create_inline_runtime(), cluster.config());
+        let store = Arc::new(cluster.store().clone());
+        let engine = SnapshotEngine::new(runtime.clone(), store, id.clone(), config.engine.clone());
+        block_on(engine.write_cluster_marker())?;
+        let (state, index, host) = (Default::default(), LogIndex(0), cluster.get_host_id(1));
+        let mut preloader = Self { state, index, runtime, engine, host: host.clone() };
+        preloader.apply(Command::Initialize(id))?;
+        preloader.apply(Command::RegisterHost(Registration {
+            host,
+            previous_incarnation: Incarnation::default(),
+            start_nonce: 0,
+            url: Node::Host(1).to_url(),
+            capacity: config.capacity,
+            lease_duration: config.timeouts.lease_duration,
+        }))?;
+        Ok(preloader)
+    }
+
+    fn apply(&mut self, command: Command) -> Result<(), EnvironmentError> {
+        self.index = self.index.next();
+        suspend_testpoints(|| self.state.apply(TERM, self.index, command)).0?;
+        Ok(())
+    }
+
+    fn upload(
+        &self,
+        origin: SnapshotOrigin,
+        capture: GeneratedCapture,
+        template: Option<&Template>,
+    ) -> Result<sandplane_lifecycle::SnapshotRef, EnvironmentError> {
+        let template = template.map(|template| template.snapshot.clone());
+        let request = UploadRequest {
+            origin,
+            capture: Arc::new(capture),
+            parent: template.clone(),
+            template,
+            reuse_stored_packs: false,
+        };
+        Ok(suspend_testpoints(|| block_on(self.engine.upload(request)))?)
+    }
+
+    pub(super) fn add_template(&mut self, image: &TemplateImage) -> Result<(), EnvironmentError> {
+        let TemplateImage { name, geometry, extents } = image;
+        let origin = SnapshotOrigin::Template { name: name.clone(), upload_id: 0 };
+        let capture = GeneratedCapture::new(self.runtime.clone(), *geometry, extents);
+        let snapshot = self.upload(origin, capture, None)?;
+        self.apply(Command::AddTemplate(Template {
+            name: name.clone(),
+            size: geometry.size,
+            snapshot,
+        }))
+    }
+
+    pub(super) fn add_session(&mut self, session: InitialSession) -> Result<(), EnvironmentError> {
+        let InitialSession { id, geometry, template, extents, .. } = session;
+        self.apply(Command::CreateSession(NewSession {
+            id: id.clone(),
+            template: template.map(|template| template.name),
+            memory_bytes: Some(geometry.size.memory_bytes),
+            disk_bytes: Some(geometry.size.disk_bytes),
+            metadata: Default::default(),
+        }))?;
+        let template = self.state.require_session(&id)?.spec().template.clone();
+        let origin = SnapshotOrigin::Session { session: id.clone(), id: FIRST_SNAPSHOT };
+        let capture = GeneratedCapture::new(self.runtime.clone(), geometry, &extents);
+        let snapshot = self.upload(origin, capture.into_incremental(), template.as_deref())?;
+        let stored = StoredSnapshot {
+            id: FIRST_SNAPSHOT,
+            manifest: snapshot.manifest,
+            parent: None,
+            is_full: false,
+            checkpoint: None,
+            purpose: SnapshotPurpose::Eviction(Attempt(1)),
+        };
+
+        let (host, epoch) = (self.host.clone(), Epoch(FIRST_SNAPSHOT.vm.0));
+        let create_report = |event| Command::Report {
+            host: host.clone(),
+            incarnation: FIRST_SNAPSHOT.incarnation,
+            unix_millis: 0,
+            reports: vec![VmReport { session: id.clone(), vm: FIRST_SNAPSHOT.vm, epoch, event }],
+        };
+        self.apply(create_report(VmEvent::Restored))?;
+        self.apply(Command::Evict(id.clone(), epoch))?;
+        self.apply(create_report(VmEvent::SnapshotStored(stored)))?;
+        self.apply(create_report(VmEvent::Destroyed { was_found: true }))
+    }
+
+    /// Writes the state to the disk of every replica, and gives it to the monitor.
+    pub(super) async fn write_disks(self, cluster: &Cluster) -> Result<(), EnvironmentError> {
+        let state = InitialState(self.state.clone());
+        let backup = Backup { term: TERM, index: self.index, state }.encode();
+        cluster.monitor().state.lock().committed = self.state;
+        let start_replica = async |node| {
+            let process = cluster.get_machine(node).start_process();
+            let config = ReplicaConfig {
+                backup: Some(backup.clone()),
+                ..cluster.create_replica_config(node)
+            };
+            let (disk, on_apply) = (Arc::new(process.machine().disk()), Box::new(drop));
+            let replica =
+                Replica::<InitialState>::start(config, process.runtime(), disk, on_apply).await?;
+            process.serve(&node.to_url(), replica.router());
+            Ok::<_, EnvironmentError>((process, replica))
+        };
+        let replicas = try_join_all(cluster.list_replicas().map(start_replica)).await?;
+        let check_ready = || match replicas.iter().all(|(_, replica)| replica.is_ready()) {
+            true => Ok(()),
+            false => Err("the replicas did not load the initial state"),
+        };
+        cluster.wait_until(cluster.world().now() + FORMATION_TIMEOUT, check_ready).await?;
+        replicas.iter().for_each(|(process, _)| process.kill());
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! Checks that no request to the VMs of some hosts fails. The monitor checks that none of those
+//! VMs is frozen, rebound or destroyed.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use sandplane_lifecycle::SessionId;
+use sandplane_workload::Recorder;
+use sandplane_workload::history::{Event, Operation, Outcome, Step};
+
+use super::Scenario;
+use super::faults::select_hosts;
+use super::measurements::Observations;
+use crate::{Cluster, Invariant};
+
+/// The guest requests and resumes of the undisturbed sessions.
+#[derive(Default)]
+pub(super) struct Requests {
+    is_watched: bool,
+    in_flight: BTreeSet<(SessionId, u64)>,
+    success_count: u64,
+}
+
+/// Returns `recorder` with a listener that updates `requests`.
+pub(super) fn watch_requests(
+    cluster: &Cluster,
+    recorder: Recorder,
+    requests: Arc<Mutex<Requests>>,
+) -> Recorder {
+    let monitor = cluster.monitor().clone();
+    recorder.with_listener(move |event| {
+        let requests = &mut *requests.lock();
+        let (true, Event::Session { id, step, .. }) = (requests.is_watched, event) else { return };
+        match step {
+            Step::Invoke {
+                operation: Operation::Evict { .. } | Operation::Delete { .. }, ..
+            } => {
+                monitor.state.lock().undisturbed.remove(id);
+            }
+            Step::Invoke {
+                request,
+                operation: Operation::Guest { .. } | Operation::Resume { .. },
+            } if monitor.state.lock().undisturbed.contains_key(id) => {
+                requests.in_flight.insert((id.clone(), *request));
+            }
+            Step::Complete { request, outcome }
+                if requests.in_flight.remove(&(id.clone(), *request))
+                    && monitor.state.lock().undisturbed.contains_key(id) =>
+            {
+                if matches!(outcome, Outcome::Refused(_) | Outcome::Unknown(_)) {
+                    let message = format!("a request to a VM that must serve ended as {outcome:?}");
+                    monitor.report_violation(
+                        Invariant::Scenario,
+                        "request_failed",
+                        Some(id),
+                        message,
+                    );
+                } else {
+                    requests.success_count += 1;
+                }
+            }
+            _ => {}
+        }
+    })
+}
+
+/// Watches the scenario's `undisturbed_hosts` during their interval of the timeline that starts now.
+pub(super) async fn watch_hosts(
+    scenario: &Scenario,
+    cluster: &Cluster,
+    requests: &Mutex<Requests>,
+    observations: &RefCell<Observations>,
+) {
+    let Some(hosts) = &scenario.settings.undisturbed_hosts else { return };
+    let (world, monitor) = (cluster.world(), cluster.monitor());
+    world.sleep(hosts.at.0).await;
+    monitor.watch_serving_vms(&select_hosts(cluster, hosts.first_index, hosts.count.get()));
+    requests.lock().is_watched = true;
+    world.sleep(hosts.duration.0).await;
+
+    let vm_count = std::mem::take(&mut monitor.state.lock().undisturbed).len();
+    let request_count = std::mem::take(&mut *requests.lock()).success_count;
+    observations.borrow_mut().undisturbed_counts = Some((vm_count, request_count));
+}
