@@ -2,6 +2,7 @@
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use sandplane_fuzzing::{assert_bounded_allocation, scale_count};
 use sandplane_lifecycle::{LogIndex, Term};
 use serde::{Deserialize, Serialize};
 
@@ -68,11 +69,11 @@ fn every_change_of_a_snapshot_is_detected() {
 #[test]
 fn arbitrary_payloads_with_valid_checksums_do_not_panic() {
     let rng = &mut ChaCha8Rng::seed_from_u64(2);
-    for _ in 0..10_000 {
+    for _ in 0..scale_count(10_000) {
         let mut bytes = create_snapshot(rng).encode().to_vec();
         bytes.truncate(bytes.len() - blake3::OUT_LEN);
         mutate(rng, &mut bytes);
-        match Snapshot::<Blobs>::decode(&append_hash(&bytes)) {
+        match assert_bounded_allocation(&append_hash(&bytes), Snapshot::<Blobs>::decode) {
             Ok(snapshot) => assert!(snapshot.state.0.concat().len() < bytes.len()),
             Err(error) => assert_ne!(error, FormatError::ChecksumMismatch),
         }

@@ -15,6 +15,8 @@ mod image;
 mod image_tests;
 mod log;
 mod machine;
+#[cfg(test)]
+mod message_tests;
 mod messages;
 mod network;
 mod node;

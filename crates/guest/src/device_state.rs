@@ -45,3 +45,22 @@ impl DeviceState {
         Ok(state)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sandplane_fuzzing::fuzz_decoder;
+    use sandplane_lifecycle::VmSize;
+    use sandplane_protocol::guest::ByteRange;
+    use sandplane_vm::Device;
+
+    use super::*;
+
+    #[test]
+    fn mutated_states_are_decoded_in_bounded_memory() {
+        let geometry = Geometry { size: VmSize::DEFAULT, page_bytes: 4096 };
+        let range = ByteRange { device: Device::Disk, offset: 4096, length: 8192 };
+        let background_writes = Some(BackgroundWrites { range, bytes_per_minute: 1000 });
+        let state = DeviceState { write_sequence: 1, background_writes, background_write_count: 2 };
+        fuzz_decoder(&state.encode(), 5000, |bytes| DeviceState::decode(bytes, geometry).is_ok());
+    }
+}

@@ -25,6 +25,8 @@ use tokio::net::UnixStream;
 const PROTOCOL_VERSION: u8 = 1;
 /// Maximum length of a message and of a payload.
 const MAX_PART_BYTES: usize = 256 << 20;
+/// A buffer grows beyond this only as bytes arrive.
+const MAX_PREALLOCATED_BYTES: usize = 1 << 20;
 const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(3));
 
 /// Response header by which a VM refuses a guest request without applying it.
@@ -174,13 +176,43 @@ pub(crate) async fn receive_frame<M: DeserializeOwned>(
 }
 
 async fn receive_part(stream: &mut UnixStream, length: u32) -> io::Result<Vec<u8>> {
-    // The reserved memory becomes resident only as bytes arrive.
-    let mut part = Vec::with_capacity(check_length(length as usize)?);
-    let mut reader = stream.take(length.into());
-    while reader.limit() > 0 {
-        if reader.read_buf(&mut part).await? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
+    let length = check_length(length as usize)?;
+    let mut part = Vec::with_capacity(length.min(MAX_PREALLOCATED_BYTES));
+    if stream.take(length as u64).read_to_end(&mut part).await? < length {
+        return Err(io::ErrorKind::UnexpectedEof.into());
     }
     Ok(part)
+}
+
+#[cfg(test)]
+mod tests {
+    use sandplane_fuzzing::fuzz_decoder;
+
+    use super::*;
+
+    fn fuzz_frame<M: Serialize + DeserializeOwned>(message: M) {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
+        let sample = runtime.block_on(async {
+            let (mut sender, mut receiver) = UnixStream::pair().unwrap();
+            send_frame(&mut sender, &message, b"payload", &[]).await.unwrap();
+            drop(sender);
+            let mut bytes = Vec::new();
+            receiver.read_to_end(&mut bytes).await.map(|_| bytes).unwrap()
+        });
+        fuzz_decoder(&sample, 3000, |bytes| {
+            runtime.block_on(async {
+                let (mut sender, mut receiver) = UnixStream::pair().unwrap();
+                sender.write_all(bytes).await.unwrap();
+                drop(sender);
+                receive_frame::<M>(&mut receiver).await.is_ok()
+            })
+        });
+    }
+
+    #[test]
+    fn mutated_frames_are_decoded_in_bounded_memory() {
+        let command = Command::WritePages(Device::Disk, [1, 2, 70_000].into());
+        fuzz_frame(CommandMessage { instance: DriverInstance(1), command });
+        fuzz_frame(Reply::Failed("cause".to_owned()));
+    }
 }

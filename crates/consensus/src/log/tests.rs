@@ -2,6 +2,7 @@
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use sandplane_fuzzing::assert_bounded_allocation;
 
 use super::contents::Contents;
 use super::segment::{Record, StoredVote, decode_segment, encode_first_frame, encode_frame};
@@ -80,7 +81,7 @@ fn arbitrary_payloads_with_valid_checksums_do_not_panic() {
         mutate(rng, &mut payload);
         let mut bytes = encode_first_frame(NUMBER, 1, &[]);
         bytes.extend(encode_frame(NUMBER, bytes.len() as u64, &payload));
-        if let Ok(segment) = decode_segment(NUMBER, &bytes) {
+        if let Ok(segment) = assert_bounded_allocation(&bytes, |it| decode_segment(NUMBER, it)) {
             let mut contents = Contents::default();
             segment.records.into_iter().for_each(|record| drop(contents.apply(record)));
             // Random indexes are never consecutive.

@@ -3,10 +3,11 @@
 //! A page comes from the pack in which it is live. Otherwise it is zero if it is in `zero_pages`,
 //! and else it is the template's page.
 
+use std::ops::BitOr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roaring::{MultiOps, RoaringBitmap};
+use roaring::RoaringBitmap;
 use sandplane_lifecycle::{SnapshotId, SnapshotOrigin, SnapshotRef};
 use sandplane_vm::{Device, Geometry};
 use serde::{Deserialize, Serialize};
@@ -88,7 +89,11 @@ impl Manifest {
 
     /// Returns the pages that are live in any pack.
     pub(crate) fn compute_stored_pages(&self) -> RoaringBitmap {
-        self.packs.iter().map(PackEntry::compute_live_pages).union()
+        // `MultiOps::union` would allocate 8 KiB for each container that two packs share.
+        self.packs
+            .iter()
+            .map(PackEntry::compute_live_pages)
+            .fold(RoaringBitmap::new(), BitOr::bitor)
     }
 
     /// Checks that the snapshot can be the contents of a VM with `geometry`, whose devices may be

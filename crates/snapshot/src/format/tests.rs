@@ -1,14 +1,13 @@
 //! Round trips, stability and seeded fuzzing of the decoders.
 
-use std::alloc::{GlobalAlloc, Layout, System};
-use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rand::{RngExt, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use roaring::RoaringBitmap;
+use sandplane_fuzzing::{assert_bounded_allocation, mutate_bytes, scale_count};
 use sandplane_lifecycle::{Incarnation, SnapshotId, SnapshotOrigin, VmId, VmSize};
 use sandplane_vm::Geometry;
 
@@ -19,39 +18,6 @@ use super::pack::{Pack, decode_index, encode_pack, verify_pack};
 
 const PAGE_BYTES: u32 = 16;
 const WRITER: SnapshotId = SnapshotId { vm: VmId(3), incarnation: Incarnation(2), sequence: 1 };
-/// What a decoder may allocate for an input of under 2 KiB. Length prefixes are trusted up to
-/// 1 MiB by serde, and up to 65,536 containers by roaring.
-const MAX_DECODER_ALLOCATION: usize = 4 << 20;
-
-thread_local! {
-    static ALLOCATED_BYTES: Cell<usize> = const { Cell::new(0) };
-}
-
-struct CountingAllocator;
-
-// SAFETY: both methods forward their arguments to the system allocator.
-unsafe impl GlobalAlloc for CountingAllocator {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        ALLOCATED_BYTES.set(ALLOCATED_BYTES.get().saturating_add(layout.size()));
-        // SAFETY: the caller upholds the contract of `alloc`.
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        // SAFETY: `pointer` came from `System.alloc` with `layout`.
-        unsafe { System.dealloc(pointer, layout) }
-    }
-}
-
-#[global_allocator]
-static ALLOCATOR: CountingAllocator = CountingAllocator;
-
-fn assert_bounded_allocation<T>(decode: impl FnOnce() -> T) -> T {
-    ALLOCATED_BYTES.set(0);
-    let output = decode();
-    assert!(ALLOCATED_BYTES.get() <= MAX_DECODER_ALLOCATION, "{} bytes", ALLOCATED_BYTES.get());
-    output
-}
 
 fn create_page(address: u32) -> [u8; PAGE_BYTES as usize] {
     hash_bytes(&address.to_le_bytes())
@@ -82,22 +48,6 @@ fn create_manifest() -> Manifest {
         packs: vec![create_entry(create_sample_pack(), &[3]), create_entry(create_pack([3]), &[])],
         device_state: Bytes::from_static(b"registers"),
     }
-}
-
-fn mutate_bytes(rng: &mut ChaCha8Rng, original: &[u8]) -> Vec<u8> {
-    let mut data = original.to_vec();
-    for _ in 0..rng.random_range(1..4) {
-        let index = rng.random_range(0..data.len());
-        match rng.random_range(0..6) {
-            0 => data[index] ^= 1 << rng.random_range(0..8),
-            1 => data[index] = rng.random(),
-            2 => data[index] = 0,
-            3 => data.truncate(index + 1),
-            4 => drop(data.splice(index..=index, [0xff, 0xff, 0xff, 0xff, 0x0f])),
-            _ => data[index..].iter_mut().take(2).for_each(|byte| *byte = 0xff),
-        }
-    }
-    data
 }
 
 fn read_pages(pack: &Pack, data: &[u8], pages: &RoaringBitmap, gap: u64) -> Option<Vec<u8>> {
@@ -164,14 +114,14 @@ fn intact_frame_from_another_offset_or_pack_is_rejected() {
 fn mutated_packs_never_decode_to_wrong_pages() {
     let (pack, original) = create_sample_pack();
     let mut rng = ChaCha8Rng::seed_from_u64(1);
-    for _ in 0..30_000 {
+    for _ in 0..scale_count(30_000) {
         let data = mutate_bytes(&mut rng, &original);
-        let result = assert_bounded_allocation(|| verify_pack(pack.id, &data));
+        let result = assert_bounded_allocation(&data, |data| verify_pack(pack.id, data));
         assert_eq!(result.is_ok(), data == original);
 
         // An id that matches the mutated index reaches the checks behind the hash.
         let index = mutate_bytes(&mut rng, &original[..pack.index_length as usize]);
-        let decoded = assert_bounded_allocation(|| decode_index(hash_bytes(&index), &index));
+        let decoded = assert_bounded_allocation(&index, |it| decode_index(hash_bytes(it), it));
         if let Ok((mutant, _)) = decoded {
             let pages = read_pages(&mutant, &original, &mutant.layout.pages, 0);
             assert_eq!(pages.is_some(), mutant == pack);
@@ -185,9 +135,9 @@ fn mutated_manifests_are_rejected_or_consistent() {
     assert_eq!(Manifest::decode(&original), Ok(create_manifest()));
     let mut rng = ChaCha8Rng::seed_from_u64(2);
     let mut accepted_count = 0;
-    for _ in 0..100_000 {
+    for _ in 0..scale_count(100_000) {
         let data = mutate_bytes(&mut rng, &original);
-        let Ok(manifest) = assert_bounded_allocation(|| Manifest::decode(&data)) else { continue };
+        let Ok(manifest) = assert_bounded_allocation(&data, Manifest::decode) else { continue };
         accepted_count += 1;
         let mut planned_count = 0;
         for entry in &manifest.packs {
@@ -199,6 +149,29 @@ fn mutated_manifests_are_rejected_or_consistent() {
         assert_eq!(planned_count, manifest.compute_stored_pages().len());
     }
     assert!(accepted_count > 1000, "only {accepted_count} mutations passed validation");
+}
+
+#[test]
+fn frame_that_expands_beyond_its_pages_is_rejected() {
+    let (pack, data) = encode_pack(&[(0, [0; 16], &vec![0; 64 << 20])], 4096, 1, 1);
+    assert_eq!(verify_pack(pack.id, &data), Ok(pack.clone()));
+    let decode = |data: &[u8]| read_pages(&pack, data, &pack.layout.pages, 0);
+    assert_eq!(assert_bounded_allocation(&data, decode), None);
+}
+
+#[test]
+fn sparse_page_sets_are_validated_in_bounded_memory() {
+    // Each container of a bitmap holds an array of one page, or a run of four.
+    for run_lengths in [[1, 1], [4, 4], [1, 4]] {
+        let mut manifest = create_manifest();
+        manifest.geometry.size.memory_bytes = u64::from(PAGE_BYTES) << 31;
+        manifest.zero_pages.clear();
+        for ((entry, length), offset) in manifest.packs.iter_mut().zip(run_lengths).zip([0, 8]) {
+            let starts = (0..10_000).map(|index| (index << 16) + offset);
+            entry.pack = Arc::new(create_pack(starts.flat_map(|it| it..it + length)).0);
+        }
+        assert_eq!(assert_bounded_allocation(&manifest.encode(), Manifest::decode), Ok(manifest));
+    }
 }
 
 #[test]

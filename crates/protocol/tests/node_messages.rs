@@ -1,0 +1,64 @@
+//! Seeded fuzzing of the decoders of messages between hosts and coordinators.
+
+use std::time::Duration;
+
+use sandplane_fuzzing::fuzz_decoder;
+use sandplane_lifecycle::*;
+use sandplane_protocol::node::*;
+use sandplane_protocol::rpc::{decode_message, encode_message};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+fn fuzz_message<T: Serialize + DeserializeOwned>(sample: T) {
+    fuzz_decoder(&encode_message(&sample), 5000, |bytes| decode_message::<T>(bytes).is_ok());
+}
+
+#[test]
+fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
+    let (cluster, host, session): (ClusterId, HostId, SessionId) =
+        ("blue".parse()?, "a".parse()?, "s".parse()?);
+    let (incarnation, vm, epoch, index) = (Incarnation(1), VmId(2), Epoch(3), LogIndex(4));
+    let origin = SnapshotOrigin::Template { name: "base".parse()?, upload_id: 5 };
+    let snapshot = SnapshotRef { origin, manifest: ManifestDigest { length: 6, hash: [7; 32] } };
+    let assignment = Assignment {
+        session: session.clone(),
+        vm,
+        epoch,
+        incarnation,
+        intent: Intent::Restore,
+        size: VmSize::DEFAULT,
+        saved: None,
+        template: Some(snapshot),
+        is_rewrite_required: false,
+        pending_checkpoint: Some(index),
+        resume_index: index,
+    };
+    let assignments = vec![assignment.into(); 2];
+    let update = AssignmentUpdate { since_index: index, index, assignments };
+    let event = VmEvent::RestoreFailed(RestoreFailure { is_corrupt: true, message: "x".into() });
+    let reports = vec![VmReport { session: session.clone(), vm, epoch, event }; 2];
+    let identity = HostIdentity { cluster: cluster.clone(), host: host.clone(), incarnation };
+    let (timeouts, silence) = (Timeouts::default(), Duration::MAX);
+    let capacity = Capacity { max_vms: 0, memory_bytes: u64::MAX, disk_bytes: 1 };
+    let url = "http://a".to_owned();
+
+    fuzz_message(Register {
+        host,
+        previous_incarnation: incarnation,
+        start_nonce: 8,
+        url,
+        capacity,
+    });
+    let sender = identity.clone();
+    fuzz_message(Heartbeat { sender, applied_index: index, silence, is_forwarded: false });
+    fuzz_message(Ok::<_, Fenced>(HeartbeatReply {
+        is_granted: true,
+        timeouts,
+        update: update.clone(),
+    }));
+    fuzz_message(Report { sender: identity.clone(), applied_index: index, reports });
+    fuzz_message(PushAssignments { recipient: identity.clone(), update: update.clone() });
+    fuzz_message(RegisterReply::Registered { identity, timeouts, update });
+    fuzz_message(vec![VmKey { cluster, session, vm }]);
+    Ok(())
+}
