@@ -11,6 +11,7 @@ mod connections;
 mod disk;
 mod s3;
 mod s3_http;
+mod s3_response;
 mod scheduler;
 mod server;
 mod socket;

@@ -14,6 +14,7 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore as _, PutOptions, RetryConfig};
 use sandplane_runtime::{ObjectInfo, ObjectPage, ObjectStore, StoreError};
+use url::Url;
 
 use crate::s3_http::S3HttpClient;
 use crate::transport::{format_causes, list_causes};
@@ -84,11 +85,9 @@ impl S3Config {
     fn validate(&self) -> Result<(), InvalidS3Config> {
         let invalid = |message| Err(InvalidS3Config(message));
         if let Some(endpoint) = &self.endpoint
-            && !endpoint.parse::<Uri>().is_ok_and(|uri| {
-                matches!(uri.scheme_str(), Some("http" | "https")) && uri.query().is_none()
-            })
+            && !is_base_url(endpoint)
         {
-            return invalid(format!("endpoint {endpoint:?} is not an http:// or https:// URL"));
+            return invalid(format!("endpoint {endpoint:?} is not http[s]://HOST[:PORT][/PATH]"));
         }
         for (field, value) in [("bucket", &self.bucket), ("region", &self.region)] {
             let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
@@ -106,6 +105,13 @@ impl S3Config {
         }
         Ok(())
     }
+}
+
+/// `object_store` parses each URL with both `http` and `url`, which accept different ones.
+fn is_base_url(endpoint: &str) -> bool {
+    let is_uri =
+        endpoint.parse::<Uri>().is_ok_and(|uri| matches!(uri.scheme_str(), Some("http" | "https")));
+    is_uri && Url::parse(endpoint).is_ok() && !endpoint.contains(['?', '#', '@'])
 }
 
 /// An [`S3Config`] cannot be used.
@@ -173,7 +179,6 @@ impl ObjectStore for S3Store {
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         let paths = keys.iter().map(|key| parse_key(key)).collect::<Result<Vec<_>, _>>()?;
-        // The response is 200 even if single keys failed; those are errors in this stream.
         let results = self.0.delete_stream(stream::iter(paths).map(Ok).boxed());
         results.map_ok(drop).try_collect().await.map_err(convert_error)
     }

@@ -1,4 +1,4 @@
-//! Sends S3 requests, fails those that stall, and classifies error responses.
+//! Sends S3 requests, and fails those that stall.
 //!
 //! A request makes progress when its socket reads or writes a byte, or the peer acknowledges one.
 //! What the peer does with bytes in its receive buffer is invisible, so uploads need more:
@@ -6,6 +6,8 @@
 //! - They ask for `102 Processing` reports, which `sandplane store` sends while it consumes them.
 //! - For other servers, a stalled upload doubles the stall timeout of later uploads, so that a
 //!   retry eventually outlasts the buffer. A successful upload lowers it again.
+//! - It doubles only if the server answers a probe. Otherwise the timeout would grow with the length
+//!   of an outage, and a connection that the outage broke would delay the recovery by as much.
 
 use std::io;
 use std::pin::pin;
@@ -14,7 +16,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use http::{HeaderValue, Method, StatusCode};
+use http::{HeaderValue, Method, Response, Uri};
 use http_body_util::BodyExt;
 use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
@@ -28,6 +30,7 @@ use parking_lot::Mutex;
 use rustls::{ClientConfig, RootCertStore};
 use sandplane_runtime::StoreError;
 
+use crate::s3_response::check_response;
 use crate::server::PROGRESS_HEADER;
 use crate::transport::{
     Connector, await_response, create_client_builder, create_connector, format_causes, get_socket,
@@ -38,7 +41,14 @@ use crate::transport::{
 const SAMPLES_PER_TIMEOUT: u32 = 8;
 /// The stall timeout of uploads grows to at most 64 times `stall_timeout`.
 const MAX_UPLOAD_STALL_SAMPLES: u32 = 64 * SAMPLES_PER_TIMEOUT;
-const MAX_ERROR_BODY_BYTES: usize = 512;
+
+/// The outcome of one request.
+struct Exchange {
+    /// The response, whatever its status.
+    result: Result<Response<Bytes>, StoreError>,
+    /// The most consecutive samples in which its connection made no progress.
+    longest_idle_samples: u32,
+}
 
 #[derive(Clone, Debug)]
 pub(crate) struct S3HttpClient {
@@ -73,37 +83,63 @@ impl S3HttpClient {
         })
     }
 
+    async fn send_request(&self, request: HttpRequest) -> Result<Response<Bytes>, StoreError> {
+        let (method, uri) = (request.method().clone(), request.uri().clone());
+        let response = if method == Method::PUT {
+            self.send_upload(request).await?
+        } else {
+            self.send_until_stalled(request, SAMPLES_PER_TIMEOUT).await.result?
+        };
+        check_response(&method, &uri, &response)?;
+        Ok(response)
+    }
+
+    async fn send_upload(&self, mut request: HttpRequest) -> Result<Response<Bytes>, StoreError> {
+        request.headers_mut().insert(PROGRESS_HEADER, HeaderValue::from(1));
+        let uri = request.uri().clone();
+        let max_idle_samples = *self.upload_stall_samples.lock();
+        let Exchange { result, longest_idle_samples } =
+            self.send_until_stalled(request, max_idle_samples).await;
+        if longest_idle_samples >= max_idle_samples {
+            let is_responsive = self.probe_server(uri).await;
+            self.adapt_upload_timeout(if is_responsive { longest_idle_samples } else { 0 });
+        } else if result.as_ref().is_ok_and(|response| response.status().is_success()) {
+            self.adapt_upload_timeout(longest_idle_samples);
+        }
+        result
+    }
+
+    /// Returns whether the server answers an unsigned `HEAD` of `uri`, with any status.
+    async fn probe_server(&self, uri: Uri) -> bool {
+        let mut request = HttpRequest::new(HttpRequestBody::empty());
+        (*request.method_mut(), *request.uri_mut()) = (Method::HEAD, uri);
+        self.send_until_stalled(request, SAMPLES_PER_TIMEOUT).await.result.is_ok()
+    }
+
+    /// `max_idle_samples` applies once the request has a connection.
     async fn send_until_stalled(
         &self,
         mut request: HttpRequest,
-    ) -> Result<http::Response<Bytes>, StoreError> {
-        let is_upload = request.method() == Method::PUT;
-        let mut max_idle_samples = SAMPLES_PER_TIMEOUT;
-        if is_upload {
-            request.headers_mut().insert(PROGRESS_HEADER, HeaderValue::from(1));
-            max_idle_samples = *self.upload_stall_samples.lock();
-        }
+        max_idle_samples: u32,
+    ) -> Exchange {
         let connection = capture_connection(&mut request);
-        let mut exchange = pin!(self.send(request, &connection));
+        let mut response = pin!(self.read_response(request, &connection));
         let (mut last_progress, mut idle_samples, mut longest_idle_samples) = (None, 0, 0);
         loop {
-            if let Ok(result) = tokio::time::timeout(self.sample_interval, &mut exchange).await {
-                if is_upload && result.is_ok() {
-                    self.adapt_upload_timeout(longest_idle_samples);
-                }
-                return result;
+            if let Ok(result) = tokio::time::timeout(self.sample_interval, &mut response).await {
+                return Exchange { result, longest_idle_samples };
             }
             let progress = get_socket(&connection).and_then(|socket| socket.read_progress());
             idle_samples = if progress == last_progress { idle_samples + 1 } else { 0 };
-            longest_idle_samples = longest_idle_samples.max(idle_samples);
             last_progress = progress;
             let is_connected = progress.is_some();
+            if is_connected {
+                longest_idle_samples = longest_idle_samples.max(idle_samples);
+            }
             if idle_samples >= if is_connected { max_idle_samples } else { SAMPLES_PER_TIMEOUT } {
-                if is_upload && is_connected {
-                    self.adapt_upload_timeout(idle_samples);
-                }
                 let idle_time = self.sample_interval * idle_samples;
-                return Err(StoreError::Failed(format!("no data transferred for {idle_time:?}")));
+                let error = StoreError::Failed(format!("no data transferred for {idle_time:?}"));
+                return Exchange { result: Err(error), longest_idle_samples };
             }
         }
     }
@@ -114,38 +150,24 @@ impl S3HttpClient {
             (2 * idle_samples).clamp(SAMPLES_PER_TIMEOUT, MAX_UPLOAD_STALL_SAMPLES);
     }
 
-    async fn send(
+    async fn read_response(
         &self,
         request: HttpRequest,
         connection: &CaptureConnection,
-    ) -> Result<http::Response<Bytes>, StoreError> {
+    ) -> Result<Response<Bytes>, StoreError> {
         let response = await_response(self.client.request(request), connection).await;
         let (parts, body) =
             response.map_err(|error| StoreError::Failed(format_causes(&error)))?.into_parts();
         let body = body.collect().await;
         let body = body.map_err(|error| StoreError::Failed(format_causes(&error)))?.to_bytes();
-        if !parts.status.is_success() {
-            return Err(classify_error_response(parts.status, &body));
-        }
-        Ok(http::Response::from_parts(parts, body))
-    }
-}
-
-fn classify_error_response(status: StatusCode, body: &[u8]) -> StoreError {
-    let body = String::from_utf8_lossy(&body[..body.len().min(MAX_ERROR_BODY_BYTES)]);
-    match status {
-        // A missing bucket or a proxy also gives 404, and is no evidence that an object is lost.
-        StatusCode::NOT_FOUND if body.contains("<Code>NoSuchKey</Code>") => StoreError::NotFound,
-        StatusCode::RANGE_NOT_SATISFIABLE => StoreError::InvalidRange,
-        StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS => StoreError::Throttled,
-        _ => StoreError::Failed(format!("HTTP status {status}: {body}")),
+        Ok(Response::from_parts(parts, body))
     }
 }
 
 #[async_trait]
 impl HttpService for S3HttpClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let response = self.send_until_stalled(request).await;
+        let response = self.send_request(request).await;
         Ok(response.map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?.map(Into::into))
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, Bytes};
+use axum::routing::put;
 use futures::{StreamExt, stream};
 use http::{StatusCode, header};
 use sandplane_runtime::{ObjectStore, StoreError};
@@ -56,10 +57,10 @@ async fn download_that_stops_midway_fails() {
 
 #[tokio::test]
 async fn retried_upload_outlasts_a_server_that_reports_no_progress() {
-    let router = Router::new().fallback(async |_: Bytes| {
+    let router = Router::new().fallback(put(async |_: Bytes| {
         tokio::time::sleep(Duration::from_secs(1)).await;
         [(header::ETAG, "\"1\"")]
-    });
+    }));
     let client = start_server(router, Duration::from_millis(200));
     for _ in 0..7 {
         let result = client.put("key", "data".into()).await;
@@ -68,6 +69,74 @@ async fn retried_upload_outlasts_a_server_that_reports_no_progress() {
         }
     }
     panic!("7 attempts stalled");
+}
+
+#[tokio::test]
+async fn outage_does_not_raise_the_stall_timeout() {
+    let (listener, client) = create_listener_and_client(Duration::from_millis(200));
+    let expected = StoreError::Failed("no data transferred for 200ms".to_owned());
+    for _ in 0..3 {
+        assert_eq!(client.put("key", "data".into()).await, Err(expected.clone()));
+    }
+
+    // Each upload and each probe had its own connection. None of them is ever answered.
+    let mut broken_connections = Vec::new();
+    for _ in 0..6 {
+        broken_connections.push(listener.accept().await.unwrap());
+    }
+    let router = Router::new().fallback(async || [(header::ETAG, "\"1\"")]);
+    tokio::spawn(serve(listener, router, pending()));
+    client.put("key", "data".into()).await.unwrap();
+}
+
+fn start_constant_server(body: String) -> S3Store {
+    start_server(Router::new().fallback(async move || body.clone()), Duration::from_secs(60))
+}
+
+#[tokio::test]
+async fn batch_delete_fails_if_any_key_does() {
+    let keys = ["a".to_owned(), "b".to_owned()];
+    for failed_key in ["b", "never-sent"] {
+        let client = start_constant_server(format!(
+            "<DeleteResult><Deleted><Key>a</Key></Deleted><Error><Key>{failed_key}</Key>\
+             <Code>AccessDenied</Code><Message>no</Message></Error></DeleteResult>"
+        ));
+        let error = client.delete(&keys).await.unwrap_err().to_string();
+        assert!(error.contains(failed_key) && error.contains("AccessDenied"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn incomplete_listing_is_not_the_last_page() {
+    let format_listing = |fields| format!("<ListBucketResult>{fields}</ListBucketResult>");
+    let list = async |body| start_constant_server(body).list("a/", None).await;
+    for body in [
+        "<Error><Code>InternalError</Code></Error>".to_owned(),
+        "<html><body>maintenance</body></html>".to_owned(),
+        format_listing("<IsTruncated>true</IsTruncated><NextMarker>a/1</NextMarker>"),
+        format_listing(
+            "<IsTruncated>true</IsTruncated><NextContinuationToken></NextContinuationToken>",
+        ),
+    ] {
+        assert!(list(body.clone()).await.is_err(), "{body}");
+    }
+
+    // An empty page need not be the last.
+    let fields = "<IsTruncated>true</IsTruncated><NextContinuationToken>t</NextContinuationToken>";
+    assert_eq!(list(format_listing(fields)).await.unwrap().next_token.as_deref(), Some("t"));
+    let last_page = list(format_listing("<IsTruncated>false</IsTruncated>")).await.unwrap();
+    assert_eq!(last_page.next_token, None);
+}
+
+#[tokio::test]
+async fn errors_name_the_region_and_omit_echoed_credentials() {
+    let body = "<Error><Code>C</Code><Message>M</Message><Token-0>secret</Token-0></Error>";
+    let response = (StatusCode::MOVED_PERMANENTLY, [("x-amz-bucket-region", "eu-west-1")], body);
+    let router = Router::new().fallback(async move || response);
+    let result = start_server(router, Duration::from_secs(60)).get("key", None).await;
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains("<Message>M") && error.contains("eu-west-1"), "{error}");
+    assert!(!error.contains("secret"), "{error}");
 }
 
 #[tokio::test]
@@ -109,6 +178,8 @@ fn invalid_configuration_names_the_field() {
     let valid = create_config("http://127.0.0.1:9".to_owned());
     for (config, field) in [
         (create_config("127.0.0.1:9".to_owned()), "endpoint"),
+        (create_config("http://127.0.0.1:99999".to_owned()), "endpoint"),
+        (create_config("http://127.0.0.1:9/#a".to_owned()), "endpoint"),
         (S3Config { bucket: "a/b".to_owned(), ..valid.clone() }, "bucket"),
         (S3Config { region: String::new(), ..valid.clone() }, "region"),
         (S3Config { credentials: S3Credentials::new("", ""), ..valid.clone() }, "credential"),

@@ -1,0 +1,71 @@
+//! Finds the failures in S3 responses, including those with status 200 that `object_store` misses.
+//!
+//! XML escapes `<` in text, so a search for a tag cannot match a key.
+
+use bytes::Bytes;
+use http::{Method, Response, StatusCode, Uri};
+use sandplane_runtime::StoreError;
+
+const MAX_ERROR_BODY_BYTES: usize = 512;
+
+/// Checks the `response` to a request with `method` and `uri`.
+pub(crate) fn check_response(
+    method: &Method,
+    uri: &Uri,
+    response: &Response<Bytes>,
+) -> Result<(), StoreError> {
+    let body = response.body();
+    if !response.status().is_success() {
+        Err(classify_error_response(response))
+    } else if method == Method::POST {
+        check_batch_delete(&String::from_utf8_lossy(body))
+    } else if uri.query().is_some_and(|query| query.contains("list-type=2")) {
+        check_listing(&String::from_utf8_lossy(body))
+    } else {
+        Ok(())
+    }
+}
+
+fn classify_error_response(response: &Response<Bytes>) -> StoreError {
+    let (status, body) = (response.status(), format_excerpt(response.body()));
+    match status {
+        // A missing bucket or a proxy also gives 404, and is no evidence that an object is lost.
+        StatusCode::NOT_FOUND if body.contains("<Code>NoSuchKey</Code>") => StoreError::NotFound,
+        StatusCode::RANGE_NOT_SATISFIABLE => StoreError::InvalidRange,
+        StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS => StoreError::Throttled,
+        _ => {
+            let region = response.headers().get("x-amz-bucket-region");
+            let hint = region.map(|region| format!(" (the bucket's region is {region:?})"));
+            StoreError::Failed(format!("HTTP status {status}: {body}{}", hint.unwrap_or_default()))
+        }
+    }
+}
+
+/// Returns the start of an error document. The fields after its message can echo the session token.
+fn format_excerpt(body: &[u8]) -> String {
+    let mut text =
+        String::from_utf8_lossy(&body[..body.len().min(MAX_ERROR_BODY_BYTES)]).into_owned();
+    text.truncate(text.find("</Message>").unwrap_or(text.len()));
+    text
+}
+
+/// `object_store` panics on an error for a key that was not sent, so it must see no error at all.
+fn check_batch_delete(body: &str) -> Result<(), StoreError> {
+    body.find("<Error").map_or(Ok(()), |offset| {
+        let excerpt = format_excerpt(&body.as_bytes()[offset..]);
+        Err(StoreError::Failed(format!("a batch delete failed: {excerpt}")))
+    })
+}
+
+/// `object_store` reads any XML document as a listing, and ignores `IsTruncated`. An object that a
+/// listing omits counts as lost, so a page must state that it is the last, or name the next.
+fn check_listing(body: &str) -> Result<(), StoreError> {
+    let token = body.split_once("<NextContinuationToken>").map(|(_, token)| token);
+    if body.contains("<IsTruncated>false<") || token.is_some_and(|token| !token.starts_with('<')) {
+        return Ok(());
+    }
+    Err(StoreError::Failed(format!(
+        "a listing has neither IsTruncated=false nor a NextContinuationToken: {}",
+        format_excerpt(body.as_bytes())
+    )))
+}
