@@ -10,7 +10,6 @@ use sandplane_protocol::rpc::{Message, Rpc, decode_message};
 use sandplane_protocol::{ApiError, ErrorCode, require_token};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
-use crate::StateMachine;
 use crate::executor::run_in_scope;
 use crate::messages::{
     Append, Envelope, Forward, InstallSnapshot, QueryFloor, QueryReadPosition, RequestVote,
@@ -18,6 +17,7 @@ use crate::messages::{
 };
 use crate::node::{Node, to_unavailable};
 use crate::types::Operation;
+use crate::{MAX_COMMAND_BYTES, ReplicaError, StateMachine};
 
 pub(crate) fn create_router<M: StateMachine>(node: Arc<Node<M>>) -> Router {
     Routes(Router::new())
@@ -119,8 +119,12 @@ async fn handle_leadership_transfer<M: StateMachine>(
 
 async fn handle_forward<M: StateMachine>(node: Arc<Node<M>>, request: Forward) -> Reply<Forward> {
     for operation in &request.operations {
-        // A committed command that cannot be decoded would stop every replica.
         if let Operation::Apply { command, .. } = operation {
+            // An entry that fits no message would stop the replication.
+            if command.len() > MAX_COMMAND_BYTES {
+                return Err(ReplicaError::TooLarge(command.len()).into());
+            }
+            // A committed command that cannot be decoded would stop every replica.
             decode_message::<M::Command>(command)?;
         }
     }

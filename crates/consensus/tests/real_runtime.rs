@@ -6,9 +6,13 @@ mod common;
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use common::{bind_members, start_member, wait_until_ready};
 use futures::future::join_all;
-use sandplane_consensus::{ReplicaError, Tuning};
+use sandplane_consensus::{MAX_COMMAND_BYTES, ReplicaError, Tuning};
+use sandplane_protocol::ApiError;
+use sandplane_protocol::rpc::{Rpc, RpcClient, encode_message};
+use serde::{Deserialize, Serialize};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn commands_survive_a_restart_of_all_replicas_with_one_empty_disk() {
@@ -51,4 +55,36 @@ async fn commands_survive_a_restart_of_all_replicas_with_one_empty_disk() {
             replica.shut_down().await;
         }
     }
+}
+
+/// The encoding of a forwarded batch.
+#[derive(Default, Serialize, Deserialize)]
+struct Forward {
+    receiver_id: u64,
+    group_id: Option<u64>,
+    batch_id: [u64; 3],
+    /// The variant, proposal id and command of each operation.
+    operations: Vec<(u32, [u64; 2], Bytes)>,
+}
+
+impl Rpc for Forward {
+    const PATH: &'static str = "/raft/v1/forward";
+    type Reply = u32;
+}
+
+#[tokio::test]
+async fn forwarded_command_above_the_limit_is_refused() {
+    let runtime = sandplane_runtime_tokio::create_runtime();
+    let directory = tempfile::tempdir().unwrap();
+    let (mut config, listener) = bind_members(&Tuning::default()).swap_remove(0);
+    config.peers.retain(|&id, _| id == 0);
+    let url = config.peers[&0].clone();
+    let client = RpcClient::new(runtime.clone(), config.node_token.clone());
+    let (replica, _server) = start_member(&runtime, directory.path(), (config, listener)).await;
+
+    let command = encode_message(&(0u64, Bytes::from(vec![0; MAX_COMMAND_BYTES])));
+    let expected = ApiError::from(ReplicaError::TooLarge(command.len()));
+    let request = Forward { operations: vec![(1, [0; 2], command.into())], ..Forward::default() };
+    assert_eq!(client.call(&url, &request, Duration::from_secs(120)).await, Err(expected.into()));
+    replica.shut_down().await;
 }

@@ -59,6 +59,12 @@ pub(crate) fn get_identity(state: &ClusterState, host: &Host) -> Result<HostIden
     })
 }
 
+/// Commits `command` unless it is invalid. Any other refusal shows in the state.
+async fn propose_host_command(node: &Node, command: Command) -> Result<(), ApiError> {
+    command.validate().map_err(|refusal| ErrorCode::InvalidRequest.with_message(refusal))?;
+    node.propose(command).await.map(drop)
+}
+
 async fn register_host(
     State(node): State<Arc<Node>>,
     Message(request): Message<Register>,
@@ -75,7 +81,7 @@ async fn register_host(
         lease_duration,
     };
     // The state below shows the outcome, also of an earlier copy of this request.
-    node.propose(Command::RegisterHost(registration)).await?.ok();
+    propose_host_command(&node, Command::RegisterHost(registration)).await?;
     node.read(|state| {
         Ok(Message(match state.get_host(&id) {
             Some(host) if host.start_nonce() == start_nonce => RegisterReply::Registered {
@@ -123,7 +129,8 @@ async fn commit_report(
         let (host, incarnation) = (sender.host.clone(), sender.incarnation);
         let unix_millis = node.runtime.wall_time().as_millisecond();
         // The only refusal is of the sender, which the state below shows as well.
-        node.propose(Command::Report { host, incarnation, unix_millis, reports }).await?.ok();
+        propose_host_command(&node, Command::Report { host, incarnation, unix_millis, reports })
+            .await?;
     } else if node.read_linearizable(|state| state.id() == Some(&sender.cluster)).await? {
         return Err(ErrorCode::Unavailable.with_message("the replica was catching up"));
     }

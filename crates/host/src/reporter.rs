@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sandplane_lifecycle::{Instant, SessionId, VmEvent, VmId, VmReport};
+use sandplane_lifecycle::{Command, Instant, SessionId, VmEvent, VmId, VmReport};
 use sandplane_protocol::node::{Fenced, Report};
 
 use crate::coordinators::create_backoff;
 use crate::host::{Host, HostState};
 
-const MAX_REPORTS_PER_BATCH: usize = 256;
 /// Delay before a report that was committed without effect is sent again.
 const REPEAT_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -84,7 +83,7 @@ fn collect_due_reports(
             (None, _) => machine.get_idle_report_time(&view).filter(|&time| time > view.now),
         };
         next_check = check_at.map_or(next_check, |time| time.min(next_check));
-        if reports.len() == MAX_REPORTS_PER_BATCH {
+        if reports.len() == Command::MAX_REPORTS {
             break;
         }
     }

@@ -30,7 +30,7 @@ pub(crate) async fn restore_vm(
         Err(error) => {
             tracing::warn!(%session, %epoch, %error, "restore failed");
             let is_corrupt = matches!(error, RestoreError::Corrupt(_));
-            Observation::RestoreFailed(RestoreFailure { is_corrupt, message: error.to_string() })
+            Observation::RestoreFailed(RestoreFailure::new(is_corrupt, error.to_string()))
         }
     }
 }

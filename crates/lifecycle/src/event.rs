@@ -68,6 +68,17 @@ pub struct RestoreFailure {
     pub message: String,
 }
 
+impl RestoreFailure {
+    /// Maximum length of `message`.
+    pub const MAX_MESSAGE_BYTES: usize = 2048;
+
+    /// Creates a failure, and truncates `message` to its limit.
+    pub fn new(is_corrupt: bool, mut message: String) -> Self {
+        message.truncate(message.floor_char_boundary(Self::MAX_MESSAGE_BYTES));
+        Self { is_corrupt, message }
+    }
+}
+
 /// A snapshot that awaits its record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredSnapshot {

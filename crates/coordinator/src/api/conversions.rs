@@ -14,7 +14,7 @@ pub(super) fn to_api_error(refusal: Refusal) -> ApiError {
             ErrorCode::NotFound
         }
         Refusal::SessionExists(_) | Refusal::TemplateExists(_) => ErrorCode::AlreadyExists,
-        Refusal::InvalidSize(_) => ErrorCode::InvalidRequest,
+        Refusal::InvalidSize(_) | Refusal::OutOfRange(_) => ErrorCode::InvalidRequest,
         Refusal::StaleEpoch { .. }
         | Refusal::StaleGeneration { .. }
         | Refusal::StaleIncarnation { .. }

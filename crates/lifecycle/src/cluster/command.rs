@@ -168,6 +168,9 @@ pub enum Refusal {
     /// A size is out of range or does not match the template.
     #[error("{0}")]
     InvalidSize(String),
+    /// A field that comes from a host exceeds its limit.
+    #[error("{0}")]
+    OutOfRange(String),
     /// The expected epoch is not the current one.
     #[error("epoch {expected} is not the session's current epoch {current}")]
     StaleEpoch {

@@ -201,24 +201,28 @@ impl Host {
     /// Inserts or replaces an assignment. Returns whether it changed.
     pub(super) fn set_assignment(&mut self, assignment: Assignment, index: LogIndex) -> bool {
         let key = (assignment.session.clone(), assignment.vm);
-        match self.assignments.get(&key) {
-            Some((_, previous)) if **previous == assignment => return false,
-            Some(_) => {}
-            None => {
-                self.used.memory_bytes += assignment.size.memory_bytes;
-                self.used.disk_bytes += assignment.size.disk_bytes;
-            }
+        if self.assignments.get(&key).is_some_and(|(_, previous)| **previous == assignment) {
+            return false;
         }
-        self.assignments.insert(key, (index, Arc::new(assignment)));
+        self.used.memory_bytes += assignment.size.memory_bytes;
+        self.used.disk_bytes += assignment.size.disk_bytes;
+        // The size can change: a failed create may be repeated with another.
+        if let Some((_, previous)) = self.assignments.insert(key, (index, Arc::new(assignment))) {
+            self.release_capacity(previous.size);
+        }
         self.assignment_index = index;
         true
     }
 
     pub(super) fn remove_assignment(&mut self, session: &SessionId, vm: VmId) {
         if let Some((_, assignment)) = self.assignments.remove(&(session.clone(), vm)) {
-            self.used.memory_bytes -= assignment.size.memory_bytes;
-            self.used.disk_bytes -= assignment.size.disk_bytes;
+            self.release_capacity(assignment.size);
         }
+    }
+
+    fn release_capacity(&mut self, size: VmSize) {
+        self.used.memory_bytes -= size.memory_bytes;
+        self.used.disk_bytes -= size.disk_bytes;
     }
 
     pub(super) fn remove_unused_leases(&mut self) {

@@ -3,6 +3,7 @@
 mod command;
 mod host;
 mod host_commands;
+mod limits;
 mod placement;
 mod recovery;
 mod reports;
@@ -47,6 +48,9 @@ pub struct ClusterState {
 impl ClusterState {
     /// Applies the log entry at `term` and `index`.
     pub fn apply(&mut self, term: Term, index: LogIndex, command: Command) -> (Outcome, Effect) {
+        if let Err(refusal) = command.validate() {
+            return (Err(refusal), Effect::default());
+        }
         let mut transaction = Transaction::new(self, index);
         let result = match command {
             Command::Recover(step) => transaction.apply_recovery_step(step),

@@ -14,6 +14,7 @@ use sandplane_testpoint::{is_bug_planted, record_coverage};
 use serde::{Deserialize, Serialize};
 
 use super::session::{ActivatedVm, Contact, Eviction, Placement};
+use super::session_commands::validate_size;
 use super::transaction::Transaction;
 use super::{
     ClusterState, Lease, LeaseState, Refusal, SavedSnapshot, Session, SessionSpec, Template,
@@ -27,6 +28,8 @@ use crate::{
 const COUNTER_GAP: u64 = 1 << 32;
 /// Limit on the wall clock's contribution. It keeps counters exact as JSON numbers, below 2^53.
 const MAX_UNIX_MICROS: u64 = (1 << 53) - (1 << 48);
+/// No cluster has issued a higher epoch, whatever a host reports.
+pub(super) const MAX_ISSUED_EPOCH: Epoch = Epoch(MAX_UNIX_MICROS + (1 << 47));
 
 /// A step of the recovery. Clients are refused until the last has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -186,6 +189,7 @@ impl Transaction<'_> {
         found: Option<FoundSnapshot>,
         unix_millis: i64,
     ) {
+        let found = found.filter(|found| validate_size(found.size).is_ok());
         let Some(FoundSnapshot { snapshot, size, template }) = found else {
             if let Some(mut session) = self.state.get_session(id).cloned() {
                 session.saved.iter_mut().for_each(|saved| Arc::make_mut(saved).is_corrupt = true);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use sandplane_testpoint::record_coverage;
 
+use super::recovery::MAX_ISSUED_EPOCH;
 use super::session::{ActivatedVm, Contact, Eviction, Placement};
 use super::transaction::Transaction;
 use super::{LeaseState, Refusal, SavedSnapshot, Session, SessionSpec};
@@ -60,6 +61,8 @@ impl Transaction<'_> {
     /// The state is older than what a host or the store has seen. Until a delete or a restore, no
     /// VM of the session starts or is retired by a snapshot, and no object of it is collected.
     pub(super) fn raise_epoch_alarm(&mut self, session: &mut Session, epoch: Epoch) {
+        // A delete or a restore continues counting from this value.
+        let epoch = epoch.min(MAX_ISSUED_EPOCH);
         if Some(epoch) > session.alarm_epoch {
             record_coverage("epoch_alarm_raised");
             session.alarm_epoch = Some(epoch);

@@ -178,7 +178,7 @@ fn has_leased_vm(session: &Session, epoch: Epoch) -> Result<bool, Refusal> {
     }
 }
 
-fn validate_size(size: VmSize) -> Result<(), Refusal> {
+pub(super) fn validate_size(size: VmSize) -> Result<(), Refusal> {
     for (name, bytes) in [("memory_bytes", size.memory_bytes), ("disk_bytes", size.disk_bytes)] {
         if bytes == 0 || bytes > VmSize::MAX_BYTES || !bytes.is_multiple_of(VmSize::ALIGNMENT_BYTES)
         {

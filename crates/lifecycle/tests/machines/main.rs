@@ -1,5 +1,6 @@
 //! Tests of the pure state machines. The simulator tests them together, under faults.
 
+mod bad_input;
 mod fixture;
 mod hosts;
 mod leases;

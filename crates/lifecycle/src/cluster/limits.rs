@@ -1,0 +1,46 @@
+//! Limits on what a host can put into the log and the state.
+
+use super::session_commands::validate_size;
+use super::{Command, Refusal};
+use crate::{RestoreFailure, VmContents, VmEvent, VmReport};
+
+const MAX_URL_BYTES: usize = 2048;
+
+impl Command {
+    /// Maximum number of events in [`Command::Report`].
+    pub const MAX_REPORTS: usize = 256;
+
+    /// Checks the fields that come from a host, without regard to the state. A proposer calls it to
+    /// keep an invalid command out of the log, and applying a command calls it again.
+    pub fn validate(&self) -> Result<(), Refusal> {
+        match self {
+            Self::RegisterHost(registration) => {
+                check_limit("the length of url", registration.url.len(), MAX_URL_BYTES)
+            }
+            Self::Report { reports, .. } => {
+                check_limit("the number of reports", reports.len(), Self::MAX_REPORTS)?;
+                reports.iter().try_for_each(validate_report)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn validate_report(report: &VmReport) -> Result<(), Refusal> {
+    // A VM's id is the epoch at which it was assigned. A higher one could be assigned again.
+    check_limit("the vm of a report", report.vm.0, report.epoch.0)?;
+    match &report.event {
+        VmEvent::RestoreFailed(RestoreFailure { message, .. }) => {
+            check_limit("the length of message", message.len(), RestoreFailure::MAX_MESSAGE_BYTES)
+        }
+        VmEvent::Unassigned(VmContents::Written(size)) => validate_size(*size),
+        _ => Ok(()),
+    }
+}
+
+fn check_limit<T: Ord + std::fmt::Display>(name: &str, value: T, limit: T) -> Result<(), Refusal> {
+    if value <= limit {
+        return Ok(());
+    }
+    Err(Refusal::OutOfRange(format!("{name} is {value}, but must be at most {limit}")))
+}
