@@ -126,13 +126,18 @@ impl Cluster {
         (1..=self.0.config.replica_count).map(Node::Replica)
     }
 
-    /// Replaces [`Node::Leader`] with a replica that believes it leads, or else with replica 1.
+    /// Replaces a role with a replica. The leader is one that believes it leads, or else replica 1.
     pub fn resolve_node(&self, node: Node) -> Node {
-        if node != Node::Leader {
-            return node;
-        }
         let is_leader = |&node: &Node| self.get_coordinator(node).is_some_and(|it| it.is_leader());
-        self.list_replicas().find(is_leader).unwrap_or(Node::Replica(1))
+        let find_leader = || self.list_replicas().find(is_leader).unwrap_or(Node::Replica(1));
+        match node {
+            Node::Leader => find_leader(),
+            Node::Follower(number) => {
+                let mut followers = self.list_replicas().filter(|&it| it != find_leader());
+                followers.nth(number - 1).unwrap_or(node)
+            }
+            node => node,
+        }
     }
 
     pub(crate) fn get_server(&self, node: Node) -> &Server {
@@ -184,6 +189,12 @@ impl Cluster {
     /// Reads the state after the last command that any replica has applied.
     pub fn read_committed_state<T>(&self, reader: impl FnOnce(&ClusterState) -> T) -> T {
         reader(&self.0.monitor.get_committed_state())
+    }
+
+    /// Declares that a script is about to silence hosts. Otherwise an intact VM may become
+    /// unreachable only during [`crate::inject_faults`] and for 30 s after it.
+    pub fn allow_lease_expiry(&self) {
+        self.0.monitor.allow_lease_expiry();
     }
 
     /// Fails the run, which stops after the current event.

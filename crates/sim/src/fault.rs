@@ -12,6 +12,8 @@ pub enum Node {
     Replica(usize),
     /// The replica that leads when the fault starts.
     Leader,
+    /// The first or second of the other replicas when the fault starts.
+    Follower(usize),
     /// A host.
     Host(usize),
     /// The machine of all clients.
@@ -30,6 +32,7 @@ impl fmt::Display for Node {
         match self {
             Self::Replica(number) => write!(formatter, "replica-{number}"),
             Self::Leader => formatter.write_str("leader"),
+            Self::Follower(number) => write!(formatter, "follower-{number}"),
             Self::Host(number) => write!(formatter, "host-{number}"),
             Self::Clients => formatter.write_str("clients"),
         }

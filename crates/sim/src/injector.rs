@@ -35,7 +35,10 @@ type NodeImage = (DiskImage, sandplane_vm_sim::DiskImage);
 /// up to the network's `max_late_delay` later. It replaces the network's message filter.
 pub async fn inject_faults(cluster: &Cluster, faults: &[Fault], duration: Duration) {
     let injector = Injector { cluster, active: RefCell::default(), stale_replica: Cell::new(None) };
-    cluster.monitor().begin_faults(!faults.is_empty());
+    cluster.monitor().begin_faults();
+    if !faults.is_empty() {
+        cluster.allow_lease_expiry();
+    }
     injector.apply_conditions(LATE_WRITE_PROBABILITY);
     let runs: FuturesUnordered<_> =
         faults.iter().enumerate().map(|(index, fault)| injector.run_fault(index, fault)).collect();
@@ -54,7 +57,7 @@ pub async fn inject_faults(cluster: &Cluster, faults: &[Fault], duration: Durati
 
 struct Injector<'a> {
     cluster: &'a Cluster,
-    /// By index in the list, with [`Node::Leader`] resolved.
+    /// By index in the list, with roles resolved to replicas.
     active: RefCell<BTreeMap<usize, FaultKind>>,
     /// The last replica whose disk was emptied or rolled back.
     stale_replica: Cell<Option<Node>>,

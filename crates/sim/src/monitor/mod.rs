@@ -155,11 +155,12 @@ impl Monitor {
         self.state.lock().settling_time
     }
 
-    pub(crate) fn begin_faults(&self, may_leases_expire: bool) {
+    pub(crate) fn allow_lease_expiry(&self) {
+        self.state.lock().expiry_deadline = Duration::MAX;
+    }
+
+    pub(crate) fn begin_faults(&self) {
         self.has_faults.store(true, Relaxed);
-        if may_leases_expire {
-            self.state.lock().expiry_deadline = Duration::MAX;
-        }
     }
 
     pub(crate) fn end_faults(&self) {

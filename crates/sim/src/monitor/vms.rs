@@ -95,7 +95,15 @@ impl Monitor {
                 return check_restored_contents(truth, process, base);
             }
             VmEvent::Wrote { .. } => self.fire_trigger(Trigger::Write, vm.host),
-            VmEvent::Answered => vm.answered_sequence = process.get_write_sequence(),
+            VmEvent::Answered => {
+                vm.answered_sequence = process.get_write_sequence();
+                require!(
+                    process.can_run(),
+                    P3,
+                    "answered_while_frozen",
+                    "VM {id} answered although it is frozen or its lease has expired"
+                );
+            }
             VmEvent::Captured { id, info, .. } => {
                 vm.captured_page_count = info.pages.iter().map(|pages| pages.len()).sum();
                 truth.captures.insert(id, Contents::read(process));

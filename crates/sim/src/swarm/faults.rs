@@ -15,13 +15,16 @@ use crate::{ClusterConfig, DiskFault, Fault, FaultKind, MessageFault, Node, Trig
 /// Separates the faults' random stream from that of the settings.
 const FAULT_STREAM: u64 = 1;
 
-const PATHS: [&str; 10] = [
+const RAFT_APPEND_PATH: &str = "/raft/v1/append";
+const PATHS: [&str; 12] = [
     Heartbeat::PATH,
     Report::PATH,
     Report::PATH,
     Register::PATH,
     PushAssignments::PATH,
     "/raft/",
+    RAFT_APPEND_PATH,
+    "/raft/v1/forward",
     "/v1/sessions",
     "/resume",
     "/evict",
@@ -72,6 +75,20 @@ const FAULT_FAMILIES: [GenerateKind; 27] = [
     |it| FaultKind::StorePartition(vec![it.draw_server()]),
 ];
 
+type GenerateSequence = fn(&mut Generator<'_>, Duration) -> Vec<Fault>;
+
+/// Orders of faults that are dangerous, and that independent draws would hardly ever produce.
+const FAULT_SEQUENCES: [GenerateSequence; 3] = [
+    |it, start| it.draw_election_after_disk_loss(start),
+    |it, start| it.draw_leader_change_near_expiry(start),
+    |it, start| it.draw_total_power_loss(start),
+];
+const SEQUENCE_PROBABILITY: f64 = 0.12;
+
+fn create_fault(start: Duration, duration: Duration, kind: FaultKind) -> Fault {
+    Fault { start, trigger: None, duration, kind }
+}
+
 /// Returns the faults of `seed` in ascending order of start.
 pub(super) fn generate_faults(seed: u64, config: &ClusterConfig, phase: Duration) -> Vec<Fault> {
     let mut generator = Generator { rng: ChaCha8Rng::seed_from_u64(seed), config };
@@ -100,6 +117,12 @@ pub(super) fn generate_faults(seed: u64, config: &ClusterConfig, phase: Duration
         }
         faults.push(fault);
     }
+    for draw_sequence in FAULT_SEQUENCES {
+        if fault_count > 0 && generator.rng.random_bool(SEQUENCE_PROBABILITY) {
+            let start = generator.rng.random_range(0..phase.as_millis() as u64 * 2 / 3);
+            faults.extend(draw_sequence(&mut generator, Duration::from_millis(start)));
+        }
+    }
     faults.retain(|fault| fault.start < phase);
     faults.sort_by_key(|fault| fault.start);
     faults
@@ -120,7 +143,7 @@ impl Generator<'_> {
 
     fn draw_replica(&mut self) -> Node {
         let replica = Node::Replica(self.rng.random_range(1..=self.config.replica_count));
-        self.rng.draw_one(&[Node::Leader, replica, replica])
+        self.rng.draw_one(&[Node::Leader, Node::Follower(1), replica])
     }
 
     fn draw_server(&mut self) -> Node {
@@ -178,6 +201,62 @@ impl Generator<'_> {
         nodes.shuffle(&mut self.rng);
         let others = nodes.split_off(self.rng.random_range(1..nodes.len()));
         self.draw_partition(nodes, others)
+    }
+
+    /// One follower lags. The other, which stored the latest commits, loses its disk, and an
+    /// election follows before the leader has replicated them again.
+    fn draw_election_after_disk_loss(&mut self, start: Duration) -> Vec<Fault> {
+        let lag = self.rng.draw_millis(500..=4000);
+        let lagging = self.draw_partition(vec![Node::Leader], vec![Node::Follower(1)]);
+        let crash = self.draw_crash(|_| Node::Follower(2), true);
+        let (crash_start, downtime) = (start + lag, self.rng.draw_millis(10..=300));
+        let no_appends =
+            FaultKind::Messages(RAFT_APPEND_PATH.to_owned(), MessageFault::DropRequest);
+        let isolation_delay = self.rng.draw_millis(1..=600);
+        let isolation = self.draw_partition(vec![Node::Leader], self.list_replicas());
+        vec![
+            create_fault(start, lag, lagging),
+            create_fault(crash_start, downtime, crash),
+            create_fault(crash_start, downtime + isolation_delay, no_appends),
+            create_fault(
+                crash_start + isolation_delay,
+                self.rng.draw_millis(1000..=8000),
+                isolation,
+            ),
+        ]
+    }
+
+    /// A host is cut off for about one of its timeouts, and the leader fails near the end.
+    fn draw_leader_change_near_expiry(&mut self, start: Duration) -> Vec<Fault> {
+        let timeouts = self.config.timeouts;
+        let timeout = self.rng.draw_one(&[timeouts.lease_duration, timeouts.host_lost_timeout]);
+        let mut draw_near_timeout =
+            || (timeout + self.rng.draw_millis(250..=2500)).saturating_sub(Duration::from_secs(1));
+        let (silence, leader_delay) = (draw_near_timeout(), draw_near_timeout());
+        let leader_fault = match self.rng.random_range(0..3) {
+            0 => FaultKind::Pause(Node::Leader),
+            1 => FaultKind::StalledSync(Node::Leader),
+            _ => self.draw_partition(vec![Node::Leader], self.list_replicas()),
+        };
+        vec![
+            create_fault(start, silence, self.draw_host_partition()),
+            create_fault(start + leader_delay, self.rng.draw_millis(500..=16_000), leader_fault),
+        ]
+    }
+
+    /// All replicas lose power at one instant, and return one after another.
+    fn draw_total_power_loss(&mut self, start: Duration) -> Vec<Fault> {
+        let trigger = Some(self.rng.draw_one(&TRIGGERS));
+        let draw_fault = |node| {
+            let kind = FaultKind::Crash {
+                node,
+                is_power_loss: true,
+                disk: None,
+                vm_loss: DiskLoss::Nothing,
+            };
+            Fault { start, trigger, duration: self.rng.draw_millis(50..=4000), kind }
+        };
+        (1..=self.config.replica_count).map(Node::Replica).map(draw_fault).collect()
     }
 
     fn draw_crash(&mut self, draw_node: fn(&mut Self) -> Node, loses_disk: bool) -> FaultKind {
