@@ -1,10 +1,9 @@
 //! Connects the checker of what clients saw to a run.
 
 use std::convert::Infallible;
-use std::io::{self, LineWriter, Write};
 use std::time::Duration;
 
-use sandplane_workload::history::{Event, HistoryWriter};
+use sandplane_workload::history::Event;
 use sandplane_workload::{Promise, Recorder, Violation};
 
 use crate::timeline::Timeline;
@@ -17,11 +16,10 @@ impl Cluster {
     /// promise.
     pub async fn check_history(&self, load: impl AsyncFnOnce(&Recorder)) {
         let timeline = self.monitor().timeline.clone();
-        let writer = timeline.is_enabled().then(|| {
-            HistoryWriter::new(LineWriter::with_capacity(1 << 16, TimelineWriter(timeline)))
-                .expect("writing to the timeline cannot fail")
-        });
-        let recorder = Recorder::new(self.operator_runtime(), writer);
+        let mut recorder = Recorder::new(self.operator_runtime(), None);
+        if timeline.is_enabled() {
+            recorder = recorder.with_listener(move |event| record_client_event(&timeline, event));
+        }
         let watch = Box::pin(self.watch_history(&recorder));
         futures::future::select(Box::pin(load(&recorder)), watch).await;
         // This fails only if `load` has finished the recording and examined the result itself.
@@ -55,24 +53,12 @@ impl Cluster {
     }
 }
 
-/// Adds each complete line of a history file to the timeline.
-struct TimelineWriter(Timeline);
-
-impl Write for TimelineWriter {
-    fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
-        for event in serde_json::Deserializer::from_slice(lines).into_iter().map_while(Result::ok) {
-            match event {
-                Event::Session { id, step, .. } => {
-                    let text = serde_json::to_string(&step)?;
-                    self.0.record_at("clients", Some(&id), format_args!("{text}"));
-                }
-                event => self.0.record_at("clients", None, format_args!("{event:?}")),
-            }
+fn record_client_event(timeline: &Timeline, event: &Event) {
+    match event {
+        Event::Session { id, step, .. } => {
+            let text = serde_json::to_string(step).expect("a step has an infallible serializer");
+            timeline.record_at("clients", Some(id), format_args!("{text}"));
         }
-        Ok(lines.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+        event => timeline.record_at("clients", None, format_args!("{event:?}")),
     }
 }

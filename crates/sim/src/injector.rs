@@ -46,7 +46,12 @@ pub async fn inject_faults(cluster: &Cluster, faults: &[Fault], duration: Durati
     future::select(end, runs.chain(futures::stream::pending()).count()).await;
 
     cluster.record_event(None, format_args!("all faults end"));
-    injector.active.take();
+    for kind in injector.active.take().into_values() {
+        if let FaultKind::Shutdown(node) = kind {
+            // The shutdown may be incomplete.
+            cluster.kill_node(node);
+        }
+    }
     injector.apply_conditions(0.0);
     for node in cluster.list_servers() {
         cluster.get_machine(node).disk().stall_syncs(Duration::ZERO);

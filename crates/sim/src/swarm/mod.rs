@@ -8,13 +8,19 @@ mod faults;
 mod restore;
 mod settings;
 
+use std::error::Error;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use sandplane_client::{Client, ClientConfig};
 use sandplane_runtime::Task;
+use sandplane_lifecycle::{SnapshotOrigin, TemplateName};
+use sandplane_protocol::api::Template;
+use sandplane_snapshot::{SnapshotEngine, UploadRequest};
 use sandplane_testpoint::record_coverage;
-use sandplane_workload::{RandomLoad, RandomLoadConfig};
+use sandplane_vm::Geometry;
+use sandplane_workload::{Extent, GeneratedCapture, RandomLoad, RandomLoadConfig};
 
 pub use self::coverage::{EXPECTED_COVERAGE, MIN_SEEDS_FOR_COVERAGE};
 use crate::{
@@ -74,6 +80,9 @@ impl Plan {
     async fn run_phases(&self, cluster: &Cluster, load: &RandomLoad) {
         let (world, runtime) = (cluster.world(), cluster.client_runtime());
         cluster.wait_until_ready(STARTUP_TIMEOUT).await;
+        if let Some((name, extents)) = &self.load.template {
+            self.add_template(cluster, name, extents).await.expect("no fault is active");
+        }
 
         let clients = join_all(self.spawn_clients(cluster, load));
         let settle = async {
@@ -86,6 +95,7 @@ impl Plan {
         let (_, healed_at) = join(clients, settle).await;
 
         let bound = self.compute_settling_bound();
+        self.wait_for_idle_guests(cluster).await;
         load.audit(&runtime, &cluster.create_client(runtime.clone()), bound).await;
         // Every late PUT has arrived by then, and the next full sweep must remove it.
         world
@@ -112,6 +122,31 @@ impl Plan {
         tasks.collect()
     }
 
+    async fn add_template(
+        &self,
+        cluster: &Cluster,
+        name: &TemplateName,
+        extents: &[Extent],
+    ) -> Result<(), Box<dyn Error>> {
+        let runtime = cluster.client_runtime();
+        let client = cluster.create_client(runtime.clone());
+        let geometry = Geometry { size: self.load.size, page_bytes: self.cluster.page_bytes };
+        let request = UploadRequest {
+            origin: SnapshotOrigin::Template { name: name.clone(), upload_id: self.seed },
+            capture: Arc::new(GeneratedCapture::new(runtime.clone(), geometry, extents)),
+            parent: None,
+            template: None,
+            reuse_stored_packs: false,
+        };
+        let store = cluster.store().connect(cluster.get_machine(Node::Clients));
+        let cluster_id = client.get_cluster().await?.id;
+        let engine = SnapshotEngine::new(runtime, store, cluster_id, self.cluster.engine.clone());
+        let template = Template::from_snapshot(&engine.upload(request).await?, geometry.size);
+        client.register_template(&template.ok_or("the upload is not a template")?).await?;
+        record_coverage("template_registered");
+        Ok(())
+    }
+
     async fn stop_dead_nodes(&self, cluster: &Cluster) {
         for &number in &self.dead_hosts {
             record_coverage("host_left_dead");
@@ -126,6 +161,24 @@ impl Plan {
             cluster.record_event(None, format_args!("{node} loses power for good"));
             cluster.cut_power(node);
         }
+    }
+
+    /// Waits for the requests that clients abandoned. A slow guest still serves them, one at a time,
+    /// and that time is not the cluster's to settle.
+    async fn wait_for_idle_guests(&self, cluster: &Cluster) {
+        let count_requests = || {
+            let vms =
+                (1..=self.cluster.host_count).flat_map(|host| cluster.get_vms(host).get_vms());
+            vms.map(|vm| vm.get_open_request_count()).max().unwrap_or(0)
+        };
+        // No request covers more than both devices twice, and no clock runs at half speed.
+        let max_mib = 2.0 * (self.load.size.memory_bytes + self.load.size.disk_bytes) as f64
+            / f64::from(1 << 20);
+        let backlog =
+            self.cluster.guest_time_per_mib.mul_f64(2.0 * max_mib * count_requests() as f64);
+        let check = || if count_requests() == 0 { Ok(()) } else { Err(()) };
+        // Requests that remain afterwards fail the audit.
+        cluster.wait_until(cluster.world().now() + backlog, check).await.ok();
     }
 
     /// Counts one upload and one restore of every session in use as pending.

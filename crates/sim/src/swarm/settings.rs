@@ -6,11 +6,12 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sandplane_consensus::Tuning;
-use sandplane_lifecycle::{MAX_CLOCK_DRIFT_PPM, Timeouts, VmSize};
+use sandplane_lifecycle::{MAX_CLOCK_DRIFT_PPM, TemplateName, Timeouts, VmSize};
+use sandplane_protocol::guest::{ByteRange, Device};
 use sandplane_runtime_sim::{NetworkConfig, StoreConfig};
 use sandplane_snapshot::EngineConfig;
 use sandplane_throttle::{ByteSize, Latency, StoreProfile};
-use sandplane_workload::RandomLoadConfig;
+use sandplane_workload::{Entropy, Extent, Fill, RandomLoadConfig};
 
 use super::Plan;
 use super::faults::generate_faults;
@@ -160,6 +161,16 @@ fn generate_store(rng: &mut ChaCha8Rng) -> StoreConfig {
     }
 }
 
+/// Fills the start of each device.
+fn generate_template(rng: &mut ChaCha8Rng, size: VmSize) -> (TemplateName, Vec<Extent>) {
+    let devices = [(Device::Memory, size.memory_bytes), (Device::Disk, size.disk_bytes)];
+    let extents = devices.map(|(device, device_bytes)| Extent {
+        range: ByteRange { device, offset: 0, length: rng.random_range(1..=device_bytes) },
+        fill: Fill { key: rng.random(), entropy: Entropy::MAX },
+    });
+    ("base".parse().expect("the name is valid"), extents.into())
+}
+
 fn generate_load(rng: &mut ChaCha8Rng, seed: u64, idle_timeout: Duration) -> RandomLoadConfig {
     let mut draw_size = || VmSize::ALIGNMENT_BYTES * rng.random_range(1..=8);
     let size = VmSize { memory_bytes: draw_size(), disk_bytes: draw_size() };
@@ -167,6 +178,7 @@ fn generate_load(rng: &mut ChaCha8Rng, seed: u64, idle_timeout: Duration) -> Ran
         session_count: rng.random_range(1..=6),
         popularity_skew: rng.draw_one(&[0.0, 1.0, 2.0]),
         size,
+        template: rng.random::<bool>().then(|| generate_template(rng, size)),
         max_transfer_bytes: rng.draw_one(&[100, 6000, 20_000]),
         max_think_time: rng.draw_millis(125..=2000),
         rollback_probability: rng.draw_one(&[0.0, 0.3, 1.0]),
