@@ -3,7 +3,6 @@
 //! The locks are never contended. They exist because the runtime traits are `Send + Sync`. No
 //! future or callback is run or dropped while one is held.
 
-use std::collections::BTreeMap;
 use std::mem;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -17,6 +16,8 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slab::Slab;
+
+use crate::timers::{TimerKey, TimerQueue};
 
 type Callback = Box<dyn FnOnce() + Send>;
 
@@ -106,8 +107,7 @@ pub(crate) struct Executor {
     /// The machine of the running task, or `usize::MAX`.
     current_machine_index: AtomicUsize,
     ready: Mutex<ReadyQueue>,
-    /// Keyed by deadline and id.
-    timers: Mutex<BTreeMap<(u64, u64), Timer>>,
+    timers: Mutex<TimerQueue<Timer>>,
 }
 
 impl Executor {
@@ -143,7 +143,7 @@ impl Executor {
     }
 
     pub(crate) fn timer_count(&self) -> usize {
-        self.timers.lock().len()
+        self.timers.lock().key_count()
     }
 
     pub(crate) fn set_max_task_delay(&self, delay: Duration) {
@@ -200,12 +200,16 @@ impl Executor {
 
     /// Runs `callback` as an event after `delay`.
     pub(crate) fn call_after(&self, delay: Duration, callback: impl FnOnce() + Send + 'static) {
-        let key = (self.now_nanos().saturating_add(to_nanos(delay)), self.allocate_id());
-        self.timers.lock().insert(key, Timer::Callback(Box::new(callback)));
+        let deadline_nanos = self.now_nanos().saturating_add(to_nanos(delay));
+        self.timers.lock().insert(
+            deadline_nanos,
+            self.allocate_id(),
+            Timer::Callback(Box::new(callback)),
+        );
     }
 
     pub(crate) fn sleep_until(self: &Arc<Self>, deadline_nanos: u64) -> Sleep {
-        Sleep { executor: self.clone(), deadline_nanos, id: None }
+        Sleep { executor: self.clone(), deadline_nanos, key: None }
     }
 
     pub(crate) fn sleep(self: &Arc<Self>, duration: Duration) -> Sleep {
@@ -240,17 +244,14 @@ impl Executor {
     fn fire_timers(&self, mut limit_nanos: u64) -> bool {
         let mut has_fired = false;
         loop {
-            let mut timers = self.timers.lock();
-            let Some(entry) = timers.first_entry().filter(|it| it.key().0 <= limit_nanos) else {
+            let Some((key, timer)) = self.timers.lock().pop_due(limit_nanos) else {
                 return has_fired;
             };
-            let ((deadline, id), timer) = entry.remove_entry();
-            drop(timers);
-            (has_fired, limit_nanos) = (true, deadline);
-            self.now_nanos.store(deadline, Relaxed);
+            (has_fired, limit_nanos) = (true, key.deadline_nanos);
+            self.now_nanos.store(key.deadline_nanos, Relaxed);
             match timer {
                 Timer::Wake(waker) => waker.wake(),
-                Timer::Callback(callback) => self.push_event(Event::Callback(id, callback)),
+                Timer::Callback(callback) => self.push_event(Event::Callback(key.id, callback)),
             }
         }
     }
@@ -287,7 +288,7 @@ impl Executor {
         loop {
             let events = mem::take(&mut self.ready.lock().events);
             let timers = mem::take(&mut *self.timers.lock());
-            if events.is_empty() && timers.is_empty() {
+            if events.is_empty() && timers.key_count() == 0 {
                 return;
             }
         }
@@ -298,30 +299,36 @@ impl Executor {
 pub(crate) struct Sleep {
     executor: Arc<Executor>,
     deadline_nanos: u64,
-    id: Option<u64>,
+    key: Option<TimerKey>,
 }
 
 impl Future for Sleep {
     type Output = ();
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
-        let Self { executor, deadline_nanos, id } = self.get_mut();
+        let Self { executor, deadline_nanos, key } = self.get_mut();
         if executor.now_nanos() >= *deadline_nanos {
             // Timers fire when time reaches their deadline, so there is nothing left to remove.
-            *id = None;
+            *key = None;
             return Poll::Ready(());
         }
-        let key = (*deadline_nanos, *id.get_or_insert_with(|| executor.allocate_id()));
-        let previous = executor.timers.lock().insert(key, Timer::Wake(context.waker().clone()));
-        drop(previous);
+        let timer = Timer::Wake(context.waker().clone());
+        let mut timers = executor.timers.lock();
+        match key.and_then(|key| timers.get_mut(key)) {
+            Some(registered) => {
+                let _previous = mem::replace(registered, timer);
+                drop(timers);
+            }
+            None => *key = Some(timers.insert(*deadline_nanos, executor.allocate_id(), timer)),
+        }
         Poll::Pending
     }
 }
 
 impl Drop for Sleep {
     fn drop(&mut self) {
-        if let Some(id) = self.id {
-            let timer = self.executor.timers.lock().remove(&(self.deadline_nanos, id));
+        if let Some(key) = self.key {
+            let timer = self.executor.timers.lock().cancel(key);
             drop(timer);
         }
     }

@@ -30,6 +30,7 @@ mod process;
 mod simulation;
 mod store;
 mod store_client;
+mod timers;
 mod transport;
 
 pub use disk::{DiskConfig, DiskImage, SimDisk};

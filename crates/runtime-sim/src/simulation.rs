@@ -235,7 +235,7 @@ impl World {
         self.executor.event_count()
     }
 
-    /// Returns the number of pending timers and messages.
+    /// Returns the number of stored timers and messages, which includes some cancelled timers.
     pub fn timer_count(&self) -> usize {
         self.executor.timer_count()
     }

@@ -31,13 +31,14 @@ fn seed_decides_the_order_of_ready_tasks() {
 }
 
 #[test]
-fn cancelled_timers_are_removed() {
+fn cancelled_timers_do_not_accumulate() {
     let simulation = Simulation::new(0);
     let runtime = simulation.start_process("node").runtime();
-    for _ in 0..100 {
-        simulation.block_on(runtime.timeout(3600 * SECOND, runtime.sleep(SECOND))).unwrap();
+    for _ in 0..20_000 {
+        simulation.block_on(runtime.timeout(100_000 * SECOND, runtime.sleep(SECOND))).unwrap();
     }
-    assert_eq!((simulation.timer_count(), simulation.now()), (0, 100 * SECOND));
+    assert_eq!(simulation.now(), 20_000 * SECOND);
+    assert!(simulation.timer_count() < 5000);
 }
 
 #[test]
