@@ -1,0 +1,38 @@
+# Bugs found
+
+Seeds are those of the commit that found the bug, and do not reproduce it on later ones. Each
+product bug has a scripted test.
+
+## In the product
+
+### A retired VM stayed on its host for ever
+
+- **Found by** `swarm` seeds 1752 and 2010 of the first 3,000: P4 `vm_leaked`. Seed 2010 shrank to
+  a host's power loss and a partition of that host.
+- **Ordering.** A host restarts and reports a VM of its previous incarnation as exited. The
+  coordinator retires the VM, and a partition loses the reply. The previous incarnation's lease
+  expires, and the expiry removes the retirement from the record. The host never receives it, keeps
+  the VM's files, and commits the same report every second.
+- **Cause.** The expiry assumed that a host reports a VM without a record as unassigned. That holds
+  only for a host that never had an assignment for it.
+- **Fix.** A retirement stays until the host has reported it. Only one whose VM was reported absent
+  ends with the lease. Test: `retirement_outlasts_the_earlier_lease_until_the_host_reports_it`.
+
+### A host that returned with an empty disk stayed full
+
+- **Found by** `swarm` seed 1574: P4 `not_settled`, an `idle` session that could not be resumed. It
+  shrank to two power losses with a lost disk.
+- **Ordering.** A host returns without its VMs and without evidence that they exited. Their sessions
+  settle with `rollback_required`, and keep their assignments in case the VMs are found. A rollback
+  frees the old VM only after its replacement is active, so on a full host every rollback is refused
+  with `no_capacity` while the host runs nothing.
+- **Cause.** Placement counted assignments, not VMs that can exist.
+- **Fix.** A VM whose lease is `lost` takes no capacity. Test:
+  `vms_lost_with_a_disk_take_no_capacity_on_the_returned_host`.
+
+## In the simulator
+
+| Symptom, in 12,000 seeds | Cause | Fix |
+|---|---|---|
+| `node_not_ready`, 6 seeds | The fault phase ended during a graceful shutdown, so the replica had stopped but its process was never ended and restarted. | The end of the phase kills it. |
+| `not_settled`, 2 seeds | Clients timed out faster than a slow guest (50 s per MiB) served them, and handlers were not cancelled. The audit queued behind minutes of abandoned requests inside the guest. | The load is unchanged. The audit starts when the guests' queues are empty, or after the time that serving them can take. |
