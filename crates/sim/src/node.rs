@@ -66,6 +66,7 @@ impl Cluster {
 
     /// Starts a replica or host agent unless it is running, and boots its machine if it is off.
     pub fn start_node(&self, node: Node) {
+        let node = self.resolve_node(node);
         let server = self.get_server(node);
         let mut state = server.state.lock();
         state.is_enabled = true;

@@ -14,9 +14,9 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use sandplane_client::{Client, ClientConfig};
-use sandplane_runtime::Task;
 use sandplane_lifecycle::{SnapshotOrigin, TemplateName};
 use sandplane_protocol::api::Template;
+use sandplane_runtime::Task;
 use sandplane_snapshot::{SnapshotEngine, UploadRequest};
 use sandplane_testpoint::record_coverage;
 use sandplane_vm::Geometry;
@@ -79,10 +79,7 @@ impl Plan {
 
     async fn run_phases(&self, cluster: &Cluster, load: &RandomLoad) {
         let (world, runtime) = (cluster.world(), cluster.client_runtime());
-        cluster.wait_until_ready(STARTUP_TIMEOUT).await;
-        if let Some((name, extents)) = &self.load.template {
-            self.add_template(cluster, name, extents).await.expect("no fault is active");
-        }
+        self.prepare_cluster(cluster).await;
 
         let clients = join_all(self.spawn_clients(cluster, load));
         let settle = async {
@@ -120,6 +117,13 @@ impl Plan {
             })
         });
         tasks.collect()
+    }
+
+    async fn prepare_cluster(&self, cluster: &Cluster) {
+        cluster.wait_until_ready(STARTUP_TIMEOUT).await;
+        if let Some((name, extents)) = &self.load.template {
+            self.add_template(cluster, name, extents).await.expect("no fault is active");
+        }
     }
 
     async fn add_template(

@@ -10,7 +10,7 @@ use sandplane_protocol::api::ResumeSession;
 use sandplane_testpoint::record_coverage;
 use sandplane_workload::{RandomLoad, Recorder};
 
-use super::{Plan, STARTUP_TIMEOUT};
+use super::Plan;
 use crate::{Cluster, ClusterSimulation, Invariant, Node, RunOptions, RunReport, inject_faults};
 
 impl Plan {
@@ -27,7 +27,7 @@ impl Plan {
             let (world, runtime) = (cluster.world(), cluster.operator_runtime());
             let mut rng = world.create_rng("restore");
             let operator = cluster.create_client(runtime.clone());
-            cluster.wait_until_ready(STARTUP_TIMEOUT).await;
+            self.prepare_cluster(cluster).await;
             let first_backup = operator.export_backup().await.expect("there is no fault yet");
 
             let load = RandomLoad::new(self.load.clone(), Recorder::new(runtime.clone(), None));
