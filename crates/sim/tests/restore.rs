@@ -22,3 +22,19 @@ fn restore_loses_no_saved_snapshot_and_no_vm() {
         assert!(coverage.contains_key(name), "no seed reached {name}");
     }
 }
+
+#[test]
+#[cfg(feature = "planted-bugs")]
+fn planted_recovery_bugs_are_found() {
+    for (name, rule) in [
+        ("r14_restored_session_is_current", "answered_writes_not_saved"),
+        ("r14_restore_ignores_old_leases", "unbound_vm_can_run"),
+    ] {
+        let options = RunOptions { planted_bug: Some(name.to_owned()), ..RunOptions::default() };
+        let is_found = |seed| {
+            let report = Plan::generate(seed).run_with_restore(&options);
+            report.violations.iter().any(|violation| violation.rule == rule)
+        };
+        assert!((0..50).any(is_found), "no seed finds {name}");
+    }
+}

@@ -13,7 +13,7 @@ use std::time::Duration;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use serde::{Deserialize, Serialize};
 
-use super::session::{ActivatedVm, Contact, Eviction, Placement};
+use super::session::{Eviction, Placement};
 use super::session_commands::validate_size;
 use super::transaction::Transaction;
 use super::{
@@ -263,16 +263,7 @@ impl Transaction<'_> {
         session.retire_activated_vm();
         session.spec = Arc::new(SessionSpec { size, ..SessionSpec::clone(&session.spec) });
         session.epoch = session.epoch.next();
-        session.activated = Some(Box::new(ActivatedVm {
-            placement,
-            base: session.saved().map(|saved| saved.snapshot.clone()),
-            contact: Contact::Leased,
-            eviction: None,
-            confirmed_epoch: Epoch::default(),
-            resume_index: self.index(),
-            pending_checkpoint: None,
-            rollback_epoch: None,
-        }));
+        session.set_activated_vm(placement, self.index(), None);
         session.start_eviction(Eviction::Forced);
     }
 }

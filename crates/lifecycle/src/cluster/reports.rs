@@ -6,7 +6,7 @@ use std::sync::Arc;
 use sandplane_testpoint::record_coverage;
 
 use super::recovery::MAX_ISSUED_EPOCH;
-use super::session::{ActivatedVm, Contact, Eviction, Placement};
+use super::session::{Contact, Eviction, Placement};
 use super::transaction::Transaction;
 use super::{LeaseState, Refusal, SavedSnapshot, Session, SessionSpec};
 use crate::{
@@ -142,16 +142,7 @@ impl Transaction<'_> {
             session.retire_activated_vm();
             session.rollback_count += 1;
         }
-        session.activated = Some(Box::new(ActivatedVm {
-            placement: starting.placement,
-            base: session.saved().map(|saved| saved.snapshot.clone()),
-            contact: Contact::Leased,
-            eviction: None,
-            confirmed_epoch: Epoch::default(),
-            resume_index: self.index(),
-            pending_checkpoint: None,
-            rollback_epoch: starting.rollback_epoch,
-        }));
+        session.set_activated_vm(starting.placement, self.index(), starting.rollback_epoch);
         session.was_activated = true;
         session.has_lost_vm = false;
         session.is_unverified = false;

@@ -366,6 +366,25 @@ impl Session {
         }
     }
 
+    /// Makes the VM at `placement`, which continues from the saved snapshot, the activated one.
+    pub(super) fn set_activated_vm(
+        &mut self,
+        placement: Placement,
+        index: LogIndex,
+        rollback_epoch: Option<Epoch>,
+    ) {
+        self.activated = Some(Box::new(ActivatedVm {
+            placement,
+            base: self.saved().map(|saved| saved.snapshot.clone()),
+            contact: Contact::Leased,
+            eviction: None,
+            confirmed_epoch: Epoch::default(),
+            resume_index: index,
+            pending_checkpoint: None,
+            rollback_epoch,
+        }));
+    }
+
     /// Approves the destruction of the activated VM, which has stopped answering for good.
     pub(super) fn retire_activated_vm(&mut self) {
         if let Some(vm) = self.activated.take() {

@@ -96,7 +96,14 @@ async fn verify_has_no_finding_while_snapshots_and_vms_are_replaced() {
     cluster.run_cli("fleet throttle --latency 100ms").expect_text();
     let mut command = create_command("fleet verify --json --concurrency 1");
     command.env("SANDPLANE_CLUSTER", cluster.get_directory());
-    let runs = std::thread::spawn(move || [(); 2].map(|()| run_command(&mut command)));
+    let verify_once = move |_| {
+        let result = run_command(&mut command);
+        assert_eq!(list_findings(&result), [""; 0]);
+        let report = result.expect_json();
+        assert_eq!(report["snapshot_count"], 6);
+        report["replaced_snapshot_count"] != 0
+    };
+    let runs = std::thread::spawn(move || (0..20).any(verify_once));
     let evict_repeatedly = async |sandbox: &mut Sandbox| {
         while !runs.is_finished() {
             sandbox.write(Device::Disk, 0, 100_000).await;
@@ -104,8 +111,5 @@ async fn verify_has_no_finding_while_snapshots_and_vms_are_replaced() {
         }
     };
     join_all(sandboxes.iter_mut().map(evict_repeatedly)).await;
-    for result in runs.join().unwrap() {
-        assert_eq!(list_findings(&result), [""; 0]);
-        assert_eq!(result.expect_json()["snapshot_count"], 6);
-    }
+    assert!(runs.join().unwrap(), "no run met a collected snapshot");
 }

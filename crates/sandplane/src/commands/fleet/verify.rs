@@ -14,6 +14,8 @@ use sandplane_protocol::api::Vm;
 use sandplane_runtime_tokio::{S3Store, create_runtime};
 use sandplane_snapshot::{EngineConfig, RestoreError, SnapshotEngine};
 use serde::Serialize;
+use tracing::instrument::WithSubscriber;
+use tracing::subscriber::NoSubscriber;
 
 use crate::arguments::{ConnectionArguments, S3Arguments};
 use crate::commands::template::wait_for_cluster_marker;
@@ -56,6 +58,8 @@ struct Report {
     /// Intact snapshots and templates.
     snapshot_count: u64,
     verified_bytes: u64,
+    /// Snapshots that were replaced and collected before they were read.
+    replaced_snapshot_count: u64,
     host_count: u64,
     vm_count: u64,
     findings: Vec<Finding>,
@@ -150,6 +154,7 @@ impl Report {
                     SnapshotOrigin::Template { .. } => Some(snapshot.clone()),
                 };
                 if current.as_ref() != Some(&snapshot) {
+                    self.replaced_snapshot_count += 1;
                     pending.extend(current);
                     continue;
                 }
@@ -177,7 +182,11 @@ impl Report {
         let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} snapshots {msg} {eta}")?;
         let bar = ProgressBar::new(snapshots.len() as u64).with_style(style);
         let mut results = stream::iter(snapshots)
-            .map(async |snapshot| (engine.verify_objects(&snapshot).await, snapshot))
+            .map(async |snapshot| {
+                // The engine logs a collected snapshot as corrupt, which only a recheck can decide.
+                let verification = engine.verify_objects(&snapshot);
+                (verification.with_subscriber(NoSubscriber::new()).await, snapshot)
+            })
             .buffer_unordered(concurrency);
         let mut failures = Vec::new();
         while let Some((result, snapshot)) = results.next().await {
@@ -207,7 +216,7 @@ fn describe_owner(snapshot: &SnapshotRef) -> String {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { snapshot_count, verified_bytes, host_count, vm_count, findings } = self;
+        let Self { snapshot_count, verified_bytes, host_count, vm_count, findings, .. } = self;
         for Finding { subject, message, .. } in findings {
             writeln!(formatter, "{subject}: {message}")?;
         }
