@@ -143,7 +143,7 @@ async fn check_vm_leaks(injector: &Injector, host: &NodeDescription) -> Result<(
     }
 }
 
-/// The only other object is the cluster's marker, so the first page shows any leak.
+/// The only other objects are the marker and the template, so the first page shows any leak.
 async fn check_object_leaks(store: &S3Store) -> Result<(), String> {
     let page = store.list("", None).await.map_err(|error| error.to_string())?;
     match page.objects.iter().find(|object| object.key.contains("/sessions/")) {

@@ -26,4 +26,4 @@ mod settings;
 pub use report::{Failure, Report};
 pub use runner::FaultRunner;
 pub use schedule::FaultKind;
-pub use settings::RunnerConfig;
+pub use settings::{RunnerConfig, create_template};

@@ -75,7 +75,13 @@ impl FaultRunner {
         })
     }
 
-    /// Runs rounds until the configured duration has passed, or until the first failure.
+    /// Returns the cluster.
+    pub fn cluster(&self) -> &LocalCluster {
+        &self.injector.cluster
+    }
+
+    /// Runs rounds until the configured duration has passed, or until the first failure. The image
+    /// of [`create_template`](crate::create_template) must have been uploaded.
     pub async fn run_rounds(&mut self) -> Result<(), Failure> {
         let RunnerConfig { seed, duration, round_duration, .. } = self.config;
         let mut schedule = Schedule::new(seed, self.config.fault_kinds.clone());

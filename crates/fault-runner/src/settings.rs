@@ -1,5 +1,6 @@
 //! The cluster, the clients and the load of a run.
 
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -7,8 +8,10 @@ use bytesize::ByteSize;
 use sandplane_client::ClientConfig;
 use sandplane_lifecycle::{SessionId, Timeouts, VmSize};
 use sandplane_local_cluster::{ClusterDescription, ClusterOptions};
+use sandplane_protocol::guest::{ByteRange, Device};
 use sandplane_throttle::{Latency, StoreProfile};
-use sandplane_workload::RandomLoadConfig;
+use sandplane_vm::{Geometry, PAGE_BYTES};
+use sandplane_workload::{Entropy, Extent, Fill, RandomLoadConfig, TemplateImage};
 use toml::toml;
 
 /// Short enough that a fault can outlast each of them.
@@ -78,8 +81,25 @@ pub(crate) fn create_client_config(description: &ClusterDescription) -> ClientCo
     }
 }
 
+/// Returns the base image of some of the load's sessions.
+pub fn create_template() -> TemplateImage {
+    let page_words = NonZeroU16::new(PAGE_BYTES as u16 / 8).expect("a page has several words");
+    let entropy = Entropy { page_words, random_pages: 51, random_words: 16 };
+    let create_extent = |(device, key)| Extent {
+        range: ByteRange { device, offset: 1000, length: VM_SIZE.memory_bytes / 2 },
+        fill: Fill { key, entropy },
+    };
+    TemplateImage {
+        name: "base".parse().expect("letters are a valid name"),
+        geometry: Geometry { size: VM_SIZE, page_bytes: PAGE_BYTES },
+        extents: [(Device::Memory, 1), (Device::Disk, 2)].map(create_extent).into(),
+    }
+}
+
 pub(crate) fn create_load_config(seed: u64, id_prefix: SessionId) -> RandomLoadConfig {
+    let TemplateImage { name, extents, .. } = create_template();
     RandomLoadConfig {
+        template: Some((name, extents)),
         id_prefix,
         session_count: 16,
         size: VM_SIZE,

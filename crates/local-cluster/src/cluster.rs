@@ -20,6 +20,7 @@ use crate::error::describe_io_error;
 use crate::layout::{PortReservation, reserve_ports, write_configuration};
 use crate::node::{send_signal, spawn_node};
 use crate::processes::find_pids;
+use crate::readiness::check_external_store;
 use crate::{ClusterDescription, ClusterError, ClusterOptions, NodeDescription};
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -62,6 +63,9 @@ impl LocalCluster {
             _ports: ports,
             _lock: lock,
         };
+        if options.external_store.is_some() {
+            check_external_store(&description.read_s3_config()?).await?;
+        }
         let nodes: Vec<_> = description.list_nodes().collect();
         for node in &nodes {
             cluster.spawn_child(node)?;

@@ -27,9 +27,9 @@ pub struct ClusterDescription {
     pub coordinators: Vec<NodeDescription>,
     /// The hosts, with ids `host-1` and up.
     pub hosts: Vec<NodeDescription>,
-    /// The object store, with id `store`.
-    pub store: NodeDescription,
-    /// How to authenticate to the store.
+    /// The local store, with id `store`. `None` if the cluster uses an external one.
+    pub store: Option<NodeDescription>,
+    /// How to reach the object store.
     pub store_access: StoreAccess,
 }
 
@@ -50,16 +50,20 @@ pub struct NodeDescription {
     pub log_file: PathBuf,
 }
 
-/// The bucket and credentials of the local store.
+/// The address, bucket and credentials of the object store.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoreAccess {
+    /// Base URL of the S3 service.
+    pub endpoint: String,
+    /// The region that requests are signed for.
+    pub region: String,
     /// The bucket that holds the snapshots.
     pub bucket: String,
     /// The S3 access key id.
     pub access_key_id: String,
     /// Holds the S3 secret access key.
     pub secret_key_file: PathBuf,
-    /// Holds the bearer token of the store's admin routes.
+    /// Holds the bearer token of the local store's admin routes.
     pub admin_token_file: PathBuf,
 }
 
@@ -83,11 +87,11 @@ impl ClusterDescription {
 
     /// Returns the store, the coordinators and the hosts, in this order.
     pub fn list_nodes(&self) -> impl Iterator<Item = &NodeDescription> {
-        [&self.store].into_iter().chain(&self.coordinators).chain(&self.hosts)
+        self.store.iter().chain(&self.coordinators).chain(&self.hosts)
     }
 
     pub(crate) fn list_nodes_mut(&mut self) -> impl Iterator<Item = &mut NodeDescription> {
-        [&mut self.store].into_iter().chain(&mut self.coordinators).chain(&mut self.hosts)
+        self.store.iter_mut().chain(&mut self.coordinators).chain(&mut self.hosts)
     }
 
     /// Returns the node `id`.
@@ -104,14 +108,24 @@ impl ClusterDescription {
 
     /// Returns the configuration of an S3 client for the store.
     pub fn read_s3_config(&self) -> Result<S3Config, ClusterError> {
-        let StoreAccess { bucket, access_key_id, secret_key_file, .. } = &self.store_access;
+        let StoreAccess { endpoint, region, bucket, access_key_id, secret_key_file, .. } =
+            &self.store_access;
         let credentials = S3Credentials::new(access_key_id, read_secret_file(secret_key_file)?);
-        Ok(S3Config::new(Some(self.store.url.clone()), bucket, credentials))
+        let config = S3Config::new(Some(endpoint.clone()), bucket, credentials);
+        Ok(S3Config { region: region.clone(), ..config })
     }
 
-    /// Returns a client that reads and changes the store's throttle.
+    /// Returns the local store, or an error if the cluster uses an external one.
+    pub fn get_local_store(&self) -> Result<&NodeDescription, ClusterError> {
+        self.store.as_ref().ok_or_else(|| {
+            let endpoint = &self.store_access.endpoint;
+            ClusterError::Invalid(format!("the cluster has no local store; it uses {endpoint}"))
+        })
+    }
+
+    /// Returns a client that reads and changes the local store's throttle.
     pub fn create_store_admin(&self, runtime: Runtime) -> Result<AdminClient, ClusterError> {
         let token = read_token_file(&self.store_access.admin_token_file)?;
-        Ok(AdminClient::new(runtime, self.store.url.clone(), token))
+        Ok(AdminClient::new(runtime, self.get_local_store()?.url.clone(), token))
     }
 }

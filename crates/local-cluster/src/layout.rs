@@ -1,9 +1,10 @@
 //! Reserves the ports, and writes the secrets and each node's configuration file.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use humantime::format_duration;
+use sandplane_runtime_tokio::S3Config;
 use tokio::net::TcpSocket;
 use toml::{Table, toml};
 
@@ -11,8 +12,8 @@ use crate::description::FORMAT_VERSION;
 use crate::error::describe_io_error;
 use crate::files::{create_secret_file, read_token_file, replace_file};
 use crate::{
-    BUCKET, ClusterDescription, ClusterError, ClusterOptions, NodeDescription, STORE_ACCESS_KEY_ID,
-    StoreAccess,
+    BUCKET, ClusterDescription, ClusterError, ClusterOptions, NodeDescription, REGION,
+    STORE_ACCESS_KEY_ID, STORE_ID, StoreAccess,
 };
 
 const COORDINATOR_COUNT: usize = 3;
@@ -80,15 +81,14 @@ pub(crate) fn write_configuration(
     };
     let api_token_file = create_secret("api-token")?;
     let node_token_file = create_secret("node-token")?;
-    let admin_token_file = create_secret("store-admin-token")?;
-    let secret_key_file = create_secret("s3-secret-key")?;
     let (coordinator_ports, store_port) = (&ports[..COORDINATOR_COUNT], &ports[COORDINATOR_COUNT]);
 
     let program = convert_path(&std::path::absolute(&options.program)?)?;
+    let store_access = write_store_secrets(options, root, store_port)?;
     let bucket_settings = toml! {
-        s3_bucket = BUCKET
-        s3_access_key_id = STORE_ACCESS_KEY_ID
-        s3_secret_key_file = (secret_key_file.as_str())
+        s3_bucket = (store_access.bucket.as_str())
+        s3_access_key_id = (store_access.access_key_id.as_str())
+        s3_secret_key_file = (convert_path(&store_access.secret_key_file)?)
     };
     let write_node = |command: &str, id: &str, port: &PortReservation, mut settings: Table| {
         let name = if command == "coordinator" { format!("{command}-{id}") } else { id.to_owned() };
@@ -113,15 +113,18 @@ pub(crate) fn write_configuration(
         })
     };
 
-    let profile_file = root.join("nodes/store/profile.toml");
-    let profile = toml::to_string(&options.store_profile)
-        .map_err(|error| ClusterError::Invalid(format!("invalid store profile: {error}")))?;
-    replace_file(&profile_file, &profile)?;
-    let store_settings = toml! {
-        store_admin_token_file = (admin_token_file.as_str())
-        profile_file = (convert_path(&profile_file)?)
+    let write_store = || {
+        let profile_file = root.join("nodes/store/profile.toml");
+        let profile = toml::to_string(&options.store_profile)
+            .map_err(|error| ClusterError::Invalid(format!("invalid store profile: {error}")))?;
+        replace_file(&profile_file, &profile)?;
+        let store_settings = toml! {
+            store_admin_token_file = (convert_path(&store_access.admin_token_file)?)
+            profile_file = (convert_path(&profile_file)?)
+        };
+        write_node("store", STORE_ID, store_port, store_settings)
     };
-    let store = write_node("store", "store", store_port, store_settings)?;
+    let store = options.external_store.is_none().then(write_store).transpose()?;
 
     let create_url = |source: Option<&str>, target: &str, port: &PortReservation| {
         let Some(factory) = &options.proxy_factory else { return Ok(port.get_url()) };
@@ -132,10 +135,15 @@ pub(crate) fn write_configuration(
             .zip(coordinator_ports)
             .map(|(number, port)| create_url(Some(id), &number.to_string(), port))
             .collect::<Result<Vec<_>, _>>()?;
+        let s3_endpoint = match store {
+            Some(_) => create_url(Some(id), STORE_ID, store_port)?,
+            None => store_access.endpoint.clone(),
+        };
         Ok::<_, ClusterError>(toml! {
             coordinators = (coordinator_urls)
             node_token_file = (node_token_file.as_str())
-            s3_endpoint = (create_url(Some(id), &store.id, store_port)?)
+            s3_endpoint = s3_endpoint
+            s3_region = (store_access.region.as_str())
         })
     };
     let timeouts = options.timeouts;
@@ -170,13 +178,36 @@ pub(crate) fn write_configuration(
         coordinators: coordinators.collect::<Result<_, _>>()?,
         hosts: hosts.collect::<Result<_, _>>()?,
         store,
-        store_access: StoreAccess {
-            bucket: BUCKET.to_owned(),
-            access_key_id: STORE_ACCESS_KEY_ID.to_owned(),
-            secret_key_file: PathBuf::from(&secret_key_file),
-            admin_token_file: PathBuf::from(&admin_token_file),
-        },
+        store_access,
     })
+}
+
+/// An external store's secret key is copied to a file, because nodes ignore the environment.
+fn write_store_secrets(
+    options: &ClusterOptions,
+    root: &Path,
+    store_port: &PortReservation,
+) -> Result<StoreAccess, ClusterError> {
+    let local_access = StoreAccess {
+        endpoint: store_port.get_url(),
+        region: REGION.to_owned(),
+        bucket: BUCKET.to_owned(),
+        access_key_id: STORE_ACCESS_KEY_ID.to_owned(),
+        secret_key_file: root.join("secrets/s3-secret-key"),
+        admin_token_file: root.join("secrets/store-admin-token"),
+    };
+    create_secret_file(&local_access.admin_token_file)?;
+    let Some(S3Config { endpoint, bucket, region, credentials, .. }) =
+        options.external_store.clone()
+    else {
+        return create_secret_file(&local_access.secret_key_file).map(|()| local_access);
+    };
+    let endpoint =
+        endpoint.ok_or(ClusterError::Invalid("external_store has no endpoint".to_owned()))?;
+    let secret_key_file = root.join("secrets/external-s3-secret-key");
+    replace_file(&secret_key_file, &credentials.secret_access_key)?;
+    let access_key_id = credentials.access_key_id;
+    Ok(StoreAccess { endpoint, region, bucket, access_key_id, secret_key_file, ..local_access })
 }
 
 /// Converts `path` to text, which TOML and JSON require.

@@ -19,5 +19,5 @@ pub use description::{ClusterDescription, NodeDescription, StoreAccess};
 pub use error::ClusterError;
 pub use files::{read_secret_file, read_text_file};
 pub use layout::PortReservation;
-pub use options::{BUCKET, ClusterOptions, ProxyFactory, REGION, STORE_ACCESS_KEY_ID};
+pub use options::{BUCKET, ClusterOptions, ProxyFactory, REGION, STORE_ACCESS_KEY_ID, STORE_ID};
 pub use processes::find_vm_pids;

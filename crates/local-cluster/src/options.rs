@@ -6,10 +6,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use sandplane_lifecycle::Timeouts;
+use sandplane_runtime_tokio::S3Config;
 use sandplane_throttle::StoreProfile;
 
 use crate::ClusterError;
 
+/// The local store's node id.
+pub const STORE_ID: &str = "store";
 /// The local store's bucket.
 pub const BUCKET: &str = "sandplane";
 /// The region that requests to the local store are signed for.
@@ -42,7 +45,9 @@ pub struct ClusterOptions {
     pub port: u16,
     /// The coordinators' timeouts.
     pub timeouts: Timeouts,
-    /// The store's initial bandwidth and latency.
+    /// An existing bucket to use instead of starting the local store. It needs an `endpoint`.
+    pub external_store: Option<S3Config>,
+    /// The local store's initial bandwidth and latency.
     pub store_profile: StoreProfile,
     /// Additional keys for each coordinator's configuration file.
     pub coordinator_settings: toml::Table,
@@ -61,6 +66,7 @@ impl ClusterOptions {
             host_count: 3,
             port: 0,
             timeouts: Timeouts::default(),
+            external_store: None,
             store_profile: StoreProfile::default(),
             coordinator_settings: toml::Table::new(),
             host_settings: toml::Table::new(),

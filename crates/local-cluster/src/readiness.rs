@@ -6,14 +6,25 @@ use futures::future::try_join_all;
 use http::StatusCode;
 use sandplane_client::Client;
 use sandplane_lifecycle::HostState;
-use sandplane_runtime::{Body, TransportError};
+use sandplane_runtime::{Body, ObjectStore, TransportError};
+use sandplane_runtime_tokio::{S3Config, S3Store};
 
 use crate::node::create_exit_error;
-use crate::{ClusterError, LocalCluster, NodeDescription};
+use crate::{ClusterError, LocalCluster, NodeDescription, STORE_ID};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_millis(25);
+
+/// Fails unless the bucket can be listed. Nodes would retry a wrong setting for ever.
+pub(crate) async fn check_external_store(config: &S3Config) -> Result<(), ClusterError> {
+    let describe_error = |error: &dyn std::error::Error| {
+        let (bucket, endpoint) = (&config.bucket, config.endpoint.as_deref().unwrap_or_default());
+        ClusterError::Invalid(format!("cannot list bucket {bucket} at {endpoint}: {error}"))
+    };
+    let store = S3Store::new(config.clone()).map_err(|error| describe_error(&error))?;
+    store.list("", None).await.map(drop).map_err(|error| describe_error(&error))
+}
 
 impl LocalCluster {
     /// Waits until a node is ready. A coordinator must answer a linearizable read, and a host must
@@ -54,7 +65,7 @@ impl LocalCluster {
 
     async fn probe_readiness(&self, node: &NodeDescription) -> bool {
         let description = self.get_description();
-        if node.id == description.store.id {
+        if node.id == STORE_ID {
             return self.probe_node(node, "/healthz").await == Ok(StatusCode::OK);
         }
         if self.probe_node(node, "/readyz").await != Ok(StatusCode::OK) {

@@ -10,7 +10,7 @@ use sandplane_lifecycle::SessionState;
 use sandplane_protocol::api::{ListSessions, Session};
 use sandplane_runtime::TransportError;
 
-use crate::{LocalCluster, NodeDescription};
+use crate::{LocalCluster, NodeDescription, STORE_ID};
 
 const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -43,7 +43,7 @@ impl LocalCluster {
                 })
                 .map(|session| (session.id.clone(), session.epoch, session.state))
                 .collect();
-            if savable.is_empty() || down_ids.contains(&description.store.id) {
+            if savable.is_empty() || down_ids.contains(STORE_ID) {
                 return Ok(());
             }
             // A refusal means that the session has changed, which the next listing shows.

@@ -101,6 +101,11 @@ pub(crate) struct ThrottleArguments {
 }
 
 impl ThrottleArguments {
+    pub(crate) fn is_empty(&self) -> bool {
+        let bandwidth = self.store_upload_bandwidth.or(self.store_download_bandwidth);
+        bandwidth.or(self.store_connection_bandwidth).is_none() && self.store_latency.is_none()
+    }
+
     /// Returns `profile` with the given values replaced.
     pub(crate) fn update_profile(&self, mut profile: StoreProfile) -> StoreProfile {
         for (field, value) in [

@@ -107,7 +107,7 @@ impl Injection<'_> {
     async fn inject_fault(mut self) -> Result<(), Failure> {
         use FaultKind as Kind;
         let description = self.injector.cluster.get_description();
-        let (coordinators, store) = (&description.coordinators, &description.store);
+        let (coordinators, store) = (&description.coordinators, description.get_local_store()?);
         let (coordinator, host) = (self.choose_node(coordinators), self.choose_live_host());
         match self.fault.kind {
             Kind::KillCoordinator => self.kill_nodes(&[coordinator]).await,

@@ -1,15 +1,17 @@
 //! `sandplane chaos`: fault injection into a local cluster.
 
-use std::fs::File;
-use std::io::BufWriter;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use sandplane_fault_runner::{FaultKind, FaultRunner, RunnerConfig};
+use sandplane_fault_runner::{FaultKind, FaultRunner, RunnerConfig, create_template};
 use sandplane_runtime_tokio::create_runtime;
+use sandplane_workload::GeneratedCapture;
 use sandplane_workload::history::HistoryWriter;
 
+use super::check::create_history_writer;
+use super::template::upload_template;
 use crate::arguments::parse_positive_duration;
 use crate::output::{OutputFormat, print_diagnostic};
 use crate::signals::StopSignals;
@@ -46,11 +48,7 @@ fn parse_run_duration(text: &str) -> Result<Duration, String> {
 
 pub(crate) async fn run_chaos(arguments: ChaosArguments) -> anyhow::Result<()> {
     let mut signals = StopSignals::install()?;
-    let create_history = |path: &PathBuf| {
-        let writer = File::create(path).map(BufWriter::new).and_then(HistoryWriter::new);
-        writer.with_context(|| format!("cannot write {}", path.display()))
-    };
-    let history = arguments.history.as_ref().map(create_history).transpose()?;
+    let history = arguments.history.as_deref().map(create_history_writer).transpose()?;
     let directory = tempfile::Builder::new().prefix("sandplane-chaos-").tempdir()?;
     let config = RunnerConfig {
         program: std::env::current_exe().context("cannot find the sandplane executable")?,
@@ -69,7 +67,7 @@ pub(crate) async fn run_chaos(arguments: ChaosArguments) -> anyhow::Result<()> {
         config.seed,
         config.data_dir.display()
     ));
-    let runner = signals.run_until_signal(FaultRunner::start(config, history)).await;
+    let runner = signals.run_until_signal(start_runner(config, history)).await;
     let mut runner = runner.context("interrupted")??;
     let (report, keeps_files) = match signals.run_until_signal(runner.run_rounds()).await {
         Some(Ok(())) => (runner.finish(None), false),
@@ -84,4 +82,15 @@ pub(crate) async fn run_chaos(arguments: ChaosArguments) -> anyhow::Result<()> {
         Some(failure) => bail!(failure),
         None => printed,
     }
+}
+
+async fn start_runner(
+    config: RunnerConfig,
+    history: Option<HistoryWriter>,
+) -> anyhow::Result<FaultRunner> {
+    let (runner, image) = (FaultRunner::start(config, history).await?, create_template());
+    let s3_config = runner.cluster().get_description().read_s3_config()?;
+    let capture = Arc::new(GeneratedCapture::new(create_runtime(), image.geometry, &image.extents));
+    upload_template(runner.cluster().client(), s3_config, image.name, capture).await?;
+    Ok(runner)
 }

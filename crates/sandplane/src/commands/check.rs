@@ -1,11 +1,12 @@
 //! `sandplane check`.
 
 use std::fs::File;
-use std::io::BufReader;
-use std::path::PathBuf;
+use std::io::{BufReader, BufWriter};
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
+use sandplane_workload::history::HistoryWriter;
 use sandplane_workload::{CheckReport, check_history};
 
 use crate::output::OutputFormat;
@@ -32,4 +33,10 @@ pub(super) fn require_no_violation(report: &CheckReport) -> anyhow::Result<()> {
     let count = report.violations.len();
     ensure!(count == 0, "{count} of {} sessions violate a promise", report.session_count);
     Ok(())
+}
+
+/// Creates the file that `--history` names.
+pub(crate) fn create_history_writer(path: &Path) -> anyhow::Result<HistoryWriter> {
+    let writer = File::create(path).map(BufWriter::new).and_then(HistoryWriter::new);
+    writer.with_context(|| format!("cannot write {}", path.display()))
 }

@@ -13,8 +13,9 @@ use sandplane_local_cluster::LocalCluster;
 use sandplane_protocol::api::{CreateSession, ResumeSession, Session};
 use sandplane_runtime_tokio::create_runtime;
 
-use super::dev::create_default_options;
+use super::dev::{EXTERNAL_STORE_HEADING, create_default_options};
 use super::session::require_saved;
+use crate::arguments::S3Arguments;
 use crate::output::{format_optional, format_table, print_diagnostic, print_line};
 use crate::signals::StopSignals;
 
@@ -26,6 +27,8 @@ pub(crate) struct DemoArguments {
     /// Number of sandboxes
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=64))]
     sessions: u8,
+    #[command(flatten, next_help_heading = EXTERNAL_STORE_HEADING)]
+    s3: S3Arguments,
 }
 
 /// One acknowledged write.
@@ -40,9 +43,11 @@ pub(crate) async fn run_demo(arguments: DemoArguments) -> anyhow::Result<()> {
     let directory = tempfile::Builder::new().prefix("sandplane-demo-").tempdir()?;
     let demo = async {
         let start_time = Instant::now();
-        let cluster = LocalCluster::start(&create_default_options(directory.path())?).await?;
+        let options = create_default_options(directory.path(), &arguments.s3)?;
+        let cluster = LocalCluster::start(&options).await?;
+        let store = arguments.s3.s3_endpoint.as_deref().unwrap_or("a throttled object store");
         print_diagnostic(format_args!(
-            "Started 3 coordinators, 3 hosts and a throttled object store in {:.2?}.",
+            "Started 3 coordinators and 3 hosts with {store} in {:.2?}.",
             start_time.elapsed()
         ));
         move_sessions(cluster.client(), arguments.sessions).await

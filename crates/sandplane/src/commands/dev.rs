@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use sandplane_local_cluster::{ClusterOptions, LocalCluster};
 use sandplane_runtime_tokio::create_runtime;
@@ -11,10 +11,12 @@ use sandplane_throttle::{Latency, StoreProfile};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::arguments::{
-    DEFAULT_CLUSTER_DIRECTORY, ThrottleArguments, TimeoutArguments, parse_duration,
+    DEFAULT_CLUSTER_DIRECTORY, S3Arguments, ThrottleArguments, TimeoutArguments, parse_duration,
 };
 use crate::output::{format_table, print_diagnostic};
 use crate::signals::StopSignals;
+
+pub(crate) const EXTERNAL_STORE_HEADING: &str = "External object store, instead of the local one";
 
 #[derive(clap::Args)]
 #[command(
@@ -42,10 +44,16 @@ pub(crate) struct DevArguments {
     #[arg(long, env = "SANDPLANE_SHUTDOWN_TIMEOUT", value_name = "DURATION", default_value = "5s",
         value_parser = parse_duration)]
     shutdown_timeout: Duration,
+    #[command(flatten, next_help_heading = EXTERNAL_STORE_HEADING)]
+    s3: S3Arguments,
 }
 
-/// Returns the options of a cluster of this executable whose store behaves like a remote one.
-pub(crate) fn create_default_options(data_dir: &Path) -> anyhow::Result<ClusterOptions> {
+/// Returns the options of a cluster of this executable. Unless `s3` names a store, it has a local
+/// one that behaves like a remote one.
+pub(crate) fn create_default_options(
+    data_dir: &Path,
+    s3: &S3Arguments,
+) -> anyhow::Result<ClusterOptions> {
     let program = std::env::current_exe().context("cannot find the sandplane executable")?;
     let latency = Latency::Constant(Duration::from_millis(26));
     let store_profile = StoreProfile {
@@ -56,11 +64,16 @@ pub(crate) fn create_default_options(data_dir: &Path) -> anyhow::Result<ClusterO
         put_latency: latency,
         ..StoreProfile::default()
     };
-    Ok(ClusterOptions { store_profile, ..ClusterOptions::new(program, data_dir) })
+    let external_store = s3.s3_endpoint.is_some().then(|| s3.read_config()).transpose()?;
+    Ok(ClusterOptions { external_store, store_profile, ..ClusterOptions::new(program, data_dir) })
 }
 
 pub(crate) async fn run_dev(arguments: DevArguments, log_filter: String) -> anyhow::Result<()> {
-    let mut options = create_default_options(&arguments.data_dir)?;
+    let mut options = create_default_options(&arguments.data_dir, &arguments.s3)?;
+    ensure!(
+        options.external_store.is_none() || arguments.throttle.is_empty(),
+        "the --store-* flags throttle the local store, which --s3-endpoint replaces"
+    );
     options.host_count = arguments.hosts;
     options.port = arguments.port;
     options.timeouts = arguments.timeouts.get_timeouts()?;

@@ -143,7 +143,7 @@ async fn each_kind_of_route_accepts_only_its_own_token() {
         (host, "POST /node/v1/assignments", &node_token),
         (host, "GET /metrics", &node_token),
         (&binding.url, "PUT /disk?offset=0", guest_token),
-        (&description.store.url, "GET /_admin/v1/profile", ""),
+        (&description.store_access.endpoint, "GET /_admin/v1/profile", ""),
     ];
     for (url, request_line, own_token) in routes {
         for token in tokens.into_iter().filter(|token| *token != Some(own_token)) {
@@ -152,7 +152,9 @@ async fn each_kind_of_route_accepts_only_its_own_token() {
         }
     }
     assert_eq!(
-        send_request(&description.store.url, "GET /sandplane?list-type=2", None, "").await.status(),
+        send_request(&description.store_access.endpoint, "GET /sandplane?list-type=2", None, "")
+            .await
+            .status(),
         403
     );
     for (url, token) in [(coordinator, api_token), (host, &node_token)] {

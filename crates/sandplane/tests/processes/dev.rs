@@ -179,7 +179,7 @@ async fn second_signal_stops_paused_nodes_and_names_the_unsaved_sessions() {
     let directory = tempfile::tempdir().unwrap();
     let dev = Dev::start(directory.path(), "--shutdown-timeout 1h").await;
     let sandbox = Sandbox::create(&dev.client, "unsaved").await;
-    signal_node(&dev.description.store, Signal::STOP);
+    signal_node(dev.description.get_local_store().unwrap(), Signal::STOP);
     dev.send_signal(Signal::TERM);
     sandbox.wait_for_state(SessionState::Evicting).await;
     dev.send_signal(Signal::TERM);

@@ -85,7 +85,7 @@ impl RealEnvironment<'_> {
                 let leader = self.client.get_cluster().await?.leader;
                 vec![leader.context("no replica leads")?.to_string()]
             }
-            FaultTarget::Store => vec![description.store.id],
+            FaultTarget::Store => vec![description.get_local_store()?.id.clone()],
         };
         ids.sort();
         Ok(ids
@@ -121,6 +121,11 @@ impl Environment for RealEnvironment<'_> {
     fn check_action(&self, action: &Action) -> Result<(), EnvironmentError> {
         if matches!(action, Action::Fault(_) | Action::SetStore(_)) {
             self.get_own_cluster()?;
+        }
+        if let Action::Fault(Fault { target: FaultTarget::Store, .. }) | Action::SetStore(_) =
+            action
+        {
+            self.get_own_cluster()?.get_description().get_local_store()?;
         }
         Ok(check_local_action(action)?)
     }

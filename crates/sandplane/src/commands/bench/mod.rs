@@ -4,8 +4,6 @@ mod environment;
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::fs::File;
-use std::io::BufWriter;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -14,13 +12,12 @@ use sandplane_client::ClientConfig;
 use sandplane_local_cluster::{LocalCluster, read_text_file};
 use sandplane_runtime_tokio::create_runtime;
 use sandplane_workload::file::{MAX_FILE_BYTES, Workload};
-use sandplane_workload::history::HistoryWriter;
 use sandplane_workload::report::Report;
 use sandplane_workload::{DataScale, Recorder, RunContext, run_workload};
 use serde::Serialize;
 
 use self::environment::{RealEnvironment, check_local_action};
-use super::check::require_no_violation;
+use super::check::{create_history_writer, require_no_violation};
 use super::dev::create_default_options;
 use crate::arguments::{ConnectionArguments, S3Arguments};
 use crate::output::{OutputFormat, print_diagnostic, print_line};
@@ -46,7 +43,10 @@ pub(crate) struct BenchArguments {
     format: OutputFormat,
     #[command(flatten)]
     connection: ConnectionArguments,
-    #[command(flatten, next_help_heading = "Object store, for templates with --coordinators")]
+    #[command(
+        flatten,
+        next_help_heading = "Object store, instead of the local one or for templates with --coordinators"
+    )]
     s3: S3Arguments,
 }
 
@@ -116,11 +116,12 @@ async fn run_on_own_cluster(
         check_local_action(&entry.action).with_context(|| format!("`timeline[{index}]`"))?;
     }
     let directory = tempfile::Builder::new().prefix("sandplane-bench-").tempdir()?;
-    let cluster = start_cluster(workload, directory.path()).await?;
+    let cluster = start_cluster(workload, directory.path(), &arguments.s3).await?;
     let description = cluster.get_description();
     print_diagnostic(format_args!(
-        "Started 3 coordinators, {} hosts and the store in {}.",
+        "Started 3 coordinators and {} hosts with {} in {}.",
         description.hosts.len(),
+        arguments.s3.s3_endpoint.as_deref().unwrap_or("the local store"),
         directory.path().display()
     ));
     let context = RunContext {
@@ -140,8 +141,12 @@ async fn run_on_own_cluster(
     Ok(BenchReport { run, host_peak_resident_bytes })
 }
 
-async fn start_cluster(workload: &Workload, directory: &Path) -> anyhow::Result<LocalCluster> {
-    let mut options = create_default_options(directory)?;
+async fn start_cluster(
+    workload: &Workload,
+    directory: &Path,
+    s3: &S3Arguments,
+) -> anyhow::Result<LocalCluster> {
+    let mut options = create_default_options(directory, s3)?;
     options.host_count = u16::try_from(workload.cluster.host_count.get())
         .ok()
         .filter(|count| *count <= 1000)
@@ -163,11 +168,7 @@ fn create_context(
     arguments: &BenchArguments,
 ) -> anyhow::Result<RunContext> {
     let runtime = create_runtime();
-    let create_writer = |path: &PathBuf| {
-        let writer = File::create(path).and_then(|file| HistoryWriter::new(BufWriter::new(file)));
-        writer.with_context(|| format!("cannot write {}", path.display()))
-    };
-    let writer = arguments.history.as_ref().map(create_writer).transpose()?;
+    let writer = arguments.history.as_deref().map(create_history_writer).transpose()?;
     workload.apply_timeouts(&mut config);
     Ok(RunContext {
         client: arguments.connection.connect(config)?,

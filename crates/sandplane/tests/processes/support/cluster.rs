@@ -126,7 +126,12 @@ impl TestCluster {
         assert_eq!(page.next_token, None);
         let objects = page.objects.into_iter().filter(|object| object.key.contains(pattern));
         objects
-            .map(|it| (get_object_path(&description.store.data_dir, BUCKET, &it.key), it.length))
+            .map(|it| {
+                (
+                    get_object_path(&description.store.as_ref().unwrap().data_dir, BUCKET, &it.key),
+                    it.length,
+                )
+            })
             .collect()
     }
 
