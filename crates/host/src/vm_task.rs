@@ -147,6 +147,8 @@ fn get_vm(slot: &VmSlot) -> Arc<dyn Vm> {
 async fn find_vm(host: &Host, slot: &VmSlot) -> Result<Observation, VmError> {
     match host.driver.find_vm(&slot.key).await? {
         VmLookup::Alive(vm) => {
+            slot.machine.lock().observe(Observation::Located, host.runtime.now());
+            host.report_signal.notify_one();
             let is_frozen = vm.is_frozen().await?;
             let contents = match vm.has_run().await? {
                 true => VmContents::Written(vm.geometry().size),

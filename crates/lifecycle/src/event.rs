@@ -46,6 +46,9 @@ pub enum VmEvent {
         /// `false`: the host never saw the VM, which may still run under an earlier lease.
         was_found: bool,
     },
+    /// The reporting incarnation has found the VM's process, which has not confirmed a freeze. It
+    /// may be stopped, or run until the deadline of its previous lease.
+    Located,
 }
 
 /// What a host knows about a VM that an earlier agent created.

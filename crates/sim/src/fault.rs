@@ -117,6 +117,8 @@ pub enum FaultKind {
     Pause(Node),
     /// Pauses a host's agent and VMs. Its clock keeps running.
     Suspend(usize),
+    /// Pauses a host's VMs. Its agent keeps running.
+    StoppedVms(usize),
     /// Kills one of a host's VMs. Instantaneous.
     VmCrash(usize),
     /// A host's VM operations fail, and stall for up to 15 s, each with this probability.
@@ -157,6 +159,7 @@ impl FaultKind {
             Self::Shutdown(_) => "fault_shutdown",
             Self::Pause(_) => "fault_pause",
             Self::Suspend(_) => "fault_suspend",
+            Self::StoppedVms(_) => "fault_stopped_vms",
             Self::VmCrash(_) => "fault_vm_crash",
             Self::VmErrors(..) => "fault_vm_errors",
             Self::StalledSync(_) => "fault_stalled_sync",
@@ -211,6 +214,7 @@ impl FaultKind {
         match *self {
             Self::ConfirmedHostLoss(number)
             | Self::Suspend(number)
+            | Self::StoppedVms(number)
             | Self::VmCrash(number)
             | Self::VmErrors(number, _) => Some(number),
             _ => match self.list_nodes_mut().first() {

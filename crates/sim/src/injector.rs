@@ -219,7 +219,12 @@ impl Injector<'_> {
                 }
                 FaultKind::Pause(node) => update_node(node, &|it| it.is_paused = true),
                 FaultKind::Suspend(number) => {
-                    update_node(Node::Host(number), &|it| it.is_suspended = true);
+                    update_node(Node::Host(number), &|it| {
+                        (it.is_paused, it.are_vms_paused) = (true, true)
+                    });
+                }
+                FaultKind::StoppedVms(number) => {
+                    update_node(Node::Host(number), &|it| it.are_vms_paused = true);
                 }
                 FaultKind::VmErrors(number, share) => update_node(Node::Host(number), &|it| {
                     it.faults.failure_probability = share;
@@ -253,8 +258,8 @@ impl Injector<'_> {
         network.set_filter(move |message| select_action(&message_faults, message));
         store.model().set_profile(profile).expect("a store fault has a value out of range");
         store.configure_faults(|faults| *faults = store_faults);
-        for (node, NodeConditions { is_paused, is_suspended, lacks_store, faults }) in nodes {
-            cluster.set_paused(node, is_paused || is_suspended, is_suspended);
+        for (node, NodeConditions { is_paused, are_vms_paused, lacks_store, faults }) in nodes {
+            cluster.set_paused(node, is_paused, are_vms_paused);
             cluster.set_local_faults(node, faults);
             store.set_blocked(cluster.get_machine(node), lacks_store);
         }
@@ -273,7 +278,7 @@ impl Injector<'_> {
 #[derive(Default)]
 struct NodeConditions {
     is_paused: bool,
-    is_suspended: bool,
+    are_vms_paused: bool,
     lacks_store: bool,
     faults: Faults,
 }

@@ -88,6 +88,10 @@ impl Transaction<'_> {
                 self.handle_restore_failure(session, &failure)
             }
             VmEvent::Present if is_activated && is_current => self.adopt(session, reporter),
+            VmEvent::Located if is_activated && is_current && self.is_lease_covered(session) => {
+                record_coverage("unconfirmed_vm_adopted");
+                self.adopt(session, reporter);
+            }
             VmEvent::Exited if is_activated => {
                 session.retire_activated_vm();
                 session.has_lost_vm = true;
@@ -164,6 +168,17 @@ impl Transaction<'_> {
         if let Some(vm) = &mut session.activated {
             vm.pending_checkpoint = Some(self.index());
         }
+    }
+
+    /// Returns whether the lease that the activated VM follows ends no later than that of its host's
+    /// current incarnation, which was granted after it.
+    fn is_lease_covered(&self, session: &Session) -> bool {
+        session.activated.as_ref().is_some_and(|vm| {
+            let host = &self.state.hosts[&vm.placement.host];
+            let previous_lease = host.get_lease(vm.placement.incarnation);
+            vm.contact != Contact::Leased
+                || previous_lease.is_some_and(|lease| lease.duration <= host.lease().duration)
+        })
     }
 
     /// Puts the activated VM under the reporting incarnation's lease.

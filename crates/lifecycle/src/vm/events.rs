@@ -53,6 +53,10 @@ impl VmMachine {
             (_, Process::Alive(RunState::Frozen) | Process::Exited) => {
                 host.lease.valid_period(host.now).map(|_| VmEvent::Present)
             }
+            // Otherwise a VM that does not answer would expire with the previous agent's lease.
+            (_, Process::Unchecked | Process::Alive(_)) if self.awaits_first_freeze => {
+                host.lease.valid_period(host.now).map(|_| VmEvent::Located)
+            }
             _ => None,
         }
     }

@@ -46,6 +46,8 @@ pub struct HostView {
 /// The result of an [`Action`], or a VM's exit.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Observation {
+    /// `Find` has found the VM's process, and waits for its answer.
+    Located,
     /// `Find` connected to the VM.
     Found {
         /// Whether an earlier agent left it frozen.
@@ -129,6 +131,9 @@ pub struct VmMachine {
     process: Process,
     /// Whether this agent has seen the VM or its files, or has tried to create it.
     was_found: bool,
+    /// Whether an earlier agent's VM was located and has not confirmed a freeze since. The freeze
+    /// ends that agent's guest requests, so it precedes any `Run`.
+    awaits_first_freeze: bool,
     /// What the VM held when `Find` connected to it.
     found_contents: VmContents,
     eviction: Option<Eviction>,
@@ -151,6 +156,7 @@ impl VmMachine {
             assignment: None,
             process: Process::Unchecked,
             was_found,
+            awaits_first_freeze: false,
             found_contents: VmContents::Unknown,
             eviction: None,
             upload: None,
@@ -208,6 +214,7 @@ impl VmMachine {
     /// Applies the result of an action, or the VM's exit.
     pub fn observe(&mut self, observation: Observation, now: Instant) {
         match observation {
+            Observation::Located => (self.was_found, self.awaits_first_freeze) = (true, true),
             Observation::Found { is_frozen, contents } => {
                 self.found_contents = contents;
                 self.was_found = true;
@@ -222,7 +229,10 @@ impl VmMachine {
             Observation::Restored => self.process = Process::Alive(RunState::Frozen),
             Observation::RestoreFailed(failure) => self.process = Process::RestoreFailed(failure),
             Observation::Running(period) => self.set_run_state(RunState::Running(period)),
-            Observation::Frozen => self.set_run_state(RunState::Frozen),
+            Observation::Frozen => {
+                self.awaits_first_freeze = false;
+                self.set_run_state(RunState::Frozen);
+            }
             Observation::Uploaded(manifest) => {
                 if let Some(upload) = &mut self.upload {
                     upload.manifest = Some(manifest);

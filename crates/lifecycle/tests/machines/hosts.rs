@@ -227,3 +227,20 @@ fn unassigned_vm_is_retired_only_if_the_record_proves_it() {
     assert_eq!(fixture.resume(), Err(Refusal::EpochAlarm));
     assert_eq!(fixture.get_session().retention(), None);
 }
+
+#[test]
+fn an_unfrozen_vm_never_moves_to_a_shorter_lease() {
+    let mut fixture = Fixture::with_active_session();
+    let lease = fixture.get_lease_id("a");
+    let Command::RegisterHost(mut registration) = fixture.create_registration("a") else {
+        panic!("expected RegisterHost")
+    };
+    registration.lease_duration /= 2;
+    fixture.commit(Command::RegisterHost(registration));
+    fixture.assert_no_effect(fixture.create_report("a", VmEvent::Located)).unwrap();
+
+    fixture.commit(Command::DegradeLease { lease, term: TERM, state: LeaseState::Expired });
+    fixture.assert_state(Unreachable, 1);
+    fixture.report("a", VmEvent::Located);
+    fixture.assert_state(Active, 2);
+}

@@ -214,3 +214,18 @@ fn restarted_agent_continues_an_interrupted_eviction() {
     agent.send_report();
     assert!(matches!(agent.next_action(), Action::Upload(plan) if plan.reuse_stored_packs));
 }
+
+#[test]
+fn a_located_vm_is_adopted_at_once_and_frozen_before_it_runs() {
+    let mut cluster = Fixture::with_active_session();
+    cluster.register_host("a");
+    let mut agent = Agent::start(cluster, true);
+    agent.perform(Action::Find, Observation::Located);
+    agent.send_report();
+    assert_eq!(agent.cluster.get_assignment("a").incarnation, agent.view.incarnation);
+    assert_eq!(agent.admit_request(1), Err(AdmissionError::NotServing));
+    let found = Observation::Found { is_frozen: false, contents: VmContents::Unknown };
+    agent.perform(Action::Find, found);
+    agent.perform(Action::Freeze, Observation::Frozen);
+    assert_eq!(agent.next_action(), Action::Run(LeasePeriod(1)));
+}

@@ -42,7 +42,7 @@ struct Generator<'a> {
 type GenerateKind = fn(&mut Generator<'_>) -> FaultKind;
 
 /// A run uses a random subset of these, because some faults mask others.
-const FAULT_FAMILIES: [GenerateKind; 27] = [
+const FAULT_FAMILIES: [GenerateKind; 28] = [
     |it| FaultKind::MessageLoss(it.draw_probability()),
     |it| FaultKind::MessageDuplication(it.draw_probability()),
     |it| FaultKind::LateMessages(it.draw_probability()),
@@ -60,6 +60,7 @@ const FAULT_FAMILIES: [GenerateKind; 27] = [
     |it| FaultKind::Shutdown(it.draw_replica()),
     |it| FaultKind::Pause(it.draw_server()),
     |it| FaultKind::Suspend(it.draw_host_number()),
+    |it| FaultKind::StoppedVms(it.draw_host_number()),
     |it| FaultKind::VmCrash(it.draw_host_number()),
     |it| FaultKind::VmErrors(it.draw_host_number(), it.draw_probability()),
     |it| FaultKind::StalledSync(it.draw_replica()),
