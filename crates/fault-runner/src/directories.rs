@@ -5,7 +5,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-/// An empty directory is as good as none: the node creates it again.
+/// The node creates the directory again when it starts.
 pub(crate) fn erase_directory(data_dir: &Path) -> io::Result<()> {
     if data_dir.exists() { fs::remove_dir_all(data_dir) } else { Ok(()) }
 }

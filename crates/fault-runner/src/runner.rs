@@ -153,8 +153,8 @@ impl FaultRunner {
     /// Runs the clients under faults, then settles and audits. Returns the settling time.
     async fn run_load(&self, round: Round, id_prefix: SessionId) -> Result<Duration, Failure> {
         let Self { runtime, injector, .. } = self;
-        let Round { load_seed, faults, duration } = round;
-        let load = RandomLoad::new(create_load_config(load_seed, id_prefix), self.recorder.clone());
+        let load = RandomLoad::new(create_load_config(&round, id_prefix), self.recorder.clone());
+        let Round { faults, duration, .. } = round;
         let clients = (0..CLIENT_COUNT).map(|index| {
             let (load, runtime, client) = (load.clone(), runtime.clone(), self.load_client.clone());
             self.runtime

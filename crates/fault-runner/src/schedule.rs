@@ -111,6 +111,8 @@ pub(crate) struct Fault {
 /// The input of one round.
 pub(crate) struct Round {
     pub(crate) load_seed: u64,
+    /// Whether clients leave sessions unused until they are idle, or keep them all busy.
+    pub(crate) has_idle_sessions: bool,
     pub(crate) faults: Vec<Fault>,
     /// No fault starts or lasts after this time from the start of the round.
     pub(crate) duration: Duration,
@@ -149,7 +151,12 @@ impl Schedule {
             let divisor = if self.rng.random_bool(0.4) { 20 } else { 1 };
             start_delay += self.rng.random_range(Duration::ZERO..max_interval) / divisor;
         }
-        Round { load_seed: self.rng.random(), faults, duration }
+        Round {
+            load_seed: self.rng.random(),
+            has_idle_sessions: self.rng.random(),
+            faults,
+            duration,
+        }
     }
 
     fn draw_kind(&mut self) -> Option<FaultKind> {

@@ -14,6 +14,9 @@ use sandplane_vm::{Geometry, PAGE_BYTES};
 use sandplane_workload::{Entropy, Extent, Fill, RandomLoadConfig, TemplateImage};
 use toml::toml;
 
+use crate::FaultKind;
+use crate::schedule::Round;
+
 /// Short enough that a fault can outlast each of them.
 pub(crate) const TIMEOUTS: Timeouts = Timeouts {
     idle_timeout: Duration::from_secs(2),
@@ -43,7 +46,7 @@ pub struct RunnerConfig {
     /// How long the faults of one round last.
     pub round_duration: Duration,
     /// The kinds of fault to inject.
-    pub fault_kinds: Vec<crate::FaultKind>,
+    pub fault_kinds: Vec<FaultKind>,
 }
 
 pub(crate) fn create_store_profile() -> StoreProfile {
@@ -96,7 +99,8 @@ pub fn create_template() -> TemplateImage {
     }
 }
 
-pub(crate) fn create_load_config(seed: u64, id_prefix: SessionId) -> RandomLoadConfig {
+pub(crate) fn create_load_config(round: &Round, id_prefix: SessionId) -> RandomLoadConfig {
+    let pause_duration = TIMEOUTS.idle_timeout / if round.has_idle_sessions { 1 } else { 20 };
     let TemplateImage { name, extents, .. } = create_template();
     RandomLoadConfig {
         template: Some((name, extents)),
@@ -106,6 +110,6 @@ pub(crate) fn create_load_config(seed: u64, id_prefix: SessionId) -> RandomLoadC
         max_transfer_bytes: 256 << 10,
         max_think_time: Duration::from_millis(120),
         rollback_probability: 0.1,
-        ..RandomLoadConfig::new(seed, TIMEOUTS.idle_timeout)
+        ..RandomLoadConfig::new(round.load_seed, pause_duration)
     }
 }
