@@ -30,6 +30,10 @@ product bug has a scripted test.
 - **Fix.** A VM whose lease is `lost` takes no capacity. Test:
   `vms_lost_with_a_disk_take_no_capacity_on_the_returned_host`.
 
+### A stopped VM was lost at an agent restart
+
+Found on real processes by `sandplane chaos`, and missed by the simulator. See `fault-testing.md`.
+
 ## In the simulator
 
 | Symptom, in 12,000 seeds | Cause | Fix |

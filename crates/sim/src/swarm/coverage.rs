@@ -34,6 +34,7 @@ pub const EXPECTED_COVERAGE: &[&str] = &[
     "fault_store_outage",
     "fault_store_partition",
     "fault_store_throttling",
+    "fault_stopped_vms",
     "fault_suspend",
     "fault_vm_crash",
     "fault_vm_errors",
