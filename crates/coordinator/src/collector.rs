@@ -8,7 +8,7 @@ use rand::RngExt;
 use sandplane_lifecycle::{Refusal, Session, SessionId, SessionState};
 use sandplane_protocol::ApiError;
 use sandplane_snapshot::{DeleteError, RestoreError, SnapshotEngine, StallError};
-use sandplane_testpoint::record_coverage;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use crate::node::Node;
 
@@ -108,9 +108,11 @@ async fn collect_session(
     if objects.is_empty() {
         return Ok(());
     }
-    node.propose(retention.to_approval())
-        .await?
-        .inspect_err(|_| record_coverage("stale_collection_rejected"))?;
+    if !is_bug_planted("r16_collects_from_stale_state") {
+        node.propose(retention.to_approval())
+            .await?
+            .inspect_err(|_| record_coverage("stale_collection_rejected"))?;
+    }
     let keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
     engine.delete_objects(&keys).await?;
     record_coverage("objects_collected");

@@ -6,7 +6,7 @@ use futures::{StreamExt, stream};
 use sandplane_lifecycle::{ClusterState, GrantDecision, LeaseState, LeaseTimers, Term};
 use sandplane_protocol::node::{Fenced, Heartbeat, HeartbeatReply};
 use sandplane_protocol::{ApiError, ErrorCode};
-use sandplane_testpoint::record_coverage;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use crate::host_rpc::{find_sender, get_host_timeouts};
 use crate::node::Node;
@@ -36,7 +36,10 @@ pub(crate) async fn grant_lease(
     heartbeat: &Heartbeat,
 ) -> Result<Result<HeartbeatReply, Fenced>, ApiError> {
     loop {
-        let term = node.replica.confirm_leadership().await?;
+        let term = match node.replica.leader_term() {
+            Some(term) if is_bug_planted("r10_grant_without_quorum") => term,
+            _ => node.replica.confirm_leadership().await?,
+        };
         let decide = |timers: &mut LeaseTimers, state: &ClusterState| {
             let host = find_sender(state, &heartbeat.sender)?;
             let update = host.get_assignment_update(heartbeat.applied_index);

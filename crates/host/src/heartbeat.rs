@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use sandplane_protocol::node::{Fenced, Heartbeat};
-use sandplane_testpoint::record_coverage;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use crate::coordinators::create_backoff;
 use crate::host::Host;
@@ -50,7 +50,8 @@ pub(crate) async fn send_heartbeats(host: Arc<Host>) -> Fenced {
             if !reply.is_granted || state.applied_index < grant_index {
                 continue;
             }
-            host.extend_lease(&mut state, sent_at);
+            let counts_from_reply = is_bug_planted("r10_lease_counts_from_reply");
+            host.extend_lease(&mut state, if counts_from_reply { last_reply_at } else { sent_at });
         }
         runtime.sleep_until(sent_at + interval).await;
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use sandplane_lifecycle::Incarnation;
 use sandplane_protocol::node::{Register, RegisterReply};
 use sandplane_runtime::{ObjectStore, Runtime};
+use sandplane_testpoint::is_bug_planted;
 use sandplane_vm::VmDriver;
 
 use crate::coordinators::{Coordinators, create_backoff};
@@ -51,8 +52,9 @@ pub(crate) async fn register_host(
     };
     tracing::info!(cluster = %identity.cluster, incarnation = %identity.incarnation, "host registered");
 
-    let (own_vms, foreign_vms): (Vec<_>, Vec<_>) =
-        listed_vms.into_iter().partition(|key| key.cluster == identity.cluster);
+    let (own_vms, foreign_vms): (Vec<_>, Vec<_>) = listed_vms.into_iter().partition(|key| {
+        key.cluster == identity.cluster || is_bug_planted("r14_adopts_foreign_vms")
+    });
     if !foreign_vms.is_empty() {
         tracing::warn!(vm_count = foreign_vms.len(), "leaving the VMs of other clusters untouched");
     }

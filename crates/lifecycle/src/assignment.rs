@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use sandplane_testpoint::is_bug_planted;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -87,6 +88,7 @@ pub struct AssignmentUpdate {
 impl AssignmentUpdate {
     /// Returns whether a host that has applied `applied_index` must apply this update.
     pub fn follows(&self, applied_index: LogIndex) -> bool {
-        self.since_index <= applied_index && applied_index < self.index
+        let is_newer = applied_index < self.index || is_bug_planted("r6_applies_outdated_update");
+        is_newer && self.since_index <= applied_index
     }
 }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use sandplane_testpoint::is_bug_planted;
+
 use crate::{Instant, LeasePeriod};
 
 /// The time until which a host may run VMs. It starts expired.
@@ -22,7 +24,7 @@ impl HostLease {
         if deadline <= self.deadline.max(now) {
             return;
         }
-        if self.deadline <= now {
+        if self.deadline <= now && !is_bug_planted("r10_grant_unfreezes_all_vms") {
             self.period = self.period.next();
         }
         self.deadline = deadline;

@@ -3,6 +3,8 @@
 
 use std::collections::BTreeMap;
 
+use sandplane_testpoint::is_bug_planted;
+
 use crate::{
     ClusterState, Command, Generation, Host, HostId, Incarnation, Instant, Lease, LeaseId,
     LeaseState, Term, Timeouts,
@@ -55,7 +57,8 @@ impl LeaseTimers {
     pub fn request_grant(&mut self, host: &Host, now: Instant) -> GrantDecision {
         let lease = host.lease();
         let timer = self.get_timer(host, host.incarnation(), lease, now);
-        if lease.state != LeaseState::Live || timer.is_expiry_proposed {
+        let may_expire = timer.is_expiry_proposed && !is_bug_planted("r10_grant_during_expiry");
+        if lease.state != LeaseState::Live || may_expire {
             let lease = LeaseId::new(host, host.incarnation(), lease);
             return GrantDecision::RenewFirst(Command::RenewLease(lease));
         }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use sandplane_testpoint::is_bug_planted;
 use serde::{Deserialize, Serialize};
 
 use crate::LeaseState;
@@ -93,6 +94,9 @@ impl Timeouts {
         match state {
             LeaseState::Live => Duration::ZERO,
             LeaseState::Suspect => self.suspect_timeout.min(self.lease_duration),
+            LeaseState::Expired if is_bug_planted("r10_expiry_ignores_drift") => {
+                self.lease_duration
+            }
             LeaseState::Expired => {
                 self.lease_duration * (1_000_000 + MAX_CLOCK_DRIFT_PPM)
                     / (1_000_000 - MAX_CLOCK_DRIFT_PPM)

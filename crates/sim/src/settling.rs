@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use sandplane_lifecycle::{DeadReason, HostState, Session, SessionId, SessionState, VmKey};
 
+use crate::foreign::is_foreign;
 use crate::monitor::{
     Finding, MonitorState, SessionTruth, find_activated_vm, find_intent, parse_session_key, require,
 };
@@ -137,7 +138,10 @@ impl Cluster {
         let list_host_vms = |number| {
             let machine = self.get_vms(number);
             let processes = machine.get_vms().into_iter().map(|vm| vm.key().clone());
-            processes.chain(machine.get_vms_with_files()).map(move |key| (number, key))
+            processes
+                .chain(machine.get_vms_with_files())
+                .filter(|key| !is_foreign(key))
+                .map(move |key| (number, key))
         };
         hosts.flat_map(list_host_vms).collect()
     }

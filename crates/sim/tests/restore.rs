@@ -24,7 +24,6 @@ fn restore_loses_no_saved_snapshot_and_no_vm() {
 }
 
 #[test]
-#[cfg(feature = "planted-bugs")]
 fn planted_recovery_bugs_are_found() {
     for (name, rule) in [
         ("r14_restored_session_is_current", "answered_writes_not_saved"),

@@ -7,6 +7,9 @@ use std::any::Any;
 use std::cell::RefCell;
 use std::rc::Rc;
 
+/// Whether this build contains the deliberate bugs.
+pub const HAS_PLANTED_BUGS: bool = cfg!(feature = "planted-bugs");
+
 /// Receives the test points that code reaches on the current thread.
 pub trait Observer {
     /// Decides whether the rarely taken branch `name` is taken this time.
@@ -58,7 +61,7 @@ pub fn publish_event<T: Any>(create_event: impl FnOnce() -> T) {
 /// Without the `planted-bugs` feature this is the constant `false` and the bug is not compiled in.
 #[inline(always)]
 pub fn is_bug_planted(name: &'static str) -> bool {
-    cfg!(feature = "planted-bugs")
+    HAS_PLANTED_BUGS
         && OBSERVER
             .with_borrow(|observer| observer.as_ref().is_some_and(|it| it.is_bug_enabled(name)))
 }

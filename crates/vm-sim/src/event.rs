@@ -29,6 +29,8 @@ pub enum VmEvent<'a> {
     },
     /// `freeze` was applied.
     Frozen,
+    /// An agent sent a guest request, which has not arrived yet.
+    RequestSent,
     /// A write request was applied. It may never be acknowledged.
     Wrote {
         /// The range and sequence number of the write.

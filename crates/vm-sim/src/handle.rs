@@ -152,6 +152,7 @@ impl Vm for VmHandle {
         if self.vm.has_exited() {
             return Err(VmError::Exited);
         }
+        self.vm.emit_event(VmEvent::RequestSent);
         let platform = self.vm.guest.platform();
         let latencies = platform.environment.config.latencies.request.clone();
         let delivery =

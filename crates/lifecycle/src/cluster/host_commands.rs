@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 
+use sandplane_testpoint::is_bug_planted;
+
 use super::session::{Contact, Eviction};
 use super::transaction::Transaction;
 use super::{Host, Lease, LeaseId, LeaseState, Refusal, Registration, Session};
@@ -27,7 +29,7 @@ impl Transaction<'_> {
             return Ok(());
         }
         let current = previous.map(Host::incarnation).unwrap_or_default();
-        if previous_incarnation != current {
+        if previous_incarnation != current && !is_bug_planted("r7_late_registration_applies") {
             return Err(Refusal::StaleIncarnation { expected: previous_incarnation, current });
         }
         let incarnation = current.max(Incarnation(self.state.counter_floor)).next();
@@ -113,6 +115,9 @@ impl Transaction<'_> {
         });
         let is_current = self.state.hosts[&id.host].incarnation == id.incarnation;
         let contact = match state {
+            LeaseState::Suspect if is_bug_planted("r9_suspect_host_is_unreachable") => {
+                Contact::Expired
+            }
             LeaseState::Live | LeaseState::Suspect => Contact::Leased,
             LeaseState::Expired => Contact::Expired,
             LeaseState::Lost => Contact::Lost,
@@ -127,6 +132,10 @@ impl Transaction<'_> {
             }
             if let Some(vm) = session.activated.as_mut().filter(|vm| vm.placement.follows(id)) {
                 vm.contact = vm.contact.max(contact);
+                if contact == Contact::Lost && is_bug_planted("r4_silence_retires_vm") {
+                    session.retire_activated_vm();
+                    session.has_lost_vm = true;
+                }
             }
             if contact != Contact::Leased {
                 // Any other retirement stays until it is reported: the host may not have received

@@ -1,6 +1,8 @@
 //! Choosing a host for a new VM. This is part of the state machine, so concurrent resumes cannot
 //! exceed a host's capacity.
 
+use sandplane_testpoint::is_bug_planted;
+
 use super::session::{Placement, StartingVm};
 use super::transaction::Transaction;
 use super::{Host, Refusal, Session, StartFailure};
@@ -62,7 +64,9 @@ impl Transaction<'_> {
     ) -> Option<Box<StartingVm>> {
         let vm = session.starting.take()?;
         session.retire(vm.placement.clone(), false);
-        session.epoch = session.epoch.next();
+        if !is_bug_planted("r1_replacement_keeps_epoch") {
+            session.epoch = session.epoch.next();
+        }
         let message = format!("host {}: {cause}", vm.placement.host);
         session.start_failure = Some(Box::new(StartFailure { index: self.index(), message }));
         Some(vm)

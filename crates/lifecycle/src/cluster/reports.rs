@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use sandplane_testpoint::record_coverage;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::recovery::MAX_ISSUED_EPOCH;
 use super::session::{Contact, Eviction, Placement};
@@ -81,7 +81,8 @@ impl Transaction<'_> {
         let is_starting = session.starting.as_ref().is_some_and(|vm| vm.placement == reporter);
         let is_activated =
             session.activated.as_ref().is_some_and(|vm| vm.placement.is_same_vm(&reporter));
-        let is_current = report.epoch == session.epoch;
+        let is_current =
+            report.epoch == session.epoch || is_bug_planted("r2_accepts_stale_completion");
         match report.event {
             VmEvent::Restored if is_starting => self.activate(session),
             VmEvent::RestoreFailed(failure) if is_starting => {
@@ -213,6 +214,7 @@ impl Transaction<'_> {
             {
                 true
             }
+            SnapshotPurpose::Eviction(_) if is_bug_planted("r2_accepts_stale_completion") => true,
             SnapshotPurpose::Eviction(_) => {
                 return record_coverage("stale_eviction_completion_rejected");
             }
@@ -220,10 +222,9 @@ impl Transaction<'_> {
         };
         let builds_on_saved = stored.parent == saved_id
             && (stored.is_full || saved.is_none_or(|saved| !saved.is_corrupt));
-        if !builds_on_saved
-            || Some(stored.id) <= saved_id
-            || (is_final && session.alarm_epoch.is_some())
-        {
+        let is_successor = (builds_on_saved && Some(stored.id) > saved_id)
+            || is_bug_planted("r2_records_older_snapshot");
+        if !is_successor || (is_final && session.alarm_epoch.is_some()) {
             return;
         }
         let covered_index = if is_final { Some(self.index()) } else { stored.checkpoint };

@@ -1,5 +1,7 @@
 //! Which of a session's objects may be deleted.
 
+use sandplane_testpoint::is_bug_planted;
+
 use super::{ClusterState, Command, Refusal, Session};
 use crate::{Epoch, SessionId, SnapshotId, SnapshotRef, VmId};
 
@@ -26,10 +28,13 @@ impl Retention {
 
     /// Returns whether an object of capture `writer` may be deleted if no root refers to it.
     pub fn is_collectable(&self, writer: SnapshotId) -> bool {
-        if self.unretired_vms.contains(&writer.vm) {
+        if self.unretired_vms.contains(&writer.vm)
+            && !is_bug_planted("r16_collects_unrecorded_packs")
+        {
             return Some(writer) <= self.saved;
         }
         (self.first_epoch.0..=self.epoch.0).contains(&writer.vm.0)
+            || is_bug_planted("r16_collects_from_stale_state")
     }
 
     /// Returns the command that must commit before any object is deleted.

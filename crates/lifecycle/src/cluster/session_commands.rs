@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use sandplane_testpoint::is_bug_planted;
+
 use super::session::{Contact, Eviction};
 use super::transaction::Transaction;
 use super::{NewSession, Refusal, ResumeOptions, Session, SessionSpec, Template};
@@ -66,7 +68,9 @@ impl Transaction<'_> {
         self.update_session(id, |transaction, session| {
             session.check_not_dead()?;
             if session.is_rollback_required() {
-                if !options.allow_rollback || options.epoch != Some(session.epoch) {
+                let is_current = options.epoch == Some(session.epoch)
+                    || is_bug_planted("r7_rollback_ignores_epoch");
+                if !options.allow_rollback || !is_current {
                     return Err(Refusal::RollbackRequired(session.epoch));
                 }
                 let Some(vm) =
@@ -170,7 +174,9 @@ impl Transaction<'_> {
 /// `false` if the session is idle.
 fn has_leased_vm(session: &Session, epoch: Epoch) -> Result<bool, Refusal> {
     session.check_not_dead()?;
-    session.check_epoch(epoch)?;
+    if !is_bug_planted("r1_evict_ignores_epoch") {
+        session.check_epoch(epoch)?;
+    }
     match session.state() {
         SessionState::Active | SessionState::Evicting => Ok(true),
         SessionState::Idle => Ok(false),

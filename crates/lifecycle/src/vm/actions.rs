@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use sandplane_testpoint::record_coverage;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::{DestroyPermit, Eviction, HostView, Process, RunState, Upload, VmMachine};
 use crate::{Assignment, Instant, Intent, LeasePeriod, SnapshotId};
@@ -53,7 +53,11 @@ impl VmMachine {
         match self.process {
             Process::Unchecked => match &self.assignment {
                 // Any other intent means that the VM has run, so a restore would be a rollback.
-                Some(assignment) if assignment.intent == Intent::Restore && !self.was_found => {
+                Some(assignment)
+                    if (assignment.intent == Intent::Restore
+                        || is_bug_planted("r3_restores_missing_vm"))
+                        && !self.was_found =>
+                {
                     self.process = Process::Restoring;
                     self.was_found = true;
                     Action::Restore(assignment.clone())
@@ -68,7 +72,8 @@ impl VmMachine {
     /// The host's own check before a destroy. Retirement has already aborted the open requests,
     /// and admits no more.
     fn next_retirement_action(&mut self) -> Action {
-        if self.upload.is_some() || self.process == Process::Restoring {
+        let is_busy = self.upload.is_some() || self.process == Process::Restoring;
+        if is_busy && !is_bug_planted("r4_destroy_ignores_upload") {
             Action::StopWork
         } else if self.process == Process::Destroyed {
             Action::Wait(None)
@@ -102,7 +107,7 @@ impl VmMachine {
         let RunState::Running(period) = expected_run_state else { return Action::Freeze };
         if let Some(upload) = self.upload.as_mut().filter(|upload| upload.is_latest_state) {
             record_coverage("return_during_upload");
-            upload.is_latest_state = false;
+            upload.is_latest_state = is_bug_planted("r2_capture_stays_final_after_run");
         }
         Action::Run(period)
     }
@@ -114,7 +119,8 @@ impl VmMachine {
         if self.is_eviction_accepted() || self.eviction == Some(Eviction::Refused(attempt)) {
             return;
         }
-        self.eviction = Some(if is_forced || self.is_idle(host) {
+        let is_idle = self.is_idle(host) || is_bug_planted("r5_eviction_ignores_activity");
+        self.eviction = Some(if is_forced || is_idle {
             Eviction::Accepted { grace_deadline: host.now + host.eviction_grace_period }
         } else {
             Eviction::Refused(attempt)

@@ -1,6 +1,6 @@
 //! Admitting guest requests and their responses.
 
-use sandplane_testpoint::record_coverage;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::{HostView, VmMachine};
 use crate::{Epoch, Instant};
@@ -38,7 +38,7 @@ impl VmMachine {
         host: &HostView,
     ) -> Result<RequestTicket, AdmissionError> {
         let current = self.assignment().ok_or(AdmissionError::NotServing)?.epoch;
-        if epoch < current {
+        if epoch < current && !is_bug_planted("r1_host_accepts_old_token") {
             return Err(AdmissionError::StaleEpoch { presented: epoch, current });
         }
         if epoch > current || self.is_eviction_accepted() || !self.is_running(host) {
@@ -52,7 +52,8 @@ impl VmMachine {
     /// Returns whether response data may be sent now. It may not once the lease has expired or a
     /// freeze has begun, so no write is acknowledged after the final capture.
     pub fn may_respond(&self, ticket: &RequestTicket, host: &HostView) -> bool {
-        ticket.abort_count == self.abort_count && self.is_running(host)
+        (ticket.abort_count == self.abort_count && self.is_running(host))
+            || is_bug_planted("r11_no_check_before_response")
     }
 
     /// Ends an admitted request. Returns whether an eviction was waiting for it.

@@ -23,6 +23,8 @@ use std::time::Duration;
 pub use self::actions::{Action, UploadPlan};
 pub use self::admission::{AdmissionError, RequestTicket};
 pub use self::permit::DestroyPermit;
+use sandplane_testpoint::is_bug_planted;
+
 use crate::{
     Assignment, Attempt, HostLease, Incarnation, Instant, Intent, LeasePeriod, LogIndex,
     ManifestDigest, RestoreFailure, SnapshotId, VmContents, VmKey,
@@ -225,6 +227,9 @@ impl VmMachine {
                     self.eviction = Some(Eviction::Accepted { grace_deadline: now });
                 }
             }
+            Observation::NotFound if is_bug_planted("r12_absence_is_exit") => {
+                self.process = Process::Exited
+            }
             Observation::NotFound => self.process = Process::Absent,
             Observation::Restored => self.process = Process::Alive(RunState::Frozen),
             Observation::RestoreFailed(failure) => self.process = Process::RestoreFailed(failure),
@@ -272,7 +277,11 @@ impl VmMachine {
     fn get_leased_assignment(&self, host: &HostView) -> Option<&Assignment> {
         self.assignment().filter(|assignment| {
             assignment.incarnation == host.incarnation
-                && matches!(assignment.intent, Intent::Serve { .. } | Intent::Evict { .. })
+                && match assignment.intent {
+                    Intent::Serve { .. } | Intent::Evict { .. } => true,
+                    Intent::Restore => is_bug_planted("r3_runs_before_activation"),
+                    Intent::Hold | Intent::Retire => false,
+                }
         })
     }
 

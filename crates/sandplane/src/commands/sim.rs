@@ -12,7 +12,7 @@ use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use sandplane_lifecycle::SessionId;
 use sandplane_sim::swarm::{EXPECTED_COVERAGE, MIN_SEEDS_FOR_COVERAGE, Plan};
-use sandplane_sim::{RunOptions, RunReport, render_report, run_sweep};
+use sandplane_sim::{PLANTED_BUGS, RunOptions, RunReport, render_report, run_sweep};
 
 use super::sim_scenario::SimScenario;
 use crate::output::{print_diagnostic, print_line};
@@ -55,7 +55,7 @@ pub(crate) struct SimArguments {
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
     /// Enable a deliberate bug, in a build with the `planted-bugs` feature
-    #[arg(long, value_name = "NAME", hide = !cfg!(feature = "planted-bugs"))]
+    #[arg(long, value_name = "NAME", hide = PLANTED_BUGS.is_empty(), value_parser = parse_planted_bug)]
     planted_bug: Option<String>,
 }
 
@@ -66,6 +66,13 @@ fn parse_seed_range(text: &str) -> anyhow::Result<Range<u64>> {
     Ok(range)
 }
 
+fn parse_planted_bug(name: &str) -> anyhow::Result<String> {
+    ensure!(!PLANTED_BUGS.is_empty(), "this needs a build with `--features planted-bugs`");
+    let names: Vec<_> = PLANTED_BUGS.iter().map(|bug| bug.name).collect();
+    ensure!(names.contains(&name), "expected one of {}", names.join(", "));
+    Ok(name.to_owned())
+}
+
 pub(crate) fn run_sim(arguments: &SimArguments) -> anyhow::Result<ExitCode> {
     let scenario = SimScenario::load(&arguments.scenario, arguments.stop_after)?;
     if arguments.print {
@@ -74,10 +81,6 @@ pub(crate) fn run_sim(arguments: &SimArguments) -> anyhow::Result<ExitCode> {
         };
         return print_line(text.trim_end()).map(|()| ExitCode::SUCCESS);
     }
-    ensure!(
-        cfg!(feature = "planted-bugs") || arguments.planted_bug.is_none(),
-        "--planted-bug needs a build with `--features planted-bugs`"
-    );
     let options = RunOptions {
         planted_bug: arguments.planted_bug.clone(),
         records_timeline: arguments.timeline,

@@ -1,11 +1,12 @@
 //! Checks at each committed command.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use sandplane_coordinator::AppliedCommand;
 use sandplane_lifecycle::{
-    ClusterId, Command, DeadReason, Intent, RecoveryPhase, SavedSnapshot, Session, SessionId,
-    SessionState, VmId,
+    ClusterId, Command, DeadReason, Epoch, Intent, RecoveryPhase, SavedSnapshot, Session,
+    SessionId, SessionState, VmId,
 };
 use sandplane_protocol::rpc::encode_message;
 use sandplane_testpoint::record_coverage;
@@ -14,7 +15,7 @@ use sandplane_vm::Geometry;
 use super::restore::restore_snapshot;
 use super::truth::{SessionTruth, VerifiedSnapshot, VmTruth};
 use super::undisturbed::check_binding;
-use super::vms::check_running_vms;
+use super::vms::{check_running_vms, find_assignment};
 use super::{Finding, Monitor, MonitorState, require};
 use crate::{Invariant, Trigger};
 
@@ -37,6 +38,10 @@ impl Monitor {
 
         let previous_state = committed.clone();
         let described = self.timeline.is_enabled().then(|| describe_command(&command));
+        let rollback_epoch = match &command {
+            Command::Resume(_, options) if options.allow_rollback => options.epoch,
+            _ => None,
+        };
         let (outcome, effect) = committed.apply(term, index, command);
         for (session, text) in described.into_iter().flatten() {
             let refusal = outcome.as_ref().err().map(|it| format!("; refused: {it}"));
@@ -76,8 +81,10 @@ impl Monitor {
             for result in [
                 check_binding(undisturbed, record),
                 change.check_epoch(),
+                change.check_rollback_request(rollback_epoch),
                 self.check_saved_snapshot(cluster, truth, record),
                 change.check_activation(truth),
+                change.check_idle_eviction(truth, self.world.now(), self.idle_timeout),
                 change.check_loss(truth, self.world.now() < *expiry_deadline),
                 check_clean_idle(truth, record),
                 check_running_vms(truth, Some(record)),
@@ -234,6 +241,22 @@ impl Change<'_> {
         Ok(())
     }
 
+    /// Checks that a rollback starts only by a command that accepts one at the current epoch.
+    fn check_rollback_request(&self, accepted_epoch: Option<Epoch>) -> Result<(), Finding> {
+        let Some(previous) = self.previous.filter(|it| it.is_rollback_required()) else {
+            return Ok(());
+        };
+        require!(
+            self.record.state() != SessionState::Resuming
+                || accepted_epoch == Some(previous.epoch()),
+            P5,
+            "unrequested_rollback",
+            "a rollback started at epoch {}, but the command accepts one at {accepted_epoch:?}",
+            previous.epoch()
+        );
+        Ok(())
+    }
+
     /// Checks that a newly activated VM starts from the saved snapshot, and that this snapshot has
     /// every write that its predecessor acknowledged unless this is a rollback.
     fn check_activation(&self, truth: &mut SessionTruth) -> Result<(), Finding> {
@@ -262,6 +285,45 @@ impl Change<'_> {
             "VM {id} was activated with contents {restored_from:?}, but {saved_id:?} is saved"
         );
         writes_are_saved
+    }
+
+    /// Notes a resume as activity, and checks that an eviction for idleness does not complete
+    /// shortly after activity. An agent that restarts has forgotten the earlier activity.
+    fn check_idle_eviction(
+        &self,
+        truth: &mut SessionTruth,
+        now: Duration,
+        idle_timeout: Duration,
+    ) -> Result<(), Finding> {
+        let Some(vm) = truth.activated_id.and_then(|id| truth.vms.get_mut(&id)) else {
+            return Ok(());
+        };
+        let id = vm.key.vm;
+        let (Some(before), Some(after)) =
+            (find_assignment(self.previous, id), find_assignment(Some(self.record), id))
+        else {
+            return Ok(());
+        };
+        if after.resume_index > before.resume_index {
+            vm.last_use = Some((now, after.incarnation));
+        }
+        let is_evicted = matches!(before.intent, Intent::Evict { is_forced: false, .. })
+            && self.record.state() == SessionState::Idle
+            && after.intent == Intent::Retire
+            && !vm.has_crashed;
+        if let Some((used_at, _)) =
+            vm.last_use.filter(|(_, it)| is_evicted && *it == before.incarnation)
+        {
+            // The margin covers a host clock that breaks the drift bound.
+            require!(
+                now - used_at >= idle_timeout / 2,
+                P2,
+                "evicted_while_in_use",
+                "VM {id} was evicted as idle {:?} after its last use, but idle_timeout is {idle_timeout:?}",
+                now - used_at
+            );
+        }
+        Ok(())
     }
 
     /// Checks that the session is given up only as far as the truth requires.

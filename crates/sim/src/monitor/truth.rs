@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
-use sandplane_lifecycle::{SnapshotId, VmId, VmKey};
+use sandplane_lifecycle::{Incarnation, SnapshotId, VmId, VmKey};
 use sandplane_vm_sim::SimVm;
 
 use super::recovery::LostRecord;
@@ -47,6 +48,8 @@ pub(crate) struct VmTruth {
     pub(crate) is_discarded: bool,
     /// The number of writes applied at its last answer, which includes every acknowledged one.
     pub(crate) answered_sequence: u64,
+    /// True time of its latest guest request or resume, and the incarnation that it then followed.
+    pub(crate) last_use: Option<(Duration, Incarnation)>,
     /// Number of PUTs of its snapshots that are in flight.
     pub(crate) put_count: u64,
     /// Number of pages in its latest capture.

@@ -1,17 +1,23 @@
 //! Checks at each event of a VM.
 
-use sandplane_lifecycle::{DeadReason, Intent, Session, SessionState, SnapshotId, VmId};
+use sandplane_lifecycle::{
+    Assignment, DeadReason, Intent, Session, SessionState, SnapshotId, VmId,
+};
 use sandplane_testpoint::record_coverage;
 use sandplane_vm_sim::{SimVm, VmEvent};
 
 use super::truth::{Contents, SessionTruth, VmTruth};
 use super::{Finding, Monitor, MonitorState, require};
+use crate::foreign::{check_foreign_vm_event, is_foreign};
 use crate::{Node, Trigger};
 
 impl Monitor {
     pub(super) fn observe_vm_event(&self, host: usize, vm: &SimVm, event: VmEvent<'_>) {
         let id = &vm.key().session;
         self.record_vm_event(host, vm, event);
+        if is_foreign(vm.key()) {
+            return self.report_result(None, check_foreign_vm_event(host, event));
+        }
         self.record_metrics(|recorder, now| match event {
             VmEvent::Captured { id, .. } => recorder.start_upload(now, vm.key(), id),
             VmEvent::CaptureReleased { id } => recorder.end_upload(now, vm.key(), id),
@@ -64,6 +70,7 @@ impl Monitor {
             was_activated: false,
             is_discarded: false,
             answered_sequence: 0,
+            last_use: None,
             put_count: 0,
             captured_page_count: 0,
         };
@@ -93,6 +100,10 @@ impl Monitor {
                 vm.restored_from = Some(base);
                 self.fire_trigger(Trigger::Restore, vm.host);
                 return check_restored_contents(truth, process, base);
+            }
+            VmEvent::RequestSent => {
+                vm.last_use =
+                    find_assignment(record, id).map(|it| (self.world.now(), it.incarnation))
             }
             VmEvent::Wrote { .. } => self.fire_trigger(Trigger::Write, vm.host),
             VmEvent::Answered => {
@@ -131,7 +142,11 @@ impl Monitor {
 
 /// Returns the committed intent for VM `id`.
 pub(crate) fn find_intent(record: Option<&Session>, id: VmId) -> Option<Intent> {
-    record?.assignments().find(|(_, assignment)| assignment.vm == id).map(|(_, it)| it.intent)
+    find_assignment(record, id).map(|assignment| assignment.intent)
+}
+
+pub(super) fn find_assignment(record: Option<&Session>, id: VmId) -> Option<Assignment> {
+    record?.assignments().map(|(_, assignment)| assignment).find(|assignment| assignment.vm == id)
 }
 
 fn check_restored_contents(

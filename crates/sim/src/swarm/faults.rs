@@ -79,10 +79,14 @@ const FAULT_FAMILIES: [GenerateKind; 28] = [
 type GenerateSequence = fn(&mut Generator<'_>, Duration) -> Vec<Fault>;
 
 /// Orders of faults that are dangerous, and that independent draws would hardly ever produce.
-const FAULT_SEQUENCES: [GenerateSequence; 3] = [
+const FAULT_SEQUENCES: [GenerateSequence; 7] = [
     |it, start| it.draw_election_after_disk_loss(start),
     |it, start| it.draw_leader_change_near_expiry(start),
     |it, start| it.draw_total_power_loss(start),
+    |it, start| it.draw_lapse_after_late_grant(start),
+    |it, start| it.draw_late_registration(start),
+    |it, start| it.draw_replayed_node_messages(start),
+    |it, start| it.draw_outage_during_transfers(start),
 ];
 const SEQUENCE_PROBABILITY: f64 = 0.12;
 
@@ -242,6 +246,63 @@ impl Generator<'_> {
         vec![
             create_fault(start, silence, self.draw_host_partition()),
             create_fault(start + leader_delay, self.rng.draw_millis(500..=16_000), leader_fault),
+        ]
+    }
+
+    /// Grants arrive just before their heartbeats time out, and then not at all. Meanwhile a host
+    /// may be unable to freeze its VMs.
+    fn draw_lapse_after_late_grant(&mut self, start: Duration) -> Vec<Fault> {
+        let timeouts = self.config.timeouts;
+        let interval = timeouts.heartbeat_interval();
+        let late_grants =
+            MessageFault::DelayResponse(interval * self.rng.draw_one(&[0, 9, 9]) / 10);
+        let affect_heartbeats = |fault| FaultKind::Messages(Heartbeat::PATH.to_owned(), fault);
+        let silence_start = start + 3 * interval;
+        let silence = timeouts.lease_duration + self.rng.draw_millis(250..=4000);
+        let mut faults = vec![
+            create_fault(start, 3 * interval, affect_heartbeats(late_grants)),
+            create_fault(silence_start, silence, affect_heartbeats(MessageFault::DropRequest)),
+        ];
+        if self.rng.random() {
+            let vm_errors = FaultKind::VmErrors(self.draw_host_number(), 0.6);
+            faults.push(create_fault(silence_start, silence, vm_errors));
+        }
+        faults
+    }
+
+    /// An agent restarts twice, and a copy of the first registration arrives after the second.
+    fn draw_late_registration(&mut self, start: Duration) -> Vec<Fault> {
+        let (node, interval) = (self.draw_host(), self.rng.draw_millis(100..=2000));
+        let crash =
+            FaultKind::Crash { node, is_power_loss: false, disk: None, vm_loss: DiskLoss::Nothing };
+        let duplication = MessageFault::DuplicateRequest(2 * interval);
+        vec![
+            create_fault(
+                start,
+                interval,
+                FaultKind::Messages(Register::PATH.to_owned(), duplication),
+            ),
+            create_fault(start, interval / 4, crash.clone()),
+            create_fault(start + interval, interval / 4, crash),
+        ]
+    }
+
+    /// Reports and assignments arrive again, late enough for their session to have changed.
+    fn draw_replayed_node_messages(&mut self, start: Duration) -> Vec<Fault> {
+        let replay = MessageFault::DuplicateRequest(self.rng.draw_millis(1000..=8000));
+        let duration = self.rng.draw_millis(8000..=32_000);
+        [Report::PATH, PushAssignments::PATH]
+            .map(|path| create_fault(start, duration, FaultKind::Messages(path.to_owned(), replay)))
+            .into()
+    }
+
+    /// A congested store delivers manifests but no packs, and then fails until restores give up.
+    fn draw_outage_during_transfers(&mut self, start: Duration) -> Vec<Fault> {
+        let congestion = self.rng.draw_millis(2000..=8000);
+        let outage = self.config.engine.stall_timeout + 2 * self.config.store.stall_timeout;
+        vec![
+            create_fault(start, congestion, FaultKind::StoreCongestion(1000)),
+            create_fault(start + congestion, outage, FaultKind::StoreOutage),
         ]
     }
 

@@ -45,6 +45,8 @@ pub struct Plan {
     pub client_timeout: Duration,
     /// Duration of the load and of the fault phase.
     pub duration: Duration,
+    /// Whether host 1 has a VM of another cluster.
+    pub has_foreign_vm: bool,
     /// The faults.
     pub faults: Vec<Fault>,
     /// Hosts that lose power at the end of the fault phase and never return.
@@ -79,6 +81,11 @@ impl Plan {
 
     async fn run_phases(&self, cluster: &Cluster, load: &RandomLoad) {
         let (world, runtime) = (cluster.world(), cluster.client_runtime());
+        if self.has_foreign_vm {
+            let session =
+                format!("{}-0", self.load.id_prefix).parse().expect("the load uses this id");
+            cluster.add_foreign_vm(1, session, self.load.size).await;
+        }
         self.prepare_cluster(cluster).await;
 
         let clients = join_all(self.spawn_clients(cluster, load));

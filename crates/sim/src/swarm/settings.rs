@@ -63,6 +63,7 @@ impl Plan {
             duration: FAULT_PHASE_DURATION,
             dead_hosts: (1..=dead_host_count).collect(),
             dead_replica: rng.random_bool(0.15).then_some(dead_replica),
+            has_foreign_vm: rng.random_bool(0.2),
             faults: generate_faults(seed, &cluster, FAULT_PHASE_DURATION),
             cluster,
         }
@@ -101,9 +102,16 @@ fn generate_cluster(rng: &mut ChaCha8Rng, host_count: usize) -> ClusterConfig {
     let max_drift =
         rng.draw_one(&[0, 0, 0, 100, 100, bound, bound, bound, bound, UNBOUNDED_DRIFT_PPM]);
     let replicas = (1..=config.replica_count).map(Node::Replica);
+    // A lease outlasts its expiry most easily if the hosts' clocks are slow and the leader's is fast.
+    let is_worst_case = rng.random_bool(0.5);
     for node in replicas.chain((1..=host_count).map(Node::Host)) {
         let drift = rng.random_range(-max_drift..=max_drift);
-        config.clock_drifts_ppm.insert(node, rng.draw_one(&[-max_drift, drift, max_drift]));
+        let drift = match node {
+            Node::Host(_) if is_worst_case => -max_drift,
+            _ if is_worst_case => max_drift,
+            _ => rng.draw_one(&[-max_drift, drift, max_drift]),
+        };
+        config.clock_drifts_ppm.insert(node, drift);
     }
     config
 }

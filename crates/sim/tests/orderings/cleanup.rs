@@ -1,0 +1,111 @@
+//! The removal of a VM or of a snapshot is slow or fails.
+
+use std::time::Duration;
+
+use sandplane_lifecycle::{Intent, SessionState};
+use sandplane_protocol::api::ResumeSession;
+
+use crate::script::{FIRST_HOST, LONG_DELAY, create_config, run_script};
+
+/// While the host still destroys the session's old VM, a resume is cancelled and another starts a
+/// new VM on the same host. Neither the cleanup nor the cancelled call may affect the new VM.
+#[test]
+fn a_slow_cleanup_and_a_cancelled_call_do_not_affect_the_next_vm() {
+    const DESTROY_LATENCY: Duration = Duration::from_secs(8);
+    let mut config = create_config();
+    config.vm_latencies.destroy = DESTROY_LATENCY..=DESTROY_LATENCY;
+    let order = [
+        "idle at epoch 1",
+        "VM 2: Created",
+        "the resume is cancelled",
+        "Answered at write_sequence 2",
+        "VM 1: Destroyed",
+        "Restored from 2-1-1",
+    ];
+    run_script(&config, &order, async |script| {
+        script.start_eviction().await;
+        script.wait_for_state(SessionState::Idle).await;
+        script.set_store_blocked(FIRST_HOST, true);
+        let request =
+            ResumeSession { host: Some(script.cluster.get_host_id(1)), ..ResumeSession::default() };
+        let runtime = script.cluster.client_runtime();
+        runtime
+            .timeout(Duration::from_millis(500), script.session.resume(&request))
+            .await
+            .unwrap_err();
+        script.record_step("the resume is cancelled");
+        script.set_store_blocked(FIRST_HOST, false);
+        script.resume_session(Some(1)).await;
+        script.write_page(1).await;
+        assert_eq!(script.count_vms(), 2);
+
+        script.wait_until("the old VM's destruction", || script.count_vms() == 1).await;
+        script.check_contents(2).await;
+        script.start_eviction().await;
+        script.check_saved_contents().await;
+    });
+}
+
+/// No coordinator can delete the previous snapshot when the next one is stored. That must delay
+/// neither the eviction nor a resume, and the deletion must follow later.
+#[test]
+fn a_failed_deletion_of_the_old_snapshot_does_not_block_the_new_one() {
+    let order = [
+        "saved 1-1-1",
+        "idle at epoch 1, saved 1-1-2",
+        "Restored from 1-1-2",
+        "the store returns",
+        "Deleted",
+    ];
+    run_script(&create_config(), &order, async |script| {
+        let cluster = &script.cluster;
+        let has_old_objects =
+            || cluster.store().list_keys().iter().any(|key| key.contains("/1-1-1"));
+        script.save_checkpoint().await;
+        cluster.list_replicas().for_each(|node| script.set_store_blocked(node, true));
+        script.write_page(0).await;
+        script.start_eviction().await;
+        script.check_saved_contents().await;
+        script.sleep(LONG_DELAY).await;
+        assert!(has_old_objects());
+
+        script.record_step("the store returns");
+        cluster.list_replicas().for_each(|node| script.set_store_blocked(node, false));
+        script.wait_until("the old snapshot's deletion", || !has_old_objects()).await;
+    });
+}
+
+/// A delete cannot reach the host, until after the host is given up. The record of the VM must
+/// remain until the host has destroyed it.
+#[test]
+fn a_delete_that_does_not_reach_the_host_keeps_the_record_of_the_vm() {
+    let order = [
+        "Delete(",
+        "state: Lost",
+        "the partition heals",
+        "VM 1: Destroyed",
+        "Destroyed { was_found: true }",
+    ];
+    run_script(&create_config(), &order, async |script| {
+        let cluster = &script.cluster;
+        let list_intents = || {
+            cluster.read_committed_state(|state| {
+                let assignments = state.get_record(&script.id).unwrap().assignments();
+                assignments.map(|(_, assignment)| assignment.intent).collect::<Vec<_>>()
+            })
+        };
+        let network = cluster.world().network();
+        for replica in cluster.list_replicas() {
+            network.partition(cluster.get_machine(FIRST_HOST), cluster.get_machine(replica));
+        }
+        script.session.delete(None).await.unwrap();
+        assert!(!cluster.get_vms(1).get_vms()[0].can_run());
+        script.sleep(LONG_DELAY).await;
+        assert_eq!((list_intents(), script.count_vms()), (vec![Intent::Retire], 1));
+
+        script.record_step("the partition heals");
+        network.heal();
+        script.wait_until("the end of the VM's record", || list_intents().is_empty()).await;
+        assert_eq!(script.count_vms(), 0);
+    });
+}

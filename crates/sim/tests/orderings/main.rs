@@ -1,0 +1,10 @@
+//! Event orderings that have lost or stranded sandboxes in similar systems, each forced on a
+//! simulated cluster with all invariants on.
+
+#![allow(clippy::unwrap_used)]
+
+mod activity;
+mod cleanup;
+mod node_loss;
+mod script;
+mod uploads;

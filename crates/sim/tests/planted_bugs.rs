@@ -1,0 +1,151 @@
+//! The simulator catches each planted bug, and only test builds contain them.
+
+#![allow(clippy::unwrap_used, clippy::disallowed_methods)]
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::ops::ControlFlow;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use sandplane_sim::swarm::Plan;
+use sandplane_sim::{Detection, Invariant, PLANTED_BUGS, RunOptions, RunReport, run_sweep};
+
+/// Returns the report of the first seed below `seed_bound` that satisfies `is_match`.
+fn find_seed(
+    planted_bug: Option<&str>,
+    seed_bound: u64,
+    is_match: impl Fn(&RunReport) -> bool,
+) -> Option<RunReport> {
+    let options =
+        RunOptions { planted_bug: planted_bug.map(str::to_owned), ..RunOptions::default() };
+    let thread_count = std::thread::available_parallelism().unwrap();
+    let visit = |report| match is_match(&report) {
+        true => ControlFlow::Break(report),
+        false => ControlFlow::Continue(()),
+    };
+    run_sweep(0..seed_bound, thread_count, |seed| Plan::generate(seed).run(&options), visit)
+        .break_value()
+}
+
+#[test]
+fn swarm_catches_each_bug_in_a_seed_that_passes_without_it() {
+    let (mut missed_bugs, mut last_seed) = (Vec::new(), 0);
+    for bug in PLANTED_BUGS {
+        let Detection::Swarm { invariant, check, seed_bound } = bug.detection else { continue };
+        let is_catch = |report: &RunReport| {
+            report
+                .violations
+                .first()
+                .is_some_and(|it| (it.invariant, it.rule) == (invariant, check))
+        };
+        match find_seed(Some(bug.name), seed_bound, is_catch) {
+            Some(report) => {
+                println!("{}: seed {}: {}", bug.name, report.seed, report.violations[0]);
+                last_seed = last_seed.max(report.seed);
+            }
+            None => missed_bugs.push(bug),
+        }
+    }
+    assert!(missed_bugs.is_empty(), "not caught: {missed_bugs:#?}");
+    if let Some(report) = find_seed(None, last_seed + 1, |report| !report.violations.is_empty()) {
+        panic!("seed {} fails without a planted bug: {}", report.seed, report.violations[0]);
+    }
+}
+
+#[test]
+fn swarm_has_a_bug_for_each_rule_and_promise() {
+    let swarm_bugs = || {
+        PLANTED_BUGS.iter().filter_map(|bug| match bug.detection {
+            Detection::Swarm { invariant, .. } => Some((bug.name, invariant)),
+            Detection::Test(_) => None,
+        })
+    };
+    assert!(swarm_bugs().count() >= 20);
+    for rule in 1..=16 {
+        assert!(swarm_bugs().any(|(name, _)| name.starts_with(&format!("r{rule}_"))), "R{rule}");
+    }
+    for promise in [Invariant::P1, Invariant::P2, Invariant::P3, Invariant::P4, Invariant::P5] {
+        assert!(swarm_bugs().any(|(_, invariant)| invariant == promise), "{promise:?}");
+    }
+}
+
+fn get_crates_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("..")
+}
+
+/// Adds the literal arguments of `is_bug_planted` in the Rust files under `path` to `names`.
+fn collect_bug_names(path: &Path, names: &mut BTreeSet<String>) {
+    if path.is_dir() {
+        fs::read_dir(path)
+            .unwrap()
+            .for_each(|entry| collect_bug_names(&entry.unwrap().path(), names));
+    } else if path.extension().is_some_and(|extension| extension == "rs") {
+        let source = fs::read_to_string(path).unwrap();
+        let literals = source
+            .split(concat!("is_bug_planted", "("))
+            .skip(1)
+            .filter_map(|it| it.trim_start().strip_prefix('"'));
+        names.extend(literals.map(|literal| literal.split_once('"').unwrap().0.to_owned()));
+    }
+}
+
+#[test]
+fn the_catalog_matches_the_source() {
+    let mut source_names = BTreeSet::new();
+    collect_bug_names(&get_crates_directory(), &mut source_names);
+    let catalog_names: BTreeSet<_> = PLANTED_BUGS.iter().map(|bug| bug.name.to_owned()).collect();
+    let unmatched_names: Vec<_> = source_names.symmetric_difference(&catalog_names).collect();
+    assert!(unmatched_names.is_empty(), "only in the source or the catalog: {unmatched_names:?}");
+}
+
+#[test]
+fn the_catalog_matches_the_manual_and_the_scripted_tests() {
+    let read_file = |path| fs::read_to_string(get_crates_directory().join(path)).unwrap();
+    let manual = read_file("../docs/planted-bugs.md");
+    // Only a bug's row starts with an identifier in a cell of its own.
+    let is_bug_row = |line: &&str| {
+        let cell = line.strip_prefix("| `").and_then(|rest| rest.split_once("` |"));
+        cell.is_some_and(|(name, _)| name.chars().all(|it| it.is_alphanumeric() || it == '_'))
+    };
+    let rows: Vec<_> = manual.lines().filter(is_bug_row).collect();
+    for bug in PLANTED_BUGS {
+        let row_end = match bug.detection {
+            Detection::Swarm { invariant, check, seed_bound } => {
+                format!("| {invariant:?} `{check}` | {seed_bound} |")
+            }
+            Detection::Test(path) => {
+                assert!(read_file(path).contains(bug.name), "{path} does not enable {}", bug.name);
+                format!("| `crates/{path}` |")
+            }
+        };
+        let row_start = format!("| `{}` |", bug.name);
+        let has_row = rows.iter().any(|row| row.starts_with(&row_start) && row.ends_with(&row_end));
+        assert!(has_row, "docs/planted-bugs.md lacks the row: {row_start} ... {row_end}");
+    }
+    assert_eq!(rows.len(), PLANTED_BUGS.len());
+}
+
+/// Returns the features of `sandplane-testpoint` in `cargo build --workspace` with `arguments`.
+fn resolve_testpoint_features(arguments: &[&str]) -> String {
+    let output = Command::new(env!("CARGO"))
+        .args([
+            "tree",
+            "--offline",
+            "--workspace",
+            "--edges=no-dev",
+            "--invert=sandplane-testpoint",
+        ])
+        .args(["--depth=0", "--format={f}"])
+        .args(arguments)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap().trim().to_owned()
+}
+
+#[test]
+fn a_build_has_the_bugs_only_on_request() {
+    assert_eq!(resolve_testpoint_features(&[]), "");
+    assert_eq!(resolve_testpoint_features(&["--features=sandplane/planted-bugs"]), "planted-bugs");
+}
