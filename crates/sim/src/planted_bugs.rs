@@ -48,20 +48,20 @@ const fn expect_test(name: &'static str, path: &'static str) -> PlantedBug {
     PlantedBug { name, detection: Detection::Test(path) }
 }
 
-/// Any change of the simulated code changes what each seed does. So a bound is about 20 times the
+/// Any change of the simulated code changes what each seed does. So a bound is at least 20 times the
 /// mean number of seeds per catch, which `journal/planted-bugs.md` lists.
 const CATALOG: &[PlantedBug] = &[
     expect_swarm("r1_evict_ignores_epoch", P3, "stale_epoch_accepted", 100),
     expect_swarm("r1_host_accepts_old_token", P3, "stale_token_accepted", 100),
     expect_swarm("r1_replacement_keeps_epoch", P3, "epoch_not_raised", 200),
-    expect_swarm("r2_accepts_stale_completion", P3, "unbound_vm_can_run", 100),
+    expect_swarm("r2_accepts_stale_completion", P3, "unbound_vm_can_run", 200),
     expect_swarm("r2_capture_stays_final_after_run", P5, "answered_writes_not_saved", 500),
     expect_swarm("r2_records_older_snapshot", P1, "saved_snapshot_regressed", 1500),
     expect_swarm("r3_restores_missing_vm", P5, "vm_recreated", 1000),
     expect_swarm("r3_runs_before_activation", P3, "ran_before_activation", 100),
     expect_swarm("r4_destroy_ignores_upload", P2, "destroyed_during_upload", 200),
     expect_swarm("r4_silence_retires_vm", P4, "needless_loss", 200),
-    expect_swarm("r5_eviction_ignores_activity", P2, "evicted_while_in_use", 500),
+    expect_swarm("r5_eviction_ignores_activity", P2, "evicted_while_in_use", 1000),
     expect_swarm("r6_applies_outdated_update", P5, "vm_recreated", 1500),
     expect_test("r7_appends_batch_twice", CONSENSUS_TEST),
     expect_swarm("r7_late_registration_applies", Process, "unexpected_exit", 500),
@@ -89,8 +89,8 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r14_adopts_foreign_vms", P2, "foreign_vm_changed", 500),
     expect_test("r14_restore_ignores_old_leases", RESTORE_TEST),
     expect_test("r14_restored_session_is_current", RESTORE_TEST),
-    expect_swarm("r15_one_invalid_read_is_corruption", P4, "needless_corruption", 500),
-    expect_swarm("r15_skip_frame_checksum", P1, "restored_contents_differ", 500),
+    expect_swarm("r15_one_invalid_read_is_corruption", P4, "needless_corruption", 1000),
+    expect_swarm("r15_skip_frame_checksum", P1, "restored_contents_differ", 1000),
     expect_swarm("r15_unreadable_frame_reads_as_zeros", P1, "restored_contents_differ", 2000),
     expect_swarm("r15_zero_page_reads_template", P1, "restored_contents_differ", 500),
     expect_swarm("r16_collects_from_stale_state", P1, "saved_object_deleted", 500),

@@ -79,11 +79,12 @@ const FAULT_FAMILIES: [GenerateKind; 28] = [
 type GenerateSequence = fn(&mut Generator<'_>, Duration) -> Vec<Fault>;
 
 /// Orders of faults that are dangerous, and that independent draws would hardly ever produce.
-const FAULT_SEQUENCES: [GenerateSequence; 7] = [
+const FAULT_SEQUENCES: [GenerateSequence; 8] = [
     |it, start| it.draw_election_after_disk_loss(start),
     |it, start| it.draw_leader_change_near_expiry(start),
     |it, start| it.draw_total_power_loss(start),
     |it, start| it.draw_lapse_after_late_grant(start),
+    |it, start| it.draw_host_with_deposed_leader(start),
     |it, start| it.draw_late_registration(start),
     |it, start| it.draw_replayed_node_messages(start),
     |it, start| it.draw_outage_during_transfers(start),
@@ -268,6 +269,17 @@ impl Generator<'_> {
             faults.push(create_fault(silence_start, silence, vm_errors));
         }
         faults
+    }
+
+    /// A host reaches only a leader that the other replicas replace, for longer than its lease.
+    fn draw_host_with_deposed_leader(&mut self, start: Duration) -> Vec<Fault> {
+        let partition = FaultKind::Partition {
+            sources: vec![self.draw_host(), Node::Leader],
+            destinations: vec![Node::Follower(1), Node::Follower(2)],
+            is_one_way: false,
+        };
+        let duration = self.config.timeouts.lease_duration + self.rng.draw_millis(1000..=8000);
+        vec![create_fault(start, duration, partition)]
     }
 
     /// An agent restarts twice, and a copy of the first registration arrives after the second.
