@@ -3,54 +3,56 @@
 #![allow(clippy::unwrap_used, clippy::disallowed_methods)]
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::{fs, thread};
 
 use sandplane_sim::swarm::Plan;
-use sandplane_sim::{Detection, Invariant, PLANTED_BUGS, RunOptions, RunReport, run_sweep};
+use sandplane_sim::{
+    Detection, Invariant, PLANTED_BUGS, PlantedBug, RunOptions, RunReport, run_sweep,
+};
 
-/// Returns the report of the first seed below `seed_bound` that satisfies `is_match`.
-fn find_seed(
-    planted_bug: Option<&str>,
-    seed_bound: u64,
-    is_match: impl Fn(&RunReport) -> bool,
-) -> Option<RunReport> {
-    let options =
-        RunOptions { planted_bug: planted_bug.map(str::to_owned), ..RunOptions::default() };
-    let thread_count = std::thread::available_parallelism().unwrap();
-    let visit = |report| match is_match(&report) {
-        true => ControlFlow::Break(report),
-        false => ControlFlow::Continue(()),
-    };
-    run_sweep(0..seed_bound, thread_count, |seed| Plan::generate(seed).run(&options), visit)
-        .break_value()
+/// Returns the first seed in which bug `name` causes the `expected` first violation.
+fn find_catching_seed(name: &str, expected: (Invariant, &str), seed_bound: u64) -> u64 {
+    let options = RunOptions { planted_bug: Some(name.to_owned()), ..RunOptions::default() };
+    for seed in 0..seed_bound {
+        let report = Plan::generate(seed).run(&options);
+        if let Some(violation) = report.violations.first()
+            && (violation.invariant, violation.rule) == expected
+        {
+            println!("{name}: seed {seed}: {violation}");
+            return seed;
+        }
+    }
+    panic!("{name} does not cause {expected:?} in seeds 0..{seed_bound}");
 }
 
 #[test]
 fn swarm_catches_each_bug_in_a_seed_that_passes_without_it() {
-    let (mut missed_bugs, mut last_seed) = (Vec::new(), 0);
-    for bug in PLANTED_BUGS {
-        let Detection::Swarm { invariant, check, seed_bound } = bug.detection else { continue };
-        let is_catch = |report: &RunReport| {
-            report
-                .violations
-                .first()
-                .is_some_and(|it| (it.invariant, it.rule) == (invariant, check))
+    // One thread for each bug. A parallel sweep would run seeds past the first catch.
+    let last_seed = thread::scope(|scope| {
+        let spawn_search = |bug: &'static PlantedBug| {
+            let Detection::Swarm { invariant, check, seed_bound } = bug.detection else {
+                return None;
+            };
+            Some(scope.spawn(move || find_catching_seed(bug.name, (invariant, check), seed_bound)))
         };
-        match find_seed(Some(bug.name), seed_bound, is_catch) {
-            Some(report) => {
-                println!("{}: seed {}: {}", bug.name, report.seed, report.violations[0]);
-                last_seed = last_seed.max(report.seed);
-            }
-            None => missed_bugs.push(bug),
-        }
-    }
-    assert!(missed_bugs.is_empty(), "not caught: {missed_bugs:#?}");
-    if let Some(report) = find_seed(None, last_seed + 1, |report| !report.violations.is_empty()) {
-        panic!("seed {} fails without a planted bug: {}", report.seed, report.violations[0]);
-    }
+        let searches: Vec<_> = PLANTED_BUGS.iter().filter_map(spawn_search).collect();
+        searches.into_iter().map(|search| search.join().unwrap()).max().unwrap()
+    });
+    let run_seed = |seed| Plan::generate(seed).run(&RunOptions::default());
+    let find_failure = |report: RunReport| match report.violations.first() {
+        Some(violation) => ControlFlow::Break(format!("seed {}: {violation}", report.seed)),
+        None => ControlFlow::Continue(()),
+    };
+    let outcome = run_sweep(
+        0..last_seed + 1,
+        thread::available_parallelism().unwrap(),
+        run_seed,
+        find_failure,
+    );
+    assert_eq!(outcome.break_value(), None, "a seed fails without a planted bug");
 }
 
 #[test]
