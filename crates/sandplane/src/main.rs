@@ -99,7 +99,10 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
     let run = |future| run_async(&cli.log, future);
     match cli.command {
         Command::Demo(arguments) => run(Box::pin(demo::run_demo(arguments))),
-        Command::Chaos(arguments) => run(Box::pin(chaos::run_chaos(arguments))),
+        Command::Chaos(arguments) => {
+            host::limit_malloc_arenas();
+            run(Box::pin(chaos::run_chaos(arguments)))
+        }
         Command::Dev(arguments) => run(Box::pin(dev::run_dev(arguments, cli.log.clone()))),
         Command::Session(arguments) => run(Box::pin(session::run_session_command(arguments))),
         Command::Fleet(arguments) => run(Box::pin(fleet::run_fleet_command(arguments))),
