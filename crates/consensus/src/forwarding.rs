@@ -3,7 +3,6 @@
 //! A batch is valid for one term. A term's leader is one process, so it can recognize repeated
 //! batches in memory.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::StreamExt;
@@ -21,34 +20,11 @@ use crate::types::{Leader, LogId, Operation, Position};
 
 /// Operations that arrive while this many batches are uncommitted form the next batch.
 const MAX_BATCHES_IN_FLIGHT: usize = 8;
-/// The number of batches per sender that the leader remembers. It ignores older ones.
-const REMEMBERED_BATCH_COUNT: usize = 4096;
 
 pub(crate) struct Submission {
     pub(crate) operation: Operation,
     /// Receives the term for which the operation was forwarded, and the outcome.
     pub(crate) reply: oneshot::Sender<(u64, ForwardOutcome)>,
-}
-
-/// The batches that this replica has received as the leader of `term`.
-#[derive(Default)]
-pub(crate) struct SeenBatches {
-    term: u64,
-    sequences_by_origin: BTreeMap<u64, BTreeSet<u64>>,
-}
-
-impl SeenBatches {
-    /// Records `batch`, and returns whether it certainly arrives for the first time.
-    fn insert(&mut self, batch: &Forward) -> bool {
-        if batch.term > self.term {
-            *self = Self { term: batch.term, sequences_by_origin: BTreeMap::new() };
-        }
-        let sequences = self.sequences_by_origin.entry(batch.origin).or_default();
-        if batch.term < self.term || !sequences.insert(batch.sequence) {
-            return false;
-        }
-        sequences.len() <= REMEMBERED_BATCH_COUNT || sequences.pop_first() != Some(batch.sequence)
-    }
 }
 
 /// Takes submissions whose proposers still wait from `queue`, up to the length of one batch.
@@ -122,7 +98,8 @@ impl<M: StateMachine> Node<M> {
             // Another copy can have been appended while this replica led.
             return ForwardOutcome::Unknown;
         }
-        if !self.seen_batches.lock().insert(&batch) && !is_bug_planted("r7_appends_batch_twice") {
+        let is_new = self.seen_batches.lock().insert(batch.term, batch.origin, batch.sequence);
+        if !is_new && !is_bug_planted("r7_appends_batch_twice") {
             record_coverage("raft_duplicate_batch_ignored");
             return ForwardOutcome::Unknown;
         }

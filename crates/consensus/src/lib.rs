@@ -23,6 +23,7 @@ mod node;
 mod proposals;
 mod reads;
 mod replica;
+mod seen;
 mod server;
 mod snapshots;
 mod supervisor;

@@ -31,7 +31,8 @@ fn mutated_messages_are_decoded_in_bounded_memory() {
     let transfer_id = TransferId { term: 3, sequence: 7 };
 
     fuzz_request(QueryFloor { nonce: 8 });
-    fuzz_request(Append(AppendEntriesRequest { vote, prev_log_id, entries, leader_commit }));
+    let request = AppendEntriesRequest { vote, prev_log_id, entries, leader_commit };
+    fuzz_request(Append { origin: 7, sequence: 8, request });
     fuzz_request(RequestVote { request: VoteRequest::new(vote, Some(log_id)), is_pre_vote: true });
     fuzz_request(TransferLeadership(TransferLeaderRequest::new(vote, 2, Some(log_id))));
     fuzz_request(Forward { term: 3, origin: 5, sequence: 9, operations: vec![operation; 2] });

@@ -43,8 +43,13 @@ pub(crate) struct FloorReply {
     pub(crate) backup_hash: Option<[u8; 32]>,
 }
 
+/// `origin` and `sequence` identify the message.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Append(pub(crate) AppendEntriesRequest<Types>);
+pub(crate) struct Append {
+    pub(crate) origin: u64,
+    pub(crate) sequence: u64,
+    pub(crate) request: AppendEntriesRequest<Types>,
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RequestVote {

@@ -1,6 +1,7 @@
 //! `openraft`'s network traits on node-to-node RPCs. The library sets no timeouts of its own.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::impls::EmptyNode;
@@ -58,7 +59,9 @@ impl<M: StateMachine> RaftNetworkV2<Types> for Peer<M> {
         // A lost heartbeat blocks the next until it times out, which must be before an election.
         let is_heartbeat = request.entries.is_empty();
         let timeout = if is_heartbeat { tuning.election_timeout } else { tuning.rpc_timeout };
-        let reply = self.node.call(self.id, Append(request), timeout).await;
+        let sequence = self.node.append_count.fetch_add(1, Ordering::Relaxed);
+        let append = Append { origin: self.node.proposals.origin, sequence, request };
+        let reply = self.node.call(self.id, append, timeout).await;
         Ok(reply.map_err(to_unreachable)?.map_err(Into::into))
     }
 

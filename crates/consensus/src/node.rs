@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use futures::future::{self, Either};
@@ -14,11 +14,11 @@ use sandplane_runtime::{Backoff, Runtime};
 
 use crate::applier::{AppliedState, Applier};
 use crate::executor::Watched;
-use crate::forwarding::SeenBatches;
 use crate::log::Log;
 use crate::messages::Envelope;
 use crate::proposals::Proposals;
 use crate::reads::Reads;
+use crate::seen::SeenMessages;
 use crate::snapshots::SnapshotStore;
 use crate::transfer::Transfers;
 use crate::types::{Leader, Position, Types};
@@ -51,7 +51,10 @@ pub(crate) struct Node<M: StateMachine> {
     /// Whether the log has reached the floor and the state has been current since the start.
     pub(crate) is_recovered: AtomicBool,
     pub(crate) proposals: Proposals<M::Output>,
-    pub(crate) seen_batches: Mutex<SeenBatches>,
+    pub(crate) seen_batches: Mutex<SeenMessages>,
+    pub(crate) seen_appends: Mutex<SeenMessages>,
+    /// Number of appends that this process has sent.
+    pub(crate) append_count: AtomicU64,
     pub(crate) reads: Reads,
     pub(crate) transfers: Transfers,
     pub(crate) stop_reason: Watched<Option<StopReason>>,

@@ -80,8 +80,19 @@ fn open_envelope<M: StateMachine, R>(node: &Node<M>, envelope: Envelope<R>) -> R
 
 type Reply<R> = Result<<R as Rpc>::Reply, ApiError>;
 
-async fn handle_append<M: StateMachine>(node: Arc<Node<M>>, request: Append) -> Reply<Append> {
-    let result = node.get_raft()?.append_entries(request.0).await.map_err(to_unavailable)?;
+async fn handle_append<M: StateMachine>(node: Arc<Node<M>>, append: Append) -> Reply<Append> {
+    let Append { origin, sequence, request } = append;
+    // Each append restarts the election timer, so late copies of a dead leader's appends would
+    // postpone the election for as long as they keep arriving. Raft itself refuses an older term.
+    let term = request.vote.leader_id().term;
+    let is_duplicate = {
+        let mut seen = node.seen_appends.lock();
+        term >= seen.term && !seen.insert(term, origin, sequence)
+    };
+    if is_duplicate {
+        return Err(to_unavailable("the append is a duplicate or is outdated"));
+    }
+    let result = node.get_raft()?.append_entries(request).await.map_err(to_unavailable)?;
     Ok(result.map_err(Into::into))
 }
 

@@ -60,6 +60,8 @@ pub(crate) async fn start_node<M: StateMachine>(
         is_recovered: Default::default(),
         proposals,
         seen_batches: Default::default(),
+        seen_appends: Default::default(),
+        append_count: Default::default(),
         reads: Reads::new(capacity),
         transfers: Default::default(),
         stop_reason: Default::default(),

@@ -201,3 +201,14 @@ fn an_invalid_configuration_is_named() {
         assert!(message.contains(expected), "{message}");
     }
 }
+
+#[test]
+fn late_duplicates_from_a_dead_leader_do_not_postpone_the_election() {
+    let mut cluster = Cluster::start_three(3, &Tuning::default());
+    let [leader, follower, _] = cluster.get_roles();
+    cluster.simulation.network().set_filter(|_| Some(MessageAction::Duplicate(20 * SECOND)));
+    cluster.simulation.run_for(20 * SECOND);
+    cluster.lose_power(leader);
+    let stall = measure(&cluster, || cluster.append(follower, 1));
+    assert!(stall < 2 * SECOND, "{stall:?}");
+}
