@@ -34,10 +34,8 @@ impl Changes {
     }
 
     pub(crate) fn record(&self, applied: Applied<Effect>) {
+        let Applied::Entry(effect) = applied else { return self.notify_all_sessions() };
         let signals = self.session_signals.lock();
-        let Applied::Entry(effect) = applied else {
-            return signals.values().for_each(|signal| signal.notify_waiters());
-        };
         effect
             .sessions
             .iter()
@@ -54,6 +52,10 @@ impl Changes {
                 self.collectable_sessions.insert(session);
             }
         }
+    }
+
+    pub(crate) fn notify_all_sessions(&self) {
+        self.session_signals.lock().values().for_each(|signal| signal.notify_waiters());
     }
 
     pub(crate) fn watch_session(&self, id: &SessionId) -> SessionWatch<'_> {

@@ -93,6 +93,7 @@ impl Coordinator {
         let node = Arc::new(Node::start(config, runtime.clone(), disk).await?);
         let tasks = vec![
             runtime.spawn(leases::expire_leases(node.clone())),
+            runtime.spawn(api::wait::watch_quorum(node.clone())),
             runtime.spawn(push::push_assignments(node.clone())),
             runtime.spawn(run_store_tasks(node.clone(), store)),
         ];

@@ -6,7 +6,7 @@ mod fleet;
 mod hosts;
 mod resume;
 mod sessions;
-mod wait;
+pub(crate) mod wait;
 
 use std::sync::Arc;
 

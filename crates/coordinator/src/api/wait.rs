@@ -1,5 +1,6 @@
 //! Waiting for hosts to carry out a committed command.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use sandplane_lifecycle::{ClusterState, Refusal, Session, SessionId};
@@ -13,8 +14,18 @@ pub(super) const HOST_TIMEOUT: Duration = Duration::from_secs(5);
 /// Limit on waiting for a restore or an upload. The transfer itself continues, and a repeated
 /// request waits for it again.
 pub(super) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(600);
-/// A replica that has seen no change for this long checks that it still reaches a quorum.
 const QUORUM_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Wakes the waiting requests while the replica has no contact with a quorum. A congested wave has
+/// thousands of them for many minutes, so they have no timers of their own.
+pub(crate) async fn watch_quorum(node: Arc<Node>) {
+    loop {
+        node.runtime.sleep(QUORUM_CHECK_INTERVAL).await;
+        if !node.replica.is_ready() {
+            node.changes.notify_all_sessions();
+        }
+    }
+}
 
 /// Calls `check` after each change of the session until it returns `Some`.
 ///
@@ -40,9 +51,10 @@ pub(super) async fn wait_for_session<T>(
             if let Some(result) = result {
                 return result;
             }
-            if node.runtime.timeout(QUORUM_CHECK_INTERVAL, change).await.is_err() {
+            if !node.replica.is_ready() {
                 node.replica.read_barrier().await.map_err(|error| unavailable(&error))?;
             }
+            change.await;
         }
     };
     node.runtime.timeout(timeout, wait).await.map_err(|elapsed| unavailable(&elapsed))?
