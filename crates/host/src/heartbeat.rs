@@ -30,6 +30,7 @@ pub(crate) async fn send_heartbeats(host: Arc<Host>) -> Fenced {
             Ok(Ok(reply)) => reply,
             Ok(Err(fenced)) => return fenced,
             Err(error) => {
+                host.state.lock().is_heartbeat_failing = true;
                 if backoff.is_none() {
                     tracing::warn!(%error, "heartbeat failed; retrying");
                 }
@@ -41,7 +42,7 @@ pub(crate) async fn send_heartbeats(host: Arc<Host>) -> Fenced {
         last_reply_at = runtime.now();
         {
             let mut state = host.state.lock();
-            if state.timeouts != reply.timeouts {
+            if std::mem::take(&mut state.is_heartbeat_failing) || state.timeouts != reply.timeouts {
                 state.timeouts = reply.timeouts;
                 host.report_signal.notify_one();
             }

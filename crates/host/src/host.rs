@@ -43,6 +43,8 @@ pub(crate) struct Host {
 pub(crate) struct HostState {
     pub(crate) lease: HostLease,
     pub(crate) timeouts: Timeouts,
+    /// Whether the latest heartbeat got no reply.
+    pub(crate) is_heartbeat_failing: bool,
     /// Index of the latest applied assignment update.
     pub(crate) applied_index: LogIndex,
     pub(crate) vms: BTreeMap<(SessionId, VmId), Arc<VmSlot>>,
@@ -75,6 +77,7 @@ impl Host {
         let state = HostState {
             lease: HostLease::default(),
             timeouts,
+            is_heartbeat_failing: false,
             applied_index: LogIndex::default(),
             vms: BTreeMap::new(),
         };

@@ -75,6 +75,13 @@ fn collect_due_reports(
     for (key, slot) in &state.vms {
         let machine = slot.machine.lock();
         let check_at = match (machine.get_pending_report(&view), committed.get(key)) {
+            // A host that is heard but hears nothing could not apply the eviction, nor the new epoch
+            // of a resume that cancels it, so that resume would wait although the VM runs.
+            (Some(VmReport { event: VmEvent::Idle { .. }, .. }), _)
+                if state.is_heartbeat_failing =>
+            {
+                None
+            }
             (Some(report), Some((previous, repeat_at))) if report == *previous => Some(*repeat_at),
             (Some(report), _) => {
                 reports.push(report);
