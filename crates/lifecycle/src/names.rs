@@ -1,10 +1,12 @@
 //! Validated names. Each is safe as one segment of a path, a URL or an object key.
 
+use std::cmp::Ordering;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::str::FromStr;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::VmId;
 
@@ -32,17 +34,74 @@ fn validate_name(kind: &'static str, value: &str) -> Result<(), InvalidName> {
     Err(InvalidName { kind, value })
 }
 
+/// Text that orders like `str`. Most comparisons need only the inline prefix, which saves a cache
+/// miss for each key that a search in a large map visits.
+#[derive(Clone)]
+struct Text {
+    /// The first bytes in big-endian order, padded with zeros, which no name contains.
+    prefix: u64,
+    text: Arc<str>,
+}
+
+impl Text {
+    const PREFIX_LENGTH: usize = size_of::<u64>();
+
+    fn new(text: &str) -> Self {
+        let bytes = std::array::from_fn(|index| text.as_bytes().get(index).copied().unwrap_or(0));
+        Self { prefix: u64::from_be_bytes(bytes), text: text.into() }
+    }
+
+    fn get_suffix(&self) -> &[u8] {
+        self.text.as_bytes().get(Self::PREFIX_LENGTH..).unwrap_or_default()
+    }
+}
+
+impl Ord for Text {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.prefix.cmp(&other.prefix).then_with(|| self.get_suffix().cmp(other.get_suffix()))
+    }
+}
+
+impl PartialOrd for Text {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Text {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Text {}
+
+impl Hash for Text {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.text.hash(state);
+    }
+}
+
+impl Serialize for Text {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&self.text)
+    }
+}
+
 macro_rules! define_names {
     ($($(#[$doc:meta])* $name:ident, $kind:literal;)*) => {$(
         $(#[$doc])*
         #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
         #[serde(try_from = "String")]
-        pub struct $name(Arc<str>);
+        pub struct $name(Text);
 
         impl $name {
             /// Returns the name as text.
             pub fn as_str(&self) -> &str {
-                &self.0
+                &self.0.text
             }
         }
 
@@ -50,7 +109,7 @@ macro_rules! define_names {
             type Err = InvalidName;
 
             fn from_str(value: &str) -> Result<Self, InvalidName> {
-                validate_name($kind, value).map(|()| Self(value.into()))
+                validate_name($kind, value).map(|()| Self(Text::new(value)))
             }
         }
 
@@ -64,13 +123,13 @@ macro_rules! define_names {
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                formatter.pad(&self.0)
+                formatter.pad(self.as_str())
             }
         }
 
         impl fmt::Debug for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                formatter.pad(&self.0)
+                formatter.pad(self.as_str())
             }
         }
     )*};
