@@ -24,6 +24,7 @@ pub use config::EngineConfig;
 pub use discovery::ListedSession;
 pub use engine::SnapshotEngine;
 pub use error::{DeleteError, RestoreError, StallError, UploadError};
+pub use format::keys::format_session_prefix;
 pub use format::pack::count_pack_pages;
 pub use image::{ImageCapture, ImageError};
 pub use stats::EngineStats;

@@ -23,6 +23,11 @@ pub(crate) struct KeySpace {
     pub(crate) cluster: ClusterId,
 }
 
+/// Returns the prefix of the keys of all objects of `session` in `cluster`.
+pub fn format_session_prefix(cluster: &ClusterId, session: &SessionId) -> String {
+    KeySpace { cluster: cluster.clone() }.format_session_prefix(session)
+}
+
 impl KeySpace {
     fn format_root(&self, name: &str) -> String {
         let prefix = blake3::hash(name.as_bytes()).as_bytes()[0] % PREFIX_COUNT;

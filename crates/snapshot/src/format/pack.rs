@@ -4,12 +4,14 @@
 //! so a reader that knows the id verifies any frame from one range read, and a manifest needs no
 //! hash per frame.
 
+use std::cell::RefCell;
 use std::ops::Range;
 
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use sandplane_testpoint::is_bug_planted;
 use serde::{Deserialize, Serialize};
+use zstd::zstd_safe::{CCtx, DCtx};
 
 use super::address::find_index;
 use super::{
@@ -19,6 +21,22 @@ use super::{
 
 const MAGIC: &[u8; 4] = b"SPPK";
 const CHECKSUM_BYTES: usize = size_of::<Hash>();
+
+// Creating a context executes CPUID, which traps in a virtual machine and takes longer than a small
+// frame. A context keeps nothing from one frame to the next.
+thread_local! {
+    static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::new(CCtx::create());
+    static DECOMPRESSOR: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
+}
+
+fn compress_frame(plain: &[u8], level: i32) -> Vec<u8> {
+    let mut frame = Vec::with_capacity(zstd::zstd_safe::compress_bound(plain.len()));
+    // zstd clamps the level, so it fails only when it cannot allocate.
+    COMPRESSOR
+        .with_borrow_mut(|context| context.compress(&mut frame, plain, level))
+        .expect("zstd compression");
+    frame
+}
 
 /// Which pages a pack holds, and in which frames. Pages are stored in address order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,15 +82,13 @@ pub(crate) fn encode_pack(
     pages_per_frame: u32,
     compression_level: i32,
 ) -> (Pack, Bytes) {
-    // zstd clamps the level, so it fails only when it cannot allocate.
-    let mut compressor = zstd::bulk::Compressor::new(compression_level).expect("zstd context");
     let mut frames = Vec::new();
     let mut frames_hasher = blake3::Hasher::new();
     let mut plain = Vec::new();
     for pages in contents.chunks(pages_per_frame as usize) {
         plain.clear();
         pages.iter().for_each(|(_, _, data)| plain.extend_from_slice(data));
-        let mut frame = compressor.compress(&plain).expect("zstd compression");
+        let mut frame = compress_frame(&plain, compression_level);
         frame.shrink_to_fit();
         frames_hasher.update(&frame);
         frames.push(frame);
@@ -198,7 +214,6 @@ impl Pack {
     ) -> Result<Bytes, FormatError> {
         let page_bytes = self.layout.page_bytes as usize;
         let pages_per_frame = self.layout.pages_per_frame as usize;
-        let mut decompressor = zstd::bulk::Decompressor::new().expect("zstd context");
         let mut output = Vec::with_capacity(read.pages.len() as usize * page_bytes);
         let mut plain = Vec::with_capacity(pages_per_frame * page_bytes);
         let mut stored_pages = self.layout.pages.iter().skip(read.first_frame * pages_per_frame);
@@ -214,7 +229,8 @@ impl Pack {
                 continue;
             }
             let compressed = self.verify_frame(frame_number, frame)?;
-            let length = decompressor.decompress_to_buffer(compressed, &mut plain).ok();
+            let length = DECOMPRESSOR
+                .with_borrow_mut(|context| context.decompress(&mut plain, compressed).ok());
             ensure!(
                 length == Some(addresses.len() * page_bytes),
                 "frame {frame_number} does not decompress to {} pages",
