@@ -1,5 +1,6 @@
 //! What a run measured, and whether that meets the scenario's expectations.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use sandplane_lifecycle::{HostState, SessionState};
@@ -60,8 +61,16 @@ const MEASUREMENTS: &[(&str, Measure)] = &[
     ("peak_uploads_in_flight", |run| run.find_peak(|sample| sample.upload_count)),
     ("upload_p50_seconds", |run| compute_seconds(&run.report.metrics.uploads, 0.5)),
     ("upload_max_seconds", |run| compute_seconds(&run.report.metrics.uploads, 1.0)),
-    ("first_wave_seconds", |run| run.list_wave_seconds().next()),
-    ("longest_wave_seconds", |run| run.list_wave_seconds().reduce(f64::max)),
+    ("upload_max_before_wave_seconds", |run| {
+        let start = *run.find_last_wave()?.start();
+        let earlier = run.report.metrics.uploads.iter().filter(|it| it.start + it.duration < start);
+        Some(compute_quantile(earlier, 1.0)?.as_secs_f64())
+    }),
+    ("wave_seconds", |run| {
+        let wave = run.find_last_wave()?;
+        let evictions = run.report.metrics.evictions.iter().filter(|it| wave.contains(&it.start));
+        Some((evictions.map(|it| it.start + it.duration).max()? - *wave.start()).as_secs_f64())
+    }),
     ("uploaded_gigabytes", |run| run.measure_gigabytes(|sample| sample.uploaded_bytes)),
     ("downloaded_gigabytes", |run| run.measure_gigabytes(|sample| sample.downloaded_bytes)),
     ("resumes", |run| Some(run.report.metrics.returns.len() as f64)),
@@ -119,23 +128,18 @@ impl Run<'_> {
         Some(summaries.map(|summary| summary.miss_count).sum::<u64>() as f64)
     }
 
-    /// Returns, for each wave and drain, the time from its start until the end of the last eviction
-    /// that began during it.
-    fn list_wave_seconds(&self) -> impl Iterator<Item = f64> {
-        self.scenario.workload.timeline.iter().filter_map(|entry| {
+    /// Returns the interval in which the evictions of the latest wave or drain begin.
+    fn find_last_wave(&self) -> Option<RangeInclusive<Duration>> {
+        let intervals = self.scenario.workload.timeline.iter().filter_map(|entry| {
             let spread = match &entry.action {
                 Action::IdleWave(wave) | Action::EvictWave(wave) => wave.spread.0,
                 Action::Drain(_) => Duration::ZERO,
                 _ => return None,
             };
             let start = self.observations.start + self.scenario.get_effect_time(entry);
-            let interval = start..=start + spread + WAVE_MARGIN;
-            let evictions = self.report.metrics.evictions.iter();
-            let ends = evictions
-                .filter(|it| interval.contains(&it.start))
-                .map(|it| it.start + it.duration);
-            Some((ends.max()? - start).as_secs_f64())
-        })
+            Some(start..=start + spread + WAVE_MARGIN)
+        });
+        intervals.max_by_key(|interval| *interval.start())
     }
 }
 

@@ -1,21 +1,25 @@
 //! The initial state of a cluster, built outside the simulated world.
 //!
 //! The real engine stores each session's snapshot, and real commands take each session through a
-//! create and an eviction. The replicas then start from disks that hold the resulting state.
+//! create and a final snapshot. The replicas then start from disks that hold the resulting state.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::executor::block_on;
 use futures::future::try_join_all;
 use sandplane_consensus::{Backup, Replica, ReplicaConfig, StateMachine};
 use sandplane_lifecycle::{
-    Attempt, ClusterState, Command, Effect, Epoch, HostId, Incarnation, LogIndex, NewSession,
-    Outcome, Registration, SnapshotId, SnapshotOrigin, SnapshotPurpose, StoredSnapshot, Template,
-    Term, VmEvent, VmId, VmReport,
+    ClusterId, ClusterState, Command, Effect, Epoch, HostId, Incarnation, LogIndex, ManifestDigest,
+    NewSession, Outcome, Registration, SnapshotId, SnapshotOrigin, SnapshotPurpose, SnapshotRef,
+    StoredSnapshot, Template, Term, VmEvent, VmId, VmReport,
 };
+use sandplane_protocol::rpc::encode_message;
 use sandplane_runtime::Runtime;
-use sandplane_snapshot::{SnapshotEngine, UploadRequest};
+use sandplane_runtime_sim::SimStore;
+use sandplane_snapshot::{SnapshotEngine, UploadRequest, format_session_prefix};
 use sandplane_workload::{EnvironmentError, GeneratedCapture, InitialSession, TemplateImage};
 use serde::{Deserialize, Serialize};
 
@@ -44,26 +48,39 @@ impl StateMachine for InitialState {
     }
 }
 
+/// A manifest, and the objects of its snapshot by their keys without the session's prefix.
+type SharedSnapshot = (ManifestDigest, Vec<(String, Bytes)>);
+
 /// Adds templates and idle sessions to a cluster whose nodes have not started.
 pub(super) struct Preloader {
     state: ClusterState,
     index: LogIndex,
     runtime: Runtime,
     engine: SnapshotEngine,
+    store: SimStore,
+    /// By encoded contents.
+    snapshots: BTreeMap<Vec<u8>, SharedSnapshot>,
     /// The only registered host, on which every session is created.
     host: HostId,
 }
 
 impl Preloader {
     pub(super) fn new(cluster: &Cluster) -> Result<Self, EnvironmentError> {
-        let id: sandplane_lifecycle::ClusterId =
-            format!("{:016x}", cluster.world().seed()).parse()?;
+        let id: ClusterId = format!("{:016x}", cluster.world().seed()).parse()?;
         let (runtime, config) = (create_inline_runtime(), cluster.config());
         let store = Arc::new(cluster.store().clone());
         let engine = SnapshotEngine::new(runtime.clone(), store, id.clone(), config.engine.clone());
         block_on(engine.write_cluster_marker())?;
         let (state, index, host) = (Default::default(), LogIndex(0), cluster.get_host_id(1));
-        let mut preloader = Self { state, index, runtime, engine, host: host.clone() };
+        let mut preloader = Self {
+            state,
+            index,
+            runtime,
+            engine,
+            store: cluster.store().clone(),
+            snapshots: BTreeMap::new(),
+            host: host.clone(),
+        };
         preloader.apply(Command::Initialize(id))?;
         preloader.apply(Command::RegisterHost(Registration {
             host,
@@ -87,7 +104,7 @@ impl Preloader {
         origin: SnapshotOrigin,
         capture: GeneratedCapture,
         template: Option<&Template>,
-    ) -> Result<sandplane_lifecycle::SnapshotRef, EnvironmentError> {
+    ) -> Result<SnapshotRef, EnvironmentError> {
         let template = template.map(|template| template.snapshot.clone());
         let request = UploadRequest {
             origin,
@@ -112,38 +129,61 @@ impl Preloader {
     }
 
     pub(super) fn add_session(&mut self, session: InitialSession) -> Result<(), EnvironmentError> {
-        let InitialSession { id, geometry, template, extents, .. } = session;
+        let (id, size) = (&session.id, session.geometry.size);
         self.apply(Command::CreateSession(NewSession {
             id: id.clone(),
-            template: template.map(|template| template.name),
-            memory_bytes: Some(geometry.size.memory_bytes),
-            disk_bytes: Some(geometry.size.disk_bytes),
+            template: session.template.as_ref().map(|template| template.name.clone()),
+            memory_bytes: Some(size.memory_bytes),
+            disk_bytes: Some(size.disk_bytes),
             metadata: Default::default(),
         }))?;
-        let template = self.state.require_session(&id)?.spec().template.clone();
-        let origin = SnapshotOrigin::Session { session: id.clone(), id: FIRST_SNAPSHOT };
-        let capture = GeneratedCapture::new(self.runtime.clone(), geometry, &extents);
-        let snapshot = self.upload(origin, capture.into_incremental(), template.as_deref())?;
         let stored = StoredSnapshot {
             id: FIRST_SNAPSHOT,
-            manifest: snapshot.manifest,
+            manifest: self.store_snapshot(&session)?,
             parent: None,
             is_full: false,
             checkpoint: None,
-            purpose: SnapshotPurpose::Eviction(Attempt(1)),
+            purpose: SnapshotPurpose::Exit,
         };
-
-        let (host, epoch) = (self.host.clone(), Epoch(FIRST_SNAPSHOT.vm.0));
-        let create_report = |event| Command::Report {
-            host: host.clone(),
+        let events = [
+            VmEvent::Restored,
+            VmEvent::SnapshotStored(stored),
+            VmEvent::Destroyed { was_found: true },
+        ];
+        let (vm, epoch) = (FIRST_SNAPSHOT.vm, Epoch(FIRST_SNAPSHOT.vm.0));
+        self.apply(Command::Report {
+            host: self.host.clone(),
             incarnation: FIRST_SNAPSHOT.incarnation,
             unix_millis: 0,
-            reports: vec![VmReport { session: id.clone(), vm: FIRST_SNAPSHOT.vm, epoch, event }],
-        };
-        self.apply(create_report(VmEvent::Restored))?;
-        self.apply(Command::Evict(id.clone(), epoch))?;
-        self.apply(create_report(VmEvent::SnapshotStored(stored)))?;
-        self.apply(create_report(VmEvent::Destroyed { was_found: true }))
+            reports: events.map(|event| VmReport { session: id.clone(), vm, epoch, event }).into(),
+        })
+    }
+
+    /// No object names its session, so sessions with equal contents get copies of one upload.
+    fn store_snapshot(
+        &mut self,
+        session: &InitialSession,
+    ) -> Result<ManifestDigest, EnvironmentError> {
+        let InitialSession { id, geometry, template, extents, .. } = session;
+        let prefix = format_session_prefix(self.state.id().ok_or("the cluster has no id")?, id);
+        let contents = encode_message(&(geometry, template.as_ref().map(|it| &it.name), extents));
+        if let Some((manifest, objects)) = self.snapshots.get(&contents[..]) {
+            for (name, data) in objects {
+                self.store.insert_object(&[prefix.as_str(), name].concat(), data.clone());
+            }
+            return Ok(*manifest);
+        }
+        let template = self.state.require_session(id)?.spec().template.clone();
+        let origin = SnapshotOrigin::Session { session: id.clone(), id: FIRST_SNAPSHOT };
+        let capture = GeneratedCapture::new(self.runtime.clone(), *geometry, extents);
+        let manifest =
+            self.upload(origin, capture.into_incremental(), template.as_deref())?.manifest;
+        let objects =
+            block_on(self.engine.list_session_objects(id))?.into_iter().filter_map(|it| {
+                Some((it.key.strip_prefix(&prefix)?.to_owned(), self.store.get_object(&it.key)?))
+            });
+        self.snapshots.insert(contents.to_vec(), (manifest, objects.collect()));
+        Ok(manifest)
     }
 
     /// Writes the state to the disk of every replica, and gives it to the monitor.

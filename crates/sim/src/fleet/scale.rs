@@ -26,6 +26,7 @@ use super::{SESSION_PREFIX, Scenario};
 use crate::{Cluster, ClusterConfig};
 
 const SCALED_PAGE_BYTES: u32 = 64;
+const INITIAL_VERSION_COUNT: u64 = 32;
 const PAGES_PER_SCALED_PACK: u32 = 32;
 
 /// Converts between a scenario's sizes and the simulated ones.
@@ -57,18 +58,17 @@ impl<'a> Scale<'a> {
     pub(super) fn get_data_scale(self) -> DataScale {
         match self.scenario.settings.bytes_per_page {
             None => DataScale::FULL,
-            Some(ByteSize(bytes_per_page)) => {
-                DataScale { page_bytes: SCALED_PAGE_BYTES, bytes_per_page, max_run_count: 1 }
-            }
+            Some(ByteSize(bytes_per_page)) => DataScale {
+                page_bytes: SCALED_PAGE_BYTES,
+                bytes_per_page,
+                max_run_count: 1,
+                initial_version_count: INITIAL_VERSION_COUNT,
+            },
         }
     }
 
     pub(super) fn to_simulated_bytes(self, byte_count: u64) -> u64 {
         byte_count / self.factor
-    }
-
-    pub(super) fn to_full_bytes(self, byte_count: u64) -> u64 {
-        byte_count * self.factor
     }
 
     pub(super) fn create_cluster_config(self) -> ClusterConfig {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sandplane_lifecycle::{BASE_SETTLING_TIME, Session, SessionId, SessionState};
+use sandplane_lifecycle::{BASE_SETTLING_TIME, HostId, SessionId, SessionState};
 use sandplane_snapshot::count_pack_pages;
 use sandplane_throttle::ByteSize;
 use sandplane_workload::file::{FaultKind, FaultTarget};
@@ -12,10 +12,10 @@ use sandplane_workload::file::{FaultKind, FaultTarget};
 use super::Scenario;
 use super::scale::Scale;
 use crate::Cluster;
-use crate::monitor::{SessionTruth, VmTruth};
+use crate::monitor::{MonitorState, VmTruth};
 use crate::settling::CheckResult;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Waits until the load and the faults of the timeline that starts now have ended, and then until
 /// every session that is unsettled at that time has settled.
@@ -25,87 +25,114 @@ pub(super) async fn check_settling(scenario: &Scenario, cluster: &Cluster) {
         scenario.list_node_faults().map(|(at, fault)| at + fault.duration.unwrap_or_default().0);
     world.sleep(fault_ends.fold(scenario.workload.duration.0, Duration::max)).await;
     let healed_at = world.now();
-    let mut ids: Vec<_> = cluster.monitor().state.lock().sessions.keys().cloned().collect();
-    ids.retain(|id| cluster.check_session_settled(id).is_err());
-    let deadline = healed_at + compute_bound(scenario, cluster, &ids);
-    wait_until_each(cluster, deadline, ids, |id| cluster.check_session_settled(id)).await;
-    cluster.monitor().state.lock().settling_time = Some(world.now() - healed_at);
-    cluster.wait_until_ready(deadline).await;
-}
-
-/// Returns the uncompressed bytes that an unsettled session has to upload and to download.
-fn count_pending_bytes(
-    scale: Scale<'_>,
-    cluster: &Cluster,
-    record: &Session,
-    truth: &SessionTruth,
-) -> [u64; 2] {
-    let to_bytes =
-        |page_count| scale.to_full_bytes(page_count * u64::from(cluster.config().page_bytes));
-    let is_uploading =
-        |vm: &&VmTruth| vm.process.as_ref().is_some_and(|it| it.get_open_capture().is_some());
-    let upload_pages =
-        truth.get_activated_vm().filter(is_uploading).map(|vm| vm.captured_page_count);
-    let keys = truth.saved.iter().flat_map(|saved| saved.keys.iter());
-    let keys = keys.filter(|_| record.state() == SessionState::Resuming);
-    let restore_pages = keys.filter_map(|key| count_pack_pages(&cluster.store().get_object(key)?));
-    [to_bytes(upload_pages.unwrap_or(0)), to_bytes(restore_pages.sum())]
-}
-
-/// Returns the settling bound of the sessions `ids`: their bytes pass the store and their hosts.
-fn compute_bound(scenario: &Scenario, cluster: &Cluster, ids: &[SessionId]) -> Duration {
-    let (scale, config) = (Scale::new(scenario), cluster.config());
-    let (mut upload_bytes, mut download_bytes) = (0, 0);
-    let mut bytes_by_host = BTreeMap::<_, u64>::new();
-    let state = cluster.monitor().state.lock();
-    for record in ids.iter().filter_map(|id| state.committed.get_record(id)) {
-        let truth = &state.sessions[record.id()];
-        let [upload, download] = count_pending_bytes(scale, cluster, record, truth);
-        upload_bytes += upload;
-        download_bytes += download;
-        *bytes_by_host.entry(record.host()).or_default() += upload + download;
-    }
-    let compute_time = |byte_count: u64, limits: &[Option<ByteSize>]| {
-        let bandwidth = limits.iter().flatten().min().map_or(f64::INFINITY, |limit| limit.0 as f64);
-        Duration::from_secs_f64(byte_count as f64 / bandwidth)
+    let ids: Vec<_> = cluster.monitor().state.lock().sessions.keys().cloned().collect();
+    let (settled_ids, ids): (Vec<_>, _) =
+        ids.into_iter().partition(|id| cluster.check_session_settled(id).is_ok());
+    let mut pending = PendingPages::default();
+    ids.iter().for_each(|id| pending.add_session(cluster, id));
+    let serving_ids: Vec<_> = {
+        let sessions = &cluster.monitor().state.lock().sessions;
+        let is_serving = |id: &_| sessions[id].get_activated_vm().is_some_and(VmTruth::can_run);
+        settled_ids.into_iter().filter(is_serving).collect()
     };
-    let (store, host) = (cluster.get_store_profile(), &scenario.workload.host);
-    let store_time = compute_time(upload_bytes, &[store.upload_bandwidth])
-        .max(compute_time(download_bytes, &[store.download_bandwidth]));
-    let host_time = compute_time(
-        bytes_by_host.values().copied().max().unwrap_or(0),
-        &[Some(host.network_bandwidth), Some(host.disk_bandwidth), store.connection_bandwidth],
-    );
-    let has_lost_host = scenario.list_node_faults().any(|(_, fault)| {
-        fault.target == FaultTarget::Host
-            && (fault.duration.is_none() || fault.kind == FaultKind::EraseDisk)
-    });
-    config.timeouts.compute_settling_bound(store_time.max(host_time), has_lost_host)
+    // The unsaved pages of a VM that reaches its idle timeout meanwhile are pending too. They are
+    // known once it is captured, and each VM counts once.
+    let compute_deadline = || {
+        let sessions = &cluster.monitor().state.lock().sessions;
+        let vms = serving_ids.iter().filter_map(|id| sessions[id].get_activated_vm());
+        let page_count = vms.filter(|vm| !vm.can_run()).map(|vm| vm.captured_page_count).sum();
+        healed_at + pending.compute_bound(scenario, cluster, page_count)
+    };
+    wait_until_each(cluster, &compute_deadline, ids, |id| cluster.check_session_settled(id)).await;
+    cluster.monitor().state.lock().settling_time = Some(world.now() - healed_at);
+    cluster.wait_until_ready(compute_deadline()).await;
+}
+
+/// The uncompressed pages that the unsettled sessions have to transfer.
+#[derive(Default)]
+struct PendingPages {
+    upload_count: u64,
+    download_count: u64,
+    counts_by_host: BTreeMap<Option<HostId>, u64>,
+}
+
+impl PendingPages {
+    fn add_session(&mut self, cluster: &Cluster, id: &SessionId) {
+        let MonitorState { committed, sessions, .. } = &*cluster.monitor().state.lock();
+        let (Some(record), truth) = (committed.get_record(id), &sessions[id]) else { return };
+        let is_uploading =
+            |vm: &&VmTruth| vm.process.as_ref().is_some_and(|it| it.get_open_capture().is_some());
+        let upload_count =
+            truth.get_activated_vm().filter(is_uploading).map_or(0, |vm| vm.captured_page_count);
+        let restored = truth.saved.iter().filter(|_| record.state() == SessionState::Resuming);
+        let objects = restored.flat_map(|saved| saved.keys.iter());
+        let download_count: u64 =
+            objects.filter_map(|key| count_pack_pages(&cluster.store().get_object(key)?)).sum();
+        self.upload_count += upload_count;
+        self.download_count += download_count;
+        *self.counts_by_host.entry(record.host().cloned()).or_default() +=
+            upload_count + download_count;
+    }
+
+    /// Returns the settling bound: these pages pass the store and their hosts, and
+    /// `later_upload_count` more pass the store.
+    fn compute_bound(
+        &self,
+        scenario: &Scenario,
+        cluster: &Cluster,
+        later_upload_count: u64,
+    ) -> Duration {
+        let bytes_per_page = Scale::new(scenario).get_data_scale().bytes_per_page;
+        let compute_time = |page_count: u64, limits: &[Option<ByteSize>]| {
+            let bandwidth = limits.iter().flatten().min().map_or(f64::INFINITY, |it| it.0 as f64);
+            Duration::from_secs_f64((page_count * bytes_per_page) as f64 / bandwidth)
+        };
+        let (store, host) = (cluster.get_store_profile(), &scenario.workload.host);
+        let upload_time =
+            compute_time(self.upload_count + later_upload_count, &[store.upload_bandwidth]);
+        let download_time = compute_time(self.download_count, &[store.download_bandwidth]);
+        let host_time = compute_time(
+            self.counts_by_host.values().copied().max().unwrap_or(0),
+            &[Some(host.network_bandwidth), Some(host.disk_bandwidth), store.connection_bandwidth],
+        );
+        let has_lost_host = scenario.list_node_faults().any(|(_, fault)| {
+            fault.target == FaultTarget::Host
+                && (fault.duration.is_none() || fault.kind == FaultKind::EraseDisk)
+        });
+        let transfer_time = upload_time.max(download_time).max(host_time);
+        cluster.config().timeouts.compute_settling_bound(transfer_time, has_lost_host)
+    }
 }
 
 /// Waits until every VM and object that nothing needs now has been removed.
 pub(super) async fn check_leaks(scenario: &Scenario, cluster: &Cluster) {
     let deadline = cluster.world().now() + BASE_SETTLING_TIME;
     let vms = cluster.list_vms().into_iter().collect();
-    wait_until_each(cluster, deadline, vms, |(host, key)| cluster.check_vm_leak(*host, key)).await;
+    wait_until_each(cluster, || deadline, vms, |(host, key)| cluster.check_vm_leak(*host, key))
+        .await;
 
     // A late PUT, or a change whose collecting replica was down, waits for a sweep.
     let settings = &scenario.settings;
     let deadline = deadline + settings.max_late_delay.0 + settings.sweep_interval.0;
     let keys = cluster.store().list_keys();
-    wait_until_each(cluster, deadline, keys, |key| cluster.check_object_leak(key)).await;
+    wait_until_each(cluster, || deadline, keys, |key| cluster.check_object_leak(key)).await;
 }
 
-/// Waits until `check` has passed once for each of `items`, and reports a violation at `deadline`.
+/// Waits until `check` has passed once for each of `items`, and reports a violation at the
+/// deadline. That is computed again when it is reached, and may have moved.
 async fn wait_until_each<T>(
     cluster: &Cluster,
-    deadline: Duration,
+    compute_deadline: impl Fn() -> Duration,
     mut items: Vec<T>,
     check: impl Fn(&T) -> CheckResult,
 ) {
+    let mut deadline = compute_deadline();
     loop {
         items.retain(|item| check(item).is_err());
         let Some(item) = items.first() else { return };
+        if cluster.world().now() >= deadline {
+            deadline = compute_deadline();
+        }
         if cluster.world().now() >= deadline {
             return cluster.require_by(deadline, || check(item)).await;
         }

@@ -34,8 +34,10 @@ pub(super) fn watch_requests(
         let requests = &mut *requests.lock();
         let (true, Event::Session { id, step, .. }) = (requests.is_watched, event) else { return };
         match step {
+            // Only a race repeats a create, and it evicts the session next.
             Step::Invoke {
-                operation: Operation::Evict { .. } | Operation::Delete { .. }, ..
+                operation: Operation::Create | Operation::Evict { .. } | Operation::Delete { .. },
+                ..
             } => {
                 monitor.state.lock().undisturbed.remove(id);
             }

@@ -80,7 +80,7 @@ impl Page<'_> {
     fn render_annotations(&self) -> Rendered {
         let mut rows = BTreeMap::<_, Vec<_>>::new();
         for Annotation { start, duration, name, .. } in &self.report.metrics.annotations {
-            let bar = start.as_secs_f64()..(*start + *duration).as_secs_f64();
+            let bar = start.as_secs_f64()..start.saturating_add(*duration).as_secs_f64();
             rows.entry(*name).or_default().push(bar);
         }
         let rows: Vec<_> = rows.into_iter().collect();
@@ -170,7 +170,10 @@ impl Page<'_> {
                     @for Annotation { start, duration, description, .. } in &metrics.annotations {
                         tr {
                             td.number { (format!("{:.1} s", start.as_secs_f64())) }
-                            td.number { (format!("{:.1} s", duration.as_secs_f64())) }
+                            td.number {
+                                @if *duration == std::time::Duration::MAX { "permanent" }
+                                @else { (format!("{:.1} s", duration.as_secs_f64())) }
+                            }
                             td { (description) }
                         }
                     }

@@ -23,8 +23,9 @@ impl Monitor {
     /// Applies a command when the first replica does, before any node can act on it.
     pub(crate) fn observe_command(&self, applied: AppliedCommand) {
         let AppliedCommand { term, index, command } = applied;
-        let MonitorState { committed, sessions, undisturbed, log, expiry_deadline, .. } =
-            &mut *self.state.lock();
+        let MonitorState {
+            committed, sessions, preloaded, undisturbed, log, expiry_deadline, ..
+        } = &mut *self.state.lock();
         let checksum = crc32fast::hash(&encode_message(&(term, &command)));
         if log.last_key_value().is_some_and(|(last_index, _)| index <= *last_index) {
             if log.get(&index) != Some(&checksum) {
@@ -66,7 +67,7 @@ impl Monitor {
             self.record_session(record);
             self.record_metrics(|recorder, now| recorder.observe_session(now, record));
             let change = Change { previous: previous_state.get_record(id), record };
-            let load_truth = || self.load_preloaded_truth(cluster, change.previous);
+            let load_truth = || self.load_initial_truth(preloaded, cluster, change.previous);
             let truth = sessions.entry(id.clone()).or_insert_with(load_truth);
             let was_resuming =
                 change.previous.is_some_and(|it| it.state() == SessionState::Resuming);
@@ -92,22 +93,6 @@ impl Monitor {
                 self.report_result(Some(id), result);
             }
         }
-    }
-
-    /// Returns the truth about a session before its first change: nothing, or the snapshot with
-    /// which it was preloaded. The history checker compares that with the generated contents.
-    fn load_preloaded_truth(&self, cluster: &ClusterId, record: Option<&Session>) -> SessionTruth {
-        let restore_saved = |record: &Session| {
-            let SavedSnapshot { id, snapshot, .. } = record.saved()?;
-            let geometry = Geometry { size: record.spec().size, page_bytes: self.page_bytes };
-            // Until now, deleting any of the session's objects was a violation.
-            let (contents, keys) = restore_snapshot(&self.store, cluster, snapshot, geometry)
-                .expect("a preloaded snapshot is intact");
-            Some(VerifiedSnapshot { id: *id, contents, keys: Arc::new(keys) })
-        };
-        let saved = record.and_then(restore_saved);
-        let captures = saved.iter().map(|saved| (saved.id, saved.contents)).collect();
-        SessionTruth { captures, saved, ..SessionTruth::default() }
     }
 
     fn record_session(&self, record: &Session) {

@@ -7,6 +7,7 @@
 
 mod commands;
 mod objects;
+mod preloaded;
 mod recovery;
 mod restore;
 mod truth;
@@ -81,6 +82,7 @@ pub(crate) struct MonitorState {
     pub(crate) backup: Option<bytes::Bytes>,
     /// A preloaded session is absent until its record changes.
     pub(crate) sessions: BTreeMap<SessionId, SessionTruth>,
+    preloaded: preloaded::PreloadedSnapshots,
     pub(crate) undisturbed: undisturbed::Undisturbed,
     /// The time until which a fault can explain that an intact VM becomes unreachable.
     expiry_deadline: Duration,

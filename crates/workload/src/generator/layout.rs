@@ -24,12 +24,19 @@ pub struct DataScale {
     /// Runs are lengthened so that a working set, or the writes of a work period to one device,
     /// have at most this many. Each write is one request, which dominates a simulation's cost.
     pub max_run_count: u64,
+    /// Number of distinct versions of the sessions' initial data. With few, a preload generates
+    /// each snapshot once for many sessions.
+    pub initial_version_count: u64,
 }
 
 impl DataScale {
     /// Every byte is real. A digest of this many runs stays within the guest's limits.
-    pub const FULL: Self =
-        Self { page_bytes: PAGE_BYTES, bytes_per_page: PAGE_BYTES as u64, max_run_count: 1 << 16 };
+    pub const FULL: Self = Self {
+        page_bytes: PAGE_BYTES,
+        bytes_per_page: PAGE_BYTES as u64,
+        max_run_count: 1 << 16,
+        initial_version_count: u64::MAX,
+    };
 
     /// Converts a size of the workload file to pages, rounding down.
     pub(super) fn to_pages(self, byte_count: u64) -> u64 {

@@ -105,7 +105,8 @@ impl Generator {
         let start = runtime.now();
         let mut tasks = Vec::new();
         for &(idle_time, index) in &self.schedule.initial_idle_times {
-            runtime.sleep_until(start + idle_time).await;
+            // Whole seconds let the coordinators commit the resumes in batches.
+            runtime.sleep_until(start + Duration::from_secs(idle_time.as_secs())).await;
             let generator = self.clone();
             tasks.push(runtime.spawn(async move {
                 let result = generator.lock_session(index).await.warm_up().await;

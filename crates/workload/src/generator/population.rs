@@ -116,7 +116,8 @@ impl Population {
             let rank = draw_zipf_rank(family.count.get(), family.popularity_skew, &mut rng);
             self.create_template(class, family_index, rank)
         });
-        let fill = Fill { key: rng.random(), entropy: scale.to_entropy(sandbox.content) };
+        let key = mix(self.workload.seed, rng.random::<u64>() % scale.initial_version_count);
+        let fill = Fill { key, entropy: scale.to_entropy(sandbox.content) };
         let layouts = Device::ALL.map(|device| {
             let usable_end = self.get_usable_pages(class, device);
             let template_end =

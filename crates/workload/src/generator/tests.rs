@@ -76,7 +76,8 @@ fn wave_reports_when_too_few_sessions_qualify() {
 
 #[test]
 fn writes_and_reads_have_the_stated_sizes_at_every_scale() {
-    let reduced = DataScale { page_bytes: 16, bytes_per_page: 1 << 20, max_run_count: 4 };
+    let reduced =
+        DataScale { page_bytes: 16, bytes_per_page: 1 << 20, max_run_count: 4, ..DataScale::FULL };
     for (scale, max_write_count) in [(DataScale::FULL, 2200), (reduced, 16)] {
         let population = create_population(FLEET, scale);
         let to_mib =

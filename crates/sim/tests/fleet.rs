@@ -1,0 +1,171 @@
+//! Scenario files: complete runs of a reduced fleet, and short runs of the whole one.
+
+use std::time::Duration;
+
+use sandplane_sim::fleet::{BUILT_IN_SCENARIOS, Scenario};
+use sandplane_sim::{RunOptions, RunReport, render_report};
+use toml::{Table, Value};
+
+/// Leaves 8 hosts and 2,000 sessions.
+const DIVISOR: u64 = 100;
+
+fn get_text(name: &str) -> &'static str {
+    BUILT_IN_SCENARIOS.iter().find(|(built_in, _)| *built_in == name).expect("built-in name").1
+}
+
+/// Divides every count and the store's total bandwidths by [`DIVISOR`].
+fn reduce_fleet(key: &str, value: &mut Value) {
+    match value {
+        Value::Table(table) => table.iter_mut().for_each(|(key, value)| reduce_fleet(key, value)),
+        Value::Array(items) => items.iter_mut().for_each(|item| reduce_fleet(key, item)),
+        Value::Integer(count) if key.ends_with("count") || key == "first_index" => {
+            *count = count.unsigned_abs().div_ceil(DIVISOR) as i64;
+        }
+        Value::String(text) if key.ends_with("load_bandwidth") => {
+            let bandwidth: sandplane_throttle::ByteSize = text.parse().expect("a valid size");
+            *text = format!("{}B", bandwidth.0 / DIVISOR);
+        }
+        _ => {}
+    }
+}
+
+/// Returns the reduced form of a scenario file, with other expectations.
+fn reduce_scenario(text: &str, expectations: &str) -> Scenario {
+    let parse = |text: &str| Value::Table(text.parse::<Table>().expect("valid TOML"));
+    let mut document = parse(text);
+    reduce_fleet("", &mut document);
+    document["simulation"]["expect"] = parse(expectations);
+    toml::to_string(&document).expect("a table").parse().expect("a valid scenario")
+}
+
+fn run_reduced(text: &str, expectations: &str) -> RunReport {
+    reduce_scenario(text, expectations).run(1, &RunOptions::default(), None)
+}
+
+fn list_rules(report: &RunReport) -> Vec<&'static str> {
+    report.violations.iter().map(|violation| violation.rule).collect()
+}
+
+#[test]
+fn built_in_scenarios_have_the_full_size() {
+    for (name, text) in BUILT_IN_SCENARIOS {
+        text.parse::<Scenario>().unwrap_or_else(|error| panic!("{name}: {error}"));
+        let workload: sandplane_workload::file::Workload = text.parse().unwrap();
+        let session_count: u32 = workload.classes.iter().map(|it| it.session_count.get()).sum();
+        let race_count = if text.contains("simulation.race") { 2000 } else { 0 };
+        assert_eq!(workload.cluster.host_count.get(), 800, "{name}");
+        assert_eq!(session_count + race_count, 200_000, "{name}");
+    }
+}
+
+#[test]
+fn full_uploads_outlast_every_timeout_because_they_share_bandwidth() {
+    let expectations = "upload_max_before_wave_seconds = { min = 15, max = 90 }
+        upload_max_seconds.min = 900
+        peak_uploads_in_flight.min = 60
+        returns_during_upload.min = 1";
+    assert_eq!(run_reduced(get_text("idle-wave-full"), expectations).violations, []);
+}
+
+#[test]
+fn fleet_roll_saves_every_vm_of_the_drained_hosts() {
+    let expectations = "peak_uploads_in_flight.min = 90\npeak_dead_sessions.max = 0";
+    assert_eq!(run_reduced(get_text("fleet-roll"), expectations).violations, []);
+}
+
+#[test]
+fn one_way_partition_disturbs_no_vm() {
+    let expectations = "peak_suspect_hosts.min = 4
+        undisturbed_vms.min = 140
+        undisturbed_requests.min = 500
+        missed_requests.max = 0";
+    assert_eq!(run_reduced(get_text("heartbeat-partition-one-way"), expectations).violations, []);
+}
+
+#[test]
+fn partition_that_outlasts_the_lease_fails_the_check_for_undisturbed_vms() {
+    let text = get_text("heartbeat-partition")
+        .replace("host_count = 800", "host_count = 800\nlease_duration = \"30s\"");
+    let rules = list_rules(&run_reduced(&text, ""));
+    assert!(matches!(rules[..], ["vm_stopped" | "request_failed", ..]), "{rules:?}");
+}
+
+#[test]
+fn replica_race_rejects_stale_evictions() {
+    let expectations = "rejected_stale_evictions.min = 10\nleader_changes.min = 3";
+    assert_eq!(run_reduced(get_text("replica-race"), expectations).violations, []);
+}
+
+#[test]
+fn unmet_expectation_fails_the_run_and_appears_in_its_page() {
+    let scenario = reduce_scenario(get_text("heartbeat-partition"), "peak_suspect_hosts.max = 2");
+    let report = scenario.run(1, &RunOptions { records_metrics: true, ..Default::default() }, None);
+    assert_eq!(list_rules(&report), ["expectation_not_met"]);
+    let page = render_report("<name>", &report).unwrap();
+    for text in ["peak_suspect_hosts is 3; expected at most 2", "&lt;name&gt;", "Store bandwidth"] {
+        assert!(page.contains(text), "the page lacks {text:?}");
+    }
+    assert_eq!(page.matches("<svg").count(), 8);
+    assert!(!page.contains("NaN") && !page.contains("src=") && !page.contains("href="));
+
+    // Recording does not change the run.
+    let options = RunOptions {
+        records_timeline: true,
+        timeline_session: Some("s-1".parse().unwrap()),
+        ..Default::default()
+    };
+    let replay = scenario.run(1, &options, None);
+    assert_eq!(replay.trace_hash, report.trace_hash);
+    assert!(replay.timeline.iter().any(|entry| entry.session == options.timeline_session));
+}
+
+#[test]
+fn invalid_setting_is_refused_with_its_name() {
+    for (old, new, expected) in [
+        ("bytes_per_page = \"32MiB\"", "bytes_per_page = \"3MB\"", "simulation.bytes_per_page"),
+        ("bytes_per_page =", "page =", "unknown field `page`"),
+        ("undisturbed_vms =", "vms =", "simulation.expect.vms"),
+        ("min = 14_000", "min = 2, max = 1", "simulation.expect.undisturbed_vms"),
+        ("\"90s\", count = 300 }", "\"90s\", count = 801 }", "undisturbed_hosts.count"),
+        ("duration = \"110s\"", "duration = \"60s\"", "must end within `duration`"),
+        ("target = \"host\", count = 300", "target = \"store\"", "timeline[1]"),
+    ] {
+        let text = get_text("heartbeat-partition").replace(old, new);
+        let error = text.parse::<Scenario>().unwrap_err().to_string();
+        assert!(error.contains(expected), "{new}: {error}");
+    }
+}
+
+/// Runs the whole fleet until `limit_seconds` after its warm-up.
+fn run_full_size(name: &str, limit_seconds: u64) -> RunReport {
+    let scenario: Scenario = get_text(name).parse().expect("a valid scenario");
+    let report = scenario.run(0, &RunOptions::default(), Some(Duration::from_secs(limit_seconds)));
+    assert_eq!(report.violations, []);
+    assert_eq!(report.host_count, 800);
+    assert!(report.session_count >= 199_000);
+    report
+}
+
+#[test]
+#[ignore = "takes minutes and 3 GiB; .ci/run runs it"]
+fn full_size_idle_wave_starts() {
+    assert!(run_full_size("idle-wave", 15).measurements["initial_active_sessions"] > 39_000.0);
+}
+
+#[test]
+#[ignore = "takes minutes and 3 GiB; .ci/run runs it"]
+fn full_size_fleet_roll_starts() {
+    assert!(run_full_size("fleet-roll", 15).measurements["peak_uploads_in_flight"] >= 6000.0);
+}
+
+#[test]
+#[ignore = "takes minutes and 3 GiB; .ci/run runs it"]
+fn full_size_heartbeat_partition_starts() {
+    assert_eq!(run_full_size("heartbeat-partition", 20).measurements["peak_suspect_hosts"], 300.0);
+}
+
+#[test]
+#[ignore = "takes minutes and 3 GiB; .ci/run runs it"]
+fn full_size_replica_race_starts() {
+    assert!(run_full_size("replica-race", 25).measurements["leader_changes"] >= 1.0);
+}
