@@ -40,3 +40,7 @@ Found on real processes by `sandplane chaos`, and missed by the simulator. See `
 |---|---|---|
 | `node_not_ready`, 6 seeds | The fault phase ended during a graceful shutdown, so the replica had stopped but its process was never ended and restarted. | The end of the phase kills it. |
 | `not_settled`, 2 seeds | Clients timed out faster than a slow guest (50 s per MiB) served them, and handlers were not cancelled. The audit queued behind minutes of abandoned requests inside the guest. | The load is unchanged. The audit starts when the guests' queues are empty, or after the time that serving them can take. |
+
+## At fleet size
+
+`fleet-simulation.md` has the three bugs that the full-size scenarios found.

@@ -1,6 +1,4 @@
-//! Scenario files: complete runs of a reduced fleet, and short runs of the whole one.
-
-use std::time::Duration;
+//! Scenario files: complete runs of a reduced fleet. `.ci/run` adds short runs of the whole one.
 
 use sandplane_sim::fleet::{BUILT_IN_SCENARIOS, Scenario};
 use sandplane_sim::{RunOptions, RunReport, render_report};
@@ -127,45 +125,11 @@ fn invalid_setting_is_refused_with_its_name() {
         ("undisturbed_vms =", "vms =", "simulation.expect.vms"),
         ("min = 14_000", "min = 2, max = 1", "simulation.expect.undisturbed_vms"),
         ("\"90s\", count = 300 }", "\"90s\", count = 801 }", "undisturbed_hosts.count"),
-        ("duration = \"110s\"", "duration = \"60s\"", "must end within `duration`"),
+        ("{ at = \"5s\"", "{ at = \"50s\"", "must end within `duration`"),
         ("target = \"host\", count = 300", "target = \"store\"", "timeline[1]"),
     ] {
         let text = get_text("heartbeat-partition").replace(old, new);
         let error = text.parse::<Scenario>().unwrap_err().to_string();
         assert!(error.contains(expected), "{new}: {error}");
     }
-}
-
-/// Runs the whole fleet until `limit_seconds` after its warm-up.
-fn run_full_size(name: &str, limit_seconds: u64) -> RunReport {
-    let scenario: Scenario = get_text(name).parse().expect("a valid scenario");
-    let report = scenario.run(0, &RunOptions::default(), Some(Duration::from_secs(limit_seconds)));
-    assert_eq!(report.violations, []);
-    assert_eq!(report.host_count, 800);
-    assert!(report.session_count >= 199_000);
-    report
-}
-
-#[test]
-#[ignore = "takes minutes and 3 GiB; .ci/run runs it"]
-fn full_size_idle_wave_starts() {
-    assert!(run_full_size("idle-wave", 15).measurements["initial_active_sessions"] > 39_000.0);
-}
-
-#[test]
-#[ignore = "takes minutes and 3 GiB; .ci/run runs it"]
-fn full_size_fleet_roll_starts() {
-    assert!(run_full_size("fleet-roll", 15).measurements["peak_uploads_in_flight"] >= 6000.0);
-}
-
-#[test]
-#[ignore = "takes minutes and 3 GiB; .ci/run runs it"]
-fn full_size_heartbeat_partition_starts() {
-    assert_eq!(run_full_size("heartbeat-partition", 20).measurements["peak_suspect_hosts"], 300.0);
-}
-
-#[test]
-#[ignore = "takes minutes and 3 GiB; .ci/run runs it"]
-fn full_size_replica_race_starts() {
-    assert!(run_full_size("replica-race", 25).measurements["leader_changes"] >= 1.0);
 }

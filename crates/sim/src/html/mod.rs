@@ -102,12 +102,12 @@ impl Page<'_> {
         let sessions: Vec<_> = sessions.filter(is_used).collect();
         let hosts: Vec<_> = hosts.filter(is_used).collect();
         let (axis, unit) = match self.report.session_count {
-            0..=100 => (Axis::Linear, "Sessions"),
-            _ => (Axis::Logarithmic, "Sessions, on a logarithmic scale"),
+            0..=100 => (Axis::Linear, "Number of sessions"),
+            _ => (Axis::Logarithmic, "Number of sessions, on a logarithmic scale"),
         };
         Ok(html! {
             (self.render_chart("Sessions by state", unit, axis, &sessions)?)
-            (self.render_chart("Hosts by state", "Hosts", Axis::Linear, &hosts)?)
+            (self.render_chart("Hosts by state", "Number of hosts", Axis::Linear, &hosts)?)
         })
     }
 
@@ -139,7 +139,9 @@ impl Page<'_> {
             let compute_seconds = |spans: &[Span]| {
                 compute_quantile(spans, quantile).unwrap_or_default().as_secs_f64()
             };
-            let points = intervals.iter().map(|(&index, spans)| {
+            // An empty interval has the value 0, which leaves a gap in the line.
+            let points = (0..PERCENTILE_INTERVAL_COUNT as u32).map(|index| {
+                let spans = intervals.get(&index).map_or(&[][..], Vec::as_slice);
                 (self.seconds.start + (f64::from(index) + 0.5) * width, compute_seconds(spans))
             });
             let label = format!("{label} (whole run: {} s)", format_number(compute_seconds(spans)));

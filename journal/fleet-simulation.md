@@ -1,0 +1,117 @@
+# Simulating the whole fleet
+
+`docs/scenarios.md` describes the result. All figures are simulated, except times and memory of the
+simulator itself. Those were measured on a 32-core virtual machine at a load average of 60 to 100, where a
+run got about half of a hardware thread, so CPU times are inflated and wall times are about twice the CPU
+times. No figure was taken on an idle machine.
+
+## The problem
+
+800 hosts hold 40,000 VMs of 5.2 GiB each, and one restore is 665 store requests. One thread can afford
+about ten events for each restore's data, not ten thousand.
+
+## Scaling
+
+| Option | Result |
+|---|---|
+| Real bytes | One session takes 69 CPU-s and 12.8 GiB (the calibration below). |
+| Multiply each stored byte by a factor (the simulated store's first design) | Rejected by calculation: at 64-byte pages a pack's index and frame headers are a third of its bytes, and one request would still get one latency and one connection. |
+| Keep 4 requests in flight, each for 4 real ones | Rejected by calculation: a 120 MiB upload is one pack, and would take 4 rounds in place of 1. |
+| **One request in flight that stands for all 16, charged by its page count** | Chosen. The stages of one pack run in sequence, so the disk is charged as a queue that overlaps the transfer. |
+
+Calibration: one host, the reference store without stalls, one resume of a 5.2 GiB sandbox and the upload
+of 128 MiB in scattered runs. The unscaled run is the same file without `bytes_per_page`.
+
+| | Unscaled, 1 seed | 32 MiB per page, 3 seeds | Error |
+|---|---|---|---|
+| Resume to first answer | 3.80 s | 3.92 to 4.19 s | +3% to +10% |
+| Upload | 0.488 s | 0.423 to 0.512 s | -13% to +5% |
+| Downloaded | 2.259 GB | 2.228 GB | -1.4% |
+| Uploaded | 55.9 MB | 53.7 MB | -4.0% |
+
+The error under congestion was not measured. There, throughput is the store's bandwidth in both models,
+but the order in which transfers finish differs.
+
+## The initial state
+
+- A backup was the obvious way to hand a state to the replicas. The coordinator treats every backup as
+  possibly outdated and recovers it, so three bare Raft replicas write the disks instead. The product has no
+  path for the simulator.
+- Active sessions are resumed through the API. Placing their VMs directly would be faster, but they would
+  have no dirty pages and no cached bindings, and all would time out together. The warm-up lasts one idle
+  timeout, so the hosts' own timers evict at the steady rate from the first second.
+
+## The reference arrival rate overloads the store
+
+A restore downloads 2.23 GB, of which 1.5 GB are the template. 100 GB/s serve 45 resumes a second, and
+the reference profile has 70, plus the users of the drained hosts. `idle-wave`, `fleet-roll` and
+`combined` keep that rate: resumes queue for minutes, and the promises hold. An unloaded resume takes 4 s.
+The targets of 120 and 250 ms need lazy restores and a template cache.
+
+The two `-full` scenarios raise the store's upload bandwidth from 25 to 80 GB/s. 6,000 times 12.9 GB still
+take 16 minutes, which exceeds the longest timeout (a client's 15 minutes), at a third of the events.
+
+## Bugs found
+
+### Late duplicates kept the cluster without a leader for 25 s
+
+- **Found by** `replica-race` at full size: `leader_changes` was 3 after four leader failures, and the
+  report showed no commit for 25 s after each kill. With 8 hosts all four elections happened.
+- **Cause.** Every append restarts a follower's election timer. A busy leader sends hundreds a second, so
+  with 10% of them duplicated up to 30 s late, copies kept arriving long after it had died.
+- **Fix.** An append carries a sequence number, and a follower refuses a repeat. Test:
+  `late_duplicates_from_a_dead_leader_do_not_postpone_the_election`. An append that is late but no
+  duplicate still restarts the timer.
+
+### A host that could not hear started evictions that it never learned of
+
+- **Found by** `heartbeat-partition-one-way` with 32 hosts: 5 requests and 1 resume missed, where the
+  two-way partition had none.
+- **Cause.** The host's idle reports were committed, but it received no assignment. A user's resume then
+  cancelled the eviction under a new epoch, which the host could not confirm until the partition ended,
+  although the VM was running.
+- **Fix.** A host reports no idle VM while its heartbeats get no reply. At full size nothing misses now.
+  A VM that times out in the up to 5 s before the first heartbeat fails is still affected. Test:
+  `one_way_partition_disturbs_no_vm`.
+
+### Each waiting request ran a read barrier every second
+
+- **Found by** `fleet-roll` with 32 hosts, which took 12.7 million events where `heartbeat-partition` took 1.
+- **Cause.** A request that waited for a transfer checked the quorum by itself, on each of the three replicas
+  to which the client had hedged it.
+- **Fix.** One task for each replica wakes the waiting requests when the replica is not ready.
+
+### In the checks
+
+- The first settling bound counted only the bytes of the sessions that were unsettled when the load ended.
+  With incompressible snapshots it has no slack, and `idle-wave-full` exceeded it because the other VMs
+  reached their idle timeout meanwhile and shared the store. Their pages are pending bytes too, and now count
+  once for each VM.
+- `combined` watched the races' sessions as undisturbed, although their clients are pinned to a replica that
+  the scenario kills.
+
+## Speed
+
+`heartbeat-partition` at full size, in CPU seconds:
+
+| Version | Time | Events | Peak memory |
+|---|---|---|---|
+| First | 295 s | 21.9 million | 3.3 GiB |
+| All changes below | 150 s | 16.0 million | 2.8 GiB |
+
+The shares are of a profile of the first version at a fifth of the size. The changes were not timed one by one.
+
+| Cost | Share | Change |
+|---|---|---|
+| 200,000 initial uploads, and the monitor's restore of each on first use | about 20% | Sessions share 32 versions of their initial data |
+| `memcmp` of names behind pointers | 7% | Names compare by an inline 8-byte prefix first (product) |
+| Creating zstd contexts, which executes CPUID | 5% | One context for each thread (product) |
+| One Raft round for each command of the warm-up | not measured | The warm-up starts sessions at whole seconds |
+| TLB misses | 19% by A/B | `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`, which is left to the user |
+| `malloc` and `free` | 17% | None. Preloading mimalloc 2.0 gained 10% in one run, too little to change every node's allocator. |
+| The agent's scan of all VMs for reports | 5% | None |
+
+The rest of the profile is flat and dominated by cache misses.
+
+## Results
+
