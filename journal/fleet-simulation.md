@@ -87,6 +87,8 @@ take 16 minutes, which exceeds the longest timeout (a client's 15 minutes), at a
   With incompressible snapshots it has no slack, and `idle-wave-full` exceeded it because the other VMs
   reached their idle timeout meanwhile and shared the store. Their pages are pending bytes too, and now count
   once for each VM.
+- `heartbeat-partition-dead-hosts` had 193 rollbacks where at least 300 are expected: after a timeout the load
+  kept sending to the dead host. It now resumes first.
 - `combined` watched the races' sessions as undisturbed, although their clients are pinned to a replica that
   the scenario kills.
 

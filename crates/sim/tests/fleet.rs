@@ -90,7 +90,7 @@ fn partition_that_outlasts_the_lease_fails_the_check_for_undisturbed_vms() {
 
 #[test]
 fn replica_race_rejects_stale_evictions() {
-    let expectations = "rejected_stale_evictions.min = 10\nleader_changes.min = 3";
+    let expectations = "rejected_stale_evictions.min = 10\nleader_changes.min = 4";
     assert_eq!(run_reduced(get_text("replica-race"), expectations).violations, []);
 }
 

@@ -234,6 +234,10 @@ impl SessionDriver<'_> {
             // Boxed, so that the state of a waiting period stays small.
             false => runtime.timeout(remaining, Box::pin(self.retry(request, attempt))).await.ok(),
         };
+        if result.is_none() && !remaining.is_zero() {
+            // The host may be gone for good, which only a resume can reveal.
+            self.state.route = None;
+        }
         let result = result.unwrap_or_else(|| Err(timeout_error.into()));
         result.inspect_err(|error| generator.measurements.lock().add_error(error))
     }
