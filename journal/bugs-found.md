@@ -30,6 +30,16 @@ product bug has a scripted test.
 - **Fix.** A VM whose lease is `lost` takes no capacity. Test:
   `vms_lost_with_a_disk_take_no_capacity_on_the_returned_host`.
 
+### A rollback that was applied was answered with 410
+
+- **Found by** `swarm` seed 103896, one in about 6,000: P5 `unrequested_rollback`.
+- **Ordering.** A rollback activates its VM. Another client deletes the session before the host has
+  confirmed the binding. The rollback's request gets 410, which says that nothing was applied, but
+  `rollback_count` has risen.
+- **Cause.** The handler turned later refusals into 503, except those for a dead session.
+- **Fix.** After its commit a create or resume answers with a 4xx only if its own restore found the
+  snapshot corrupt. Test: `a_rollback_that_a_delete_overtakes_has_an_unknown_outcome`.
+
 ### A stopped VM was lost at an agent restart
 
 Found on real processes by `sandplane chaos`, and missed by the simulator. See `fault-testing.md`.

@@ -8,7 +8,7 @@ use axum::extract::{Path, State};
 use futures::future::{self, Either};
 use http::header;
 use sandplane_lifecycle::{
-    Command, LogIndex, Refusal, ResumeOptions, Session, SessionId, SessionState,
+    Accepted, Command, DeadReason, Refusal, ResumeOptions, Session, SessionId, SessionState,
 };
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::proxy::{GuestPath, rewrite_request, rewrite_response};
@@ -87,26 +87,24 @@ async fn resume(
     let mut was_applied = false;
     for _ in 0..MAX_RESUME_ROUNDS {
         let error = match node.propose(Command::Resume(id.clone(), options.clone())).await {
-            Ok(Ok(accepted)) => {
-                let session = wait_for_binding(node, id, accepted.index).await?;
-                if session.state == SessionState::Active {
-                    return Ok(session);
+            Ok(Ok(accepted)) => match wait_for_binding(node, id, accepted).await {
+                Ok(session) if session.state == SessionState::Active => return Ok(session),
+                Ok(_) => {
+                    // An eviction or delete came first. The epoch and the rollback have been used.
+                    was_applied = true;
+                    options = ResumeOptions { host: options.host, ..ResumeOptions::default() };
+                    continue;
                 }
-                // An eviction came first. The epoch and the rollback have been used.
-                was_applied = true;
-                options = ResumeOptions { host: options.host, ..ResumeOptions::default() };
-                continue;
-            }
+                Err(error) => error,
+            },
             Ok(Err(Refusal::AwaitingDrain)) => {
                 record_coverage("resume_waited_for_drain");
                 wait_for_drain_eviction(node, id).await?;
                 continue;
             }
-            Ok(Err(refusal @ Refusal::Dead(_))) => {
-                return Err(node
-                    .read(|state| describe_death(state.get_session(id)?))
-                    .unwrap_or(to_api_error(refusal)));
-            }
+            Ok(Err(refusal @ Refusal::Dead(_))) => node
+                .read(|state| describe_death(state.get_session(id)?))
+                .unwrap_or(to_api_error(refusal)),
             Ok(Err(refusal)) => to_api_error(refusal),
             Err(error) => error,
         };
@@ -116,25 +114,27 @@ async fn resume(
     Err(ErrorCode::Unavailable.with_message("the session was evicted again after each resume"))
 }
 
-/// Waits for the outcome of the create or resume at `index`. Returns the session once its host
-/// serves the binding, or once it has left `active` again.
+/// Waits for the outcome of an accepted create or resume. Returns the session once its host serves
+/// the binding, or once another event has ended the binding.
 pub(super) async fn wait_for_binding(
     node: &Node,
     id: &SessionId,
-    index: LogIndex,
+    accepted: Accepted,
 ) -> Result<api::Session, ApiError> {
     wait_for_session(node, id, (TRANSFER_TIMEOUT, "the restore"), |_, session| {
         if session.state() == SessionState::Resuming {
             return None;
         }
-        let failure = session.start_failure().filter(|failure| failure.index > index);
-        let error = describe_death(session).filter(|_| session.exists()).or_else(|| {
-            failure.map(|it| {
-                ErrorCode::Unavailable
-                    .with_message(format_args!("no host started the VM; {}", it.message))
-            })
-        });
-        Some(error.map_or(Ok(()), Err))
+        let Some(failure) = session.start_failure().filter(|it| it.index > accepted.index) else {
+            return Some(Ok(()));
+        };
+        // The only 4xx after a commit: no VM was activated and no rollback took place.
+        let is_refused = session.dead_reason() == Some(DeadReason::SnapshotCorrupt)
+            && session.rollback_count() == accepted.rollback_count;
+        Some(Err(describe_death(session).filter(|_| is_refused).unwrap_or_else(|| {
+            ErrorCode::Unavailable
+                .with_message(format_args!("no host started the VM; {}", failure.message))
+        })))
     })
     .await?;
     wait_for_session(node, id, (HOST_TIMEOUT, "the host to apply the binding"), |state, session| {

@@ -4,10 +4,11 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{self, Either};
-use sandplane_client::{Client, ClientConfig};
-use sandplane_lifecycle::{HostState, SessionState};
+use sandplane_client::{Client, ClientConfig, Outcome};
+use sandplane_lifecycle::{HostState, SessionState, VmEvent};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{ResumeSession, Session};
+use sandplane_runtime_sim::MessageAction;
 use sandplane_sim::Node;
 
 use crate::script::{FIRST_HOST, Script, create_config, run_script};
@@ -118,5 +119,26 @@ fn a_coordinator_that_dies_during_a_resume_does_not_block_the_next() {
         let resumed = runtime.timeout(RETRY_TIMEOUT, script.resume_session(None)).await.unwrap();
         assert_eq!(resumed.epoch.0, 2);
         script.check_contents(1).await;
+    });
+}
+
+/// A rollback completes, and the session is deleted before its host confirms the binding. The
+/// rollback was applied, so its request must not be answered as a plain refusal.
+#[test]
+fn a_rollback_that_a_delete_overtakes_has_an_unknown_outcome() {
+    let order = ["rollback required", "active at epoch 2", "dead at epoch 3"];
+    run_script(&create_config(), &order, async |script| {
+        script.save_checkpoint().await;
+        script.cluster.cut_power(FIRST_HOST);
+        let idle = script.wait_for_state(SessionState::Idle).await;
+        let confirmation_dropped = script
+            .filter_reports(|event| (*event == VmEvent::Serving).then_some(MessageAction::Drop));
+        let delete = async {
+            confirmation_dropped.await;
+            script.session.delete(None).await.unwrap();
+        };
+        let (rollback, ()) = future::join(script.session.roll_back(idle.epoch), delete).await;
+        assert_eq!(rollback.unwrap_err().outcome, Outcome::Unknown);
+        assert_eq!(script.get_session().await.rollback_count, 1);
     });
 }
