@@ -40,6 +40,21 @@ product bug has a scripted test.
 - **Fix.** After its commit a create or resume answers with a 4xx only if its own restore found the
   snapshot corrupt. Test: `a_rollback_that_a_delete_overtakes_has_an_unknown_outcome`.
 
+### A write of an old epoch was applied after the new epoch had answered
+
+- **Found by** `swarm` seed 107440, one in about 8,000: P5 `unexplained_write`.
+- **Ordering.** A VM is stopped, and writes queue for it under epoch 1. An eviction waits for them,
+  and a resume ends the eviction with epoch 2. The VM continues, answers a read of epoch 2, and then
+  applies a write of epoch 1.
+- **Cause.** The epoch was checked only at admission. A return that came before the eviction's freeze
+  left the VM running, with the old requests on their way to it.
+- **Wrong first guess.** That the checker was too strict, since the write was admitted while its
+  epoch was current. But the promise is that an old epoch is never *applied*.
+- **Fix.** Every epoch change freezes the VM before it serves again. A freeze alone was not enough,
+  because requests and control operations use separate connections, so each request now names the
+  run in which it was sent. Tests: `return_during_the_grace_period_ends_the_old_epochs_requests_first`
+  and `request_of_an_earlier_run_is_refused`.
+
 ### A stopped VM was lost at an agent restart
 
 Found on real processes by `sandplane chaos`, and missed by the simulator. See `fault-testing.md`.

@@ -96,19 +96,19 @@ impl<P: Platform> Control<'_, P> {
         Ok(())
     }
 
-    /// Runs the VM while `lease` has an unexpired deadline for `period`.
-    pub fn run(mut self, lease: Arc<dyn Lease>, period: LeasePeriod) -> Result<(), VmError> {
+    /// Runs the VM while `lease` has an unexpired deadline for `period`. Returns the run's number.
+    pub fn run(mut self, lease: Arc<dyn Lease>, period: LeasePeriod) -> Result<u64, VmError> {
         self.require_restored()?;
         let instance = self.state.latest_instance;
         if self.state.run.as_ref().is_some_and(|it| (it.instance, it.period) == (instance, period))
         {
-            return Ok(());
+            return Ok(self.state.ended_run_count);
         }
         self.guest.end_run(&mut self.state);
         self.state.run = Some(Run { lease, instance, period });
         self.state.phase = Phase::Started;
         self.state.background_clock = self.guest.platform.now();
-        Ok(())
+        Ok(self.state.ended_run_count)
     }
 
     /// Freezes the VM.

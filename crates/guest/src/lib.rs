@@ -12,6 +12,7 @@ mod guest;
 mod pages;
 mod platform;
 mod request;
+mod run_number;
 mod serve;
 
 pub use control::{Control, DriverInstance};
@@ -19,6 +20,7 @@ pub use guest::{Guest, validate_geometry};
 pub use pages::{CaptureNumber, read_page_runs};
 pub use platform::{AppliedWrite, Area, Lease, Platform, Storage};
 pub use request::{MAX_DIGEST_BYTES, MAX_DIGEST_RANGES};
+pub use run_number::LatestRun;
 pub use serve::MAX_OPEN_REQUESTS;
 
 #[cfg(test)]

@@ -28,6 +28,7 @@ use crate::guest::State;
 use crate::request::{
     Route, check_limit, parse_route, validate_background_writes, validate_digest, validate_range,
 };
+use crate::run_number::get_run_number;
 use crate::{AppliedWrite, Guest, Platform};
 
 /// Maximum number of requests in one guest. Further requests get `overloaded`.
@@ -147,7 +148,8 @@ impl<P: Platform> Guest<P> {
     /// guest stops between applying a request and answering it, the response is a 503.
     pub async fn serve_request(&self, request: Request) -> Result<Response, VmError> {
         let run_ended = pin!(self.admission.run_ended.notified());
-        let run_number = self.state.lock().ended_run_count;
+        let run_number =
+            get_run_number(&request).unwrap_or_else(|| self.state.lock().ended_run_count);
         drop(self.lock_running(run_number).map_err(|_| VmError::Frozen)?);
         let Ok(_slot) = self.admission.request_slots.try_acquire() else {
             let message = format!("the guest has {MAX_OPEN_REQUESTS} open requests");

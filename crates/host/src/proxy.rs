@@ -84,18 +84,20 @@ pub(crate) async fn proxy_request(
     let open_request = OpenRequest::admit(host, session, get_bearer_token(request.headers())?)?;
     let vm = open_request.slot.vm.lock().clone().expect("a running VM has a handle");
     let request = rewrite_request(request, GUEST_PATH_PREFIX.matches('/').count() + 1, "")?;
-    let response =
-        match future::select(vm.send_request(request), pin!(open_request.wait_for_abort())).await {
-            Either::Left((Ok(response), _)) => response,
-            Either::Left((Err(VmError::Frozen), _)) => {
-                return Err(to_api_error(AdmissionError::NotServing));
-            }
-            Either::Left((Err(error), _)) => {
-                return Err(ErrorCode::Unavailable
-                    .with_message(format_args!("the guest did not answer: {error}")));
-            }
-            Either::Right((aborted, _)) => return Err(aborted),
-        };
+    let exchange = vm.send_request(request);
+    // A valid ticket shows that the request belongs to the run in which it was admitted.
+    open_request.check_may_respond().map_err(|_| to_api_error(AdmissionError::NotServing))?;
+    let response = match future::select(exchange, pin!(open_request.wait_for_abort())).await {
+        Either::Left((Ok(response), _)) => response,
+        Either::Left((Err(VmError::Frozen), _)) => {
+            return Err(to_api_error(AdmissionError::NotServing));
+        }
+        Either::Left((Err(error), _)) => {
+            return Err(ErrorCode::Unavailable
+                .with_message(format_args!("the guest did not answer: {error}")));
+        }
+        Either::Right((aborted, _)) => return Err(aborted),
+    };
     open_request.check_may_respond()?;
     Ok(rewrite_response(response).map(|body| Body::new(GuardedBody { body, open_request })))
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sandplane_guest::DriverInstance;
+use sandplane_guest::{DriverInstance, LatestRun};
 use sandplane_vm::VmError;
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
@@ -58,6 +58,7 @@ struct Job {
 #[derive(Clone)]
 pub(crate) struct Connection {
     pub(crate) endpoint: Arc<Endpoint>,
+    pub(crate) latest_run: LatestRun,
     jobs: mpsc::Sender<Job>,
 }
 
@@ -77,7 +78,7 @@ impl Connection {
         tokio::spawn(
             async move { tokio::join!(sender.run(queue), watched.process.wait_for_exit()) },
         );
-        Self { endpoint, jobs }
+        Self { endpoint, latest_run: LatestRun::default(), jobs }
     }
 
     /// Queues `command` at once. It is sent even if the returned future is dropped.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use http::header;
 use http_body_util::BodyExt;
 use hyper_util::rt::TokioIo;
@@ -44,7 +45,13 @@ impl Vm for Connection {
     }
 
     async fn run(&self, period: LeasePeriod) -> Result<(), VmError> {
-        self.submit(Command::Run(period), Bytes::new()).await.map(drop)
+        let Reply::Running(run_number) =
+            self.submit(Command::Run(period), Bytes::new()).await?.message
+        else {
+            return Err(VmError::Failed("the VM's reply is not its run number".into()));
+        };
+        self.latest_run.set_number(run_number);
+        Ok(())
     }
 
     async fn freeze(&self) -> Result<(), VmError> {
@@ -82,7 +89,18 @@ impl Vm for Connection {
         Ok(Arc::new(task.await.map_err(|error| describe(error.into()))??))
     }
 
-    async fn send_request(&self, mut request: Request) -> Result<Response, VmError> {
+    fn send_request(&self, mut request: Request) -> BoxFuture<'_, Result<Response, VmError>> {
+        self.latest_run.tag_request(&mut request);
+        Box::pin(self.deliver_request(request))
+    }
+
+    async fn wait_for_exit(&self) {
+        self.endpoint.process.wait_for_exit().await;
+    }
+}
+
+impl Connection {
+    async fn deliver_request(&self, mut request: Request) -> Result<Response, VmError> {
         // These describe the caller's connection. `Connection: close` would let the VM close the
         // socket during the upload of a refused body, and the refusal could be lost.
         *request.version_mut() = http::Version::HTTP_11;
@@ -101,10 +119,6 @@ impl Vm for Connection {
             }
             Err(error) => Err(self.endpoint.classify_failure(error).await),
         }
-    }
-
-    async fn wait_for_exit(&self) {
-        self.endpoint.process.wait_for_exit().await;
     }
 }
 

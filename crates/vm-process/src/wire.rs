@@ -68,6 +68,8 @@ pub(crate) enum Reply {
     Failed(String),
     IsFrozen(bool),
     HasRun(bool),
+    /// The number of the run.
+    Running(u64),
     /// The payload holds the device state. The descriptors are the memory file, the disk file and
     /// the page that holds the VM's change count.
     Captured(CaptureReply),

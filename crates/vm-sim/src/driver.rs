@@ -42,7 +42,13 @@ impl SimDriver {
 
     fn create_handle(&self, vm: Arc<SimVm>) -> VmHandle {
         let (agent_runtime, lease) = (self.agent_runtime.clone(), self.lease.clone());
-        VmHandle { vm, agent_runtime, instance: self.instance, lease }
+        VmHandle {
+            vm,
+            agent_runtime,
+            instance: self.instance,
+            lease,
+            latest_run: Default::default(),
+        }
     }
 
     /// Draws the outcome of an operation and waits for its latency.

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::future::{self, Either};
+use futures::future::{self, BoxFuture, Either};
 use rand::RngExt;
-use sandplane_guest::{CaptureNumber, DriverInstance, Lease};
+use sandplane_guest::{CaptureNumber, DriverInstance, LatestRun, Lease};
 use sandplane_lifecycle::{LeasePeriod, SnapshotId, VmSize};
 use sandplane_runtime::{Request, Response, Runtime};
 use sandplane_vm::{
@@ -23,6 +23,7 @@ pub(crate) struct VmHandle {
     pub(crate) agent_runtime: Runtime,
     pub(crate) instance: DriverInstance,
     pub(crate) lease: Arc<dyn Lease>,
+    pub(crate) latest_run: LatestRun,
 }
 
 impl VmHandle {
@@ -49,6 +50,37 @@ impl VmHandle {
             }
             reply_sender.send(plan.apply(|| operation(&handle))).ok();
             completion_sender.send(()).ok();
+        });
+        self.vm.wait_for_reply(reply).await
+    }
+
+    async fn deliver_request(&self, request: Request) -> Result<Response, VmError> {
+        if self.vm.has_exited() {
+            return Err(VmError::Exited);
+        }
+        self.vm.emit_event(VmEvent::RequestSent);
+        let platform = self.vm.guest.platform();
+        let latencies = platform.environment.config.latencies.request.clone();
+        let delivery =
+            platform.runtime.sleep(self.agent_runtime.create_rng().random_range(latencies));
+        let (mut reply_sender, reply) = oneshot::channel();
+        let vm = self.vm.clone();
+        platform.runtime.spawn_detached(async move {
+            delivery.await;
+            // The request is polled first, so it can be applied after its caller was cancelled.
+            let serving = pin!(vm.guest.serve_request(request));
+            let Either::Left((result, _)) =
+                future::select(serving, reply_sender.cancellation()).await
+            else {
+                return;
+            };
+            if vm.has_exited() {
+                return;
+            }
+            if result.as_ref().is_ok_and(|response| response.status().is_success()) {
+                vm.emit_event(VmEvent::Answered);
+            }
+            reply_sender.send(result).ok();
         });
         self.vm.wait_for_reply(reply).await
     }
@@ -114,12 +146,13 @@ impl Vm for VmHandle {
     }
 
     async fn run(&self, period: LeasePeriod) -> Result<(), VmError> {
-        self.submit(move |it| {
-            it.vm.guest.lock_control(it.instance)?.run(it.lease.clone(), period)?;
+        let run = self.submit(move |it| {
+            let run_number =
+                it.vm.guest.lock_control(it.instance)?.run(it.lease.clone(), period)?;
             it.vm.emit_event(VmEvent::Ran { period });
-            Ok(())
-        })
-        .await
+            Ok(run_number)
+        });
+        run.await.map(|run_number| self.latest_run.set_number(run_number))
     }
 
     async fn freeze(&self) -> Result<(), VmError> {
@@ -148,35 +181,9 @@ impl Vm for VmHandle {
         self.submit(move |it| it.start_capture(id, parent, force_full)).await
     }
 
-    async fn send_request(&self, request: Request) -> Result<Response, VmError> {
-        if self.vm.has_exited() {
-            return Err(VmError::Exited);
-        }
-        self.vm.emit_event(VmEvent::RequestSent);
-        let platform = self.vm.guest.platform();
-        let latencies = platform.environment.config.latencies.request.clone();
-        let delivery =
-            platform.runtime.sleep(self.agent_runtime.create_rng().random_range(latencies));
-        let (mut reply_sender, reply) = oneshot::channel();
-        let vm = self.vm.clone();
-        platform.runtime.spawn_detached(async move {
-            delivery.await;
-            // The request is polled first, so it can be applied after its caller was cancelled.
-            let serving = pin!(vm.guest.serve_request(request));
-            let Either::Left((result, _)) =
-                future::select(serving, reply_sender.cancellation()).await
-            else {
-                return;
-            };
-            if vm.has_exited() {
-                return;
-            }
-            if result.as_ref().is_ok_and(|response| response.status().is_success()) {
-                vm.emit_event(VmEvent::Answered);
-            }
-            reply_sender.send(result).ok();
-        });
-        self.vm.wait_for_reply(reply).await
+    fn send_request(&self, mut request: Request) -> BoxFuture<'_, Result<Response, VmError>> {
+        self.latest_run.tag_request(&mut request);
+        Box::pin(self.deliver_request(request))
     }
 
     async fn wait_for_exit(&self) {

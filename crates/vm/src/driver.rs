@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use sandplane_lifecycle::{DestroyPermit, Instant, LeasePeriod, SnapshotId, VmKey, VmSize};
 use sandplane_runtime::{Request, Response};
 
@@ -89,7 +90,10 @@ pub trait Vm: PageWriter {
         force_full: bool,
     ) -> Result<Arc<dyn Capture>, VmError>;
     /// Forwards an HTTP request, whose URI is a path and query, to the guest. Bodies are streamed.
-    async fn send_request(&self, request: Request) -> Result<Response, VmError>;
+    ///
+    /// The request belongs to the run that is current at this call. It is never applied after the
+    /// freeze that ends that run, however late it is delivered.
+    fn send_request(&self, request: Request) -> BoxFuture<'_, Result<Response, VmError>>;
     /// Completes when the VM's process has verifiably ended.
     async fn wait_for_exit(&self);
 }

@@ -54,7 +54,7 @@ impl VmMachine {
                 host.lease.valid_period(host.now).map(|_| VmEvent::Present)
             }
             // Otherwise a VM that does not answer would expire with the previous agent's lease.
-            (_, Process::Unchecked | Process::Alive(_)) if self.awaits_first_freeze => {
+            (_, Process::Unchecked | Process::Alive(_)) if self.awaits_freeze => {
                 host.lease.valid_period(host.now).map(|_| VmEvent::Located)
             }
             _ => None,

@@ -133,9 +133,9 @@ pub struct VmMachine {
     process: Process,
     /// Whether this agent has seen the VM or its files, or has tried to create it.
     was_found: bool,
-    /// Whether an earlier agent's VM was located and has not confirmed a freeze since. The freeze
-    /// ends that agent's guest requests, so it precedes any `Run`.
-    awaits_first_freeze: bool,
+    /// Whether guest requests of an earlier agent or epoch may still be on their way to the guest.
+    /// A freeze ends them, so one precedes any further admission or `Run`.
+    awaits_freeze: bool,
     /// What the VM held when `Find` connected to it.
     found_contents: VmContents,
     eviction: Option<Eviction>,
@@ -158,7 +158,7 @@ impl VmMachine {
             assignment: None,
             process: Process::Unchecked,
             was_found,
-            awaits_first_freeze: false,
+            awaits_freeze: false,
             found_contents: VmContents::Unknown,
             eviction: None,
             upload: None,
@@ -205,6 +205,13 @@ impl VmMachine {
             self.may_have_unrecorded_packs = false;
             self.is_parent_corrupt = false;
         }
+        let is_new_epoch =
+            self.assignment().is_some_and(|previous| previous.epoch != assignment.epoch);
+        if is_new_epoch
+            && matches!(self.process, Process::Alive(state) if state != RunState::Frozen)
+        {
+            self.awaits_freeze = true;
+        }
         match assignment.intent {
             Intent::Serve { .. } => self.eviction = None,
             Intent::Hold | Intent::Retire => self.abort_requests(),
@@ -216,7 +223,7 @@ impl VmMachine {
     /// Applies the result of an action, or the VM's exit.
     pub fn observe(&mut self, observation: Observation, now: Instant) {
         match observation {
-            Observation::Located => (self.was_found, self.awaits_first_freeze) = (true, true),
+            Observation::Located => (self.was_found, self.awaits_freeze) = (true, true),
             Observation::Found { is_frozen, contents } => {
                 self.found_contents = contents;
                 self.was_found = true;
@@ -235,7 +242,7 @@ impl VmMachine {
             Observation::RestoreFailed(failure) => self.process = Process::RestoreFailed(failure),
             Observation::Running(period) => self.set_run_state(RunState::Running(period)),
             Observation::Frozen => {
-                self.awaits_first_freeze = false;
+                self.awaits_freeze = false;
                 self.set_run_state(RunState::Frozen);
             }
             Observation::Uploaded(manifest) => {
@@ -289,6 +296,7 @@ impl VmMachine {
     fn is_running(&self, host: &HostView) -> bool {
         let period = host.lease.valid_period(host.now);
         self.get_leased_assignment(host).is_some()
+            && !self.awaits_freeze
             && period
                 .is_some_and(|period| self.process == Process::Alive(RunState::Running(period)))
     }

@@ -164,6 +164,20 @@ fn forced_eviction_gives_open_requests_a_grace_period() {
 }
 
 #[test]
+fn return_during_the_grace_period_ends_the_old_epochs_requests_first() {
+    let mut agent = Agent::with_running_vm();
+    let ticket = agent.admit_request(1).unwrap();
+    agent.commit(Command::Evict(get_session_id(), Epoch(1)));
+    agent.commit(Command::Resume(get_session_id(), ResumeOptions::default()));
+    assert!(!agent.machine.may_respond(&ticket, &agent.view));
+    assert_eq!(agent.admit_request(2), Err(AdmissionError::NotServing));
+    assert_eq!(agent.machine.get_pending_report(&agent.view), None);
+    agent.perform(Action::Freeze, Observation::Frozen);
+    agent.perform(Action::Run(LeasePeriod(1)), Observation::Running(LeasePeriod(1)));
+    agent.admit_request(2).unwrap();
+}
+
+#[test]
 fn expired_lease_blocks_responses_and_a_new_grant_does_not_start_a_held_vm() {
     let mut agent = Agent::with_running_vm();
     let ticket = agent.admit_request(1).unwrap();

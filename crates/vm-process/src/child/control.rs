@@ -49,7 +49,8 @@ fn apply_command(
             let page = descriptor
                 .and_then(SharedPage::map)
                 .map_err(|error| VmError::Failed(format!("cannot map the lease: {error}")))?;
-            lock_control()?.run(Arc::new(LeasePage::new(page)), period)?;
+            let run_number = lock_control()?.run(Arc::new(LeasePage::new(page)), period)?;
+            return Ok(Frame::new(Reply::Running(run_number), Bytes::new()));
         }
         Command::Freeze => lock_control()?.freeze(),
         Command::HasRun => {

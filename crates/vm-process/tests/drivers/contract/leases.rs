@@ -15,6 +15,7 @@ use crate::support::*;
 
 test_both_drivers!(
     frozen_vm_refuses_requests_for_good,
+    request_of_an_earlier_run_is_refused,
     freeze_refuses_a_partly_received_write,
     freeze_interrupts_a_long_digest,
     deadline_holds_without_the_driver,
@@ -33,6 +34,15 @@ async fn frozen_vm_refuses_requests_for_good<M: Machine>() {
     let (_open_body, request) = create_streamed_write("/disk?offset=0", vec![1]);
     assert_eq!(send(&*vm, request).await, Err(VmError::Frozen));
     vm.run(PERIOD).await.unwrap();
+    assert_eq!(get_write_sequence(&*vm).await, Ok(0));
+}
+
+async fn request_of_an_earlier_run_is_refused<M: Machine>() {
+    let (_machine, _driver, vm) = start_machine::<M>().await;
+    let delayed = vm.send_request(create_request("PUT", "/disk?offset=0", vec![1]));
+    vm.freeze().await.unwrap();
+    vm.run(PERIOD).await.unwrap();
+    assert_eq!(delayed.await.map(drop), Err(VmError::Frozen));
     assert_eq!(get_write_sequence(&*vm).await, Ok(0));
 }
 
