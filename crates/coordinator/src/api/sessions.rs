@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{Path, Query, State};
+use axum::extract::{Path, Query, RawQuery, State};
 use http::StatusCode;
 use sandplane_lifecycle::{Command, NewSession, SessionId, SessionState};
 use sandplane_protocol::json::{Checked, JsonBody};
@@ -86,8 +86,9 @@ pub(super) async fn get_session(
 )]
 pub(super) async fn list_sessions(
     State(node): State<Arc<Node>>,
-    Checked(Query(query)): Checked<Query<api::ListSessions>>,
+    RawQuery(query): RawQuery,
 ) -> Result<Json<api::SessionList>, ApiError> {
+    let query = parse_list_query(&query.unwrap_or_default())?;
     let limit = query.limit.unwrap_or(DEFAULT_PAGE_SIZE);
     if !(1..=MAX_PAGE_SIZE).contains(&limit) {
         return Err(ErrorCode::InvalidRequest.with_message(format_args!(
@@ -100,6 +101,14 @@ pub(super) async fn list_sessions(
         matches.by_ref().take(limit as usize).map(|it| to_api_session(&node, &state, it)).collect();
     let next_cursor = matches.next().and(sessions.last()).map(|session| session.id.clone());
     Ok(Json(api::SessionList { sessions, next_cursor }))
+}
+
+/// Parses the query of a listing, in which an empty value is the same as an absent one.
+fn parse_list_query(query: &str) -> Result<api::ListSessions, ApiError> {
+    let pairs: Vec<_> = query.split('&').filter(|pair| !pair.ends_with('=')).collect();
+    serde_urlencoded::from_str(&pairs.join("&")).map_err(|error| {
+        ErrorCode::InvalidRequest.with_message(format_args!("invalid query {query:?}: {error}"))
+    })
 }
 
 /// Start a forced eviction. The session becomes idle once it is saved.

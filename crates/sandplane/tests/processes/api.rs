@@ -44,7 +44,8 @@ async fn session_routes_have_the_documented_statuses_and_are_idempotent() {
     for id in ["s2", "s3"] {
         cluster.client.create_session(&Sandbox::create_request(id)).await.unwrap();
     }
-    let (_, page) = call_json(&cluster, "GET /v1/sessions?state=active&limit=1", json!({})).await;
+    let (_, page) =
+        call_json(&cluster, "GET /v1/sessions?state=active&host=&limit=1&cursor=", json!({})).await;
     assert_eq!((&page["sessions"][0]["id"], &page["next_cursor"]), (&json!("s2"), &json!("s2")));
     let query = ListSessions { limit: Some(2), ..ListSessions::default() };
     assert_eq!(cluster.client.list_all_sessions(&query).await.unwrap().len(), 3);
