@@ -42,6 +42,7 @@ async fn observer_sees_every_event_and_can_query_the_vm() {
         "Created false 0 false",
         "Restored false 0 false",
         "Ran true 0 false",
+        "RequestSent true 0 false",
         "Wrote true 1 false",
         "Answered true 1 false",
         "Captured true 1 false",
