@@ -66,6 +66,12 @@ Found on real processes by `sandplane chaos`, and missed by the simulator. See `
 | `node_not_ready`, 6 seeds | The fault phase ended during a graceful shutdown, so the replica had stopped but its process was never ended and restarted. | The end of the phase kills it. |
 | `not_settled`, 2 seeds | Clients timed out faster than a slow guest (50 s per MiB) served them, and handlers were not cancelled. The audit queued behind minutes of abandoned requests inside the guest. | The load is unchanged. The audit starts when the guests' queues are empty, or after the time that serving them can take. |
 
+Later sweeps:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `needless_expiry`, seeds 2820 and 114954; about 1 in 25,000 | The fault list was empty, so the monitor allowed no expiry, but the follower that received a host's heartbeats was left dead. Both runs broke the drift bound, with the host's clock at 0.6 and the leader's at 1.4. One heartbeat interval and one timeout, half of the lease on the host, then exceeded the lease on the leader. | In a run that breaks the drift bound, that power loss explains expiries for 30 s. With bounded drift it still explains none. |
+
 ## At fleet size
 
 `fleet-simulation.md` has the three bugs that the full-size scenarios found.

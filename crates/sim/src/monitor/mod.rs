@@ -163,6 +163,11 @@ impl Monitor {
         self.state.lock().expiry_deadline = Duration::MAX;
     }
 
+    /// Lets a fault that occurs now explain the expiries of the next [`BASE_SETTLING_TIME`].
+    pub(crate) fn allow_lease_expiry_while_settling(&self) {
+        self.state.lock().expiry_deadline = self.world.now() + BASE_SETTLING_TIME;
+    }
+
     pub(crate) fn begin_faults(&self) {
         self.has_faults.store(true, Relaxed);
     }

@@ -169,6 +169,11 @@ impl Plan {
             cluster.wait_until_ready(cluster.world().now() + STARTUP_TIMEOUT).await;
             let node = cluster.resolve_node(node);
             record_coverage("replica_left_dead");
+            // The power loss can cost a host one heartbeat timeout. A lease must outlast that, unless
+            // the host's clock is slower than the leader's by more than the drift bound.
+            if !self.cluster.has_bounded_drift() {
+                cluster.monitor().allow_lease_expiry_while_settling();
+            }
             cluster.record_event(None, format_args!("{node} loses power for good"));
             cluster.cut_power(node);
         }
