@@ -1,8 +1,8 @@
 # Simulating the whole fleet
 
 `docs/scenarios.md` describes the result. All figures are simulated, except times and memory of the
-simulator itself. Those were measured on a 32-core virtual machine at a load average of 60 to 100, where a
-run got about half of a hardware thread, so CPU times are inflated and wall times are about twice the CPU
+simulator itself. Those were measured on a 32-core virtual machine at a load average of 30 to 100, where
+most runs got half of a hardware thread, so CPU times are inflated and wall times are up to twice the CPU
 times. No figure was taken on an idle machine.
 
 ## The problem
@@ -99,7 +99,7 @@ take 16 minutes, which exceeds the longest timeout (a client's 15 minutes), at a
 | Version | Time | Events | Peak memory |
 |---|---|---|---|
 | First | 295 s | 21.9 million | 3.3 GiB |
-| All changes below | 150 s | 16.0 million | 2.8 GiB |
+| All changes below, and one write for each dirty page in place of two | 150 s | 16.0 million | 2.8 GiB |
 
 The shares are of a profile of the first version at a fifth of the size. The changes were not timed one by one.
 
@@ -117,3 +117,42 @@ The rest of the profile is flat and dominated by cache misses.
 
 ## Results
 
+The sweep of 10 seeds for each scenario has not been run. These are the full-size runs so far, on three
+successive builds. Seed 1 of every scenario but `combined` precedes the fix of duplicate appends. No run broke a
+promise. Two earlier runs are omitted, because they showed bugs above: seed 1 of `replica-race`, and of
+`heartbeat-partition-dead-hosts`. A resume percentile of 60 s means at least that: it falls on a miss.
+
+| Scenario | Seeds passed | CPU s | Wall s | GiB | Wave s | Resume p50 s | Resume p99 s | Missed resumes | Settling s |
+|---|---|---|---|---|---|---|---|---|---|
+| `combined` | 1 | 382 | 621 | 3.0 | 98 | 60.0 | 60 | 8,039 | 156 |
+| `fleet-roll` | 1, 2 | 244 to 269 | 413 to 565 | 3.2 | 24 | 60.0 | 60 | 7,193 to 7,267 | 154 to 166 |
+| `fleet-roll-full` | 1 | 298 | 610 | 4.0 | 1,009 | 9.6 | 60 | 610 | 745 |
+| `heartbeat-partition` | 1, 2, 3, 4 | 129 to 153 | 147 to 358 | 2.8 |  | 4.1 | 17 to 19 | 0 | 5 to 6 |
+| `heartbeat-partition-dead-hosts` | 2 | 305 | 328 | 3.1 |  | 4.4 | 39 | 10 | 423 |
+| `heartbeat-partition-one-way` | 1, 2, 3, 4 | 131 to 151 | 148 to 302 | 2.8 |  | 4.1 | 23 to 24 | 0 | 5 to 6 |
+| `heartbeat-partition-past-lease` | 1 | 206 | 430 | 3.0 |  | 4.1 | 60 | 505 | 6 |
+| `heartbeat-partition-past-lost-timeout` | 1 | 289 | 572 | 2.8 |  | 60.0 | 60 | 14,068 | 49 |
+| `heartbeat-partition-store` | 1, 2, 3, 4 | 131 to 153 | 151 to 305 | 2.8 |  | 4.1 | 17 to 19 | 0 | 5 to 6 |
+| `idle-wave` | 1 | 294 | 587 | 3.1 | 57 | 31.5 | 60 | 1,444 | 71 |
+| `idle-wave-full` | 1 | 350 | 762 | 3.0 | 1,029 | 4.4 | 9 | 0 | 905 |
+| `replica-race` | 2, 3 | 245 to 247 | 480 to 482 | 2.9 to 3.0 |  | 4.2 | 30 | 0 | 5 to 6 |
+
+- In the `-full` scenarios an upload takes 20.4 to 20.7 s alone, and up to 1,020 s in the wave.
+- In the 90 s partitions about 14,720 VMs answered about 115,000 requests, and none failed.
+- `replica-race` rejected about 8,100 stale evictions and 54 stale collections in each run. The fix of duplicate
+  appends lowered its resume p50 from 10.1 s (seed 1) to 4.2 s.
+- When the load ends, every working session times out five minutes later. In a long run that last wave can set
+  `peak_uploads_in_flight`: 34,096 in `fleet-roll-full`, where the drain has about 6,250.
+
+To run the sweep, which takes about 51 CPU-minutes for each seed at the speed above:
+
+```sh
+for file in scenarios/*.toml; do
+  GLIBC_TUNABLES=glibc.malloc.hugetlb=1 sandplane sim --scenario "$file" --seeds 0..10 --json
+done
+```
+
+**The target of 30 simulated minutes in 5 minutes is not met with the reference load.** `fleet-roll-full`
+simulates 30 minutes after its warm-up in 298 CPU-s and 4.0 GiB, but has one request in 4 minutes for each session.
+With a request every 6 s, `idle-wave` takes 294 CPU-s for the warm-up and 7.5 minutes, which extrapolates to 15 to
+20 minutes for 30. That run was not made.
