@@ -172,6 +172,8 @@ async fn confirming_a_lost_host_settles_its_sessions() {
         unsaved.wait_for_state(SessionState::Dead).await.dead_reason,
         Some(DeadReason::HostLost)
     );
+    let report = cluster.run_cli("fleet verify --json").expect_json();
+    assert_eq!((&report["snapshot_count"], &report["host_count"]), (&1.into(), &0.into()));
 
     cluster.restart_and_wait(host.id.as_str()).await;
     cluster.run_cli("session resume saved").expect_failure(1, &["--allow-rollback"]);

@@ -103,8 +103,9 @@ impl Report {
     }
 
     async fn verify_hosts(&mut self, client: &Client, state: &ClusterState) {
-        // Hosts are never removed from the table, so one that was decommissioned stays `lost`.
-        let is_in_use = |host: &&Host| host.state() != HostState::Lost || host.vm_count() > 0;
+        // A host that is gone stays in the table as `lost`, and so do its VMs: only the host itself
+        // can report their destruction.
+        let is_in_use = |host: &&Host| host.state() != HostState::Lost;
         let mut comparisons = stream::iter(state.hosts().filter(is_in_use))
             .map(async |host| (host.id(), client.compare_vms(host.id()).await))
             .buffered(MAX_CONCURRENT_HOSTS);
