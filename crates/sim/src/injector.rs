@@ -34,7 +34,9 @@ type NodeImage = (DiskImage, sandplane_vm_sim::DiskImage);
 /// `buggify` sites are active during this time, and failed or cancelled store writes can be applied
 /// up to the network's `max_late_delay` later. It replaces the network's message filter.
 pub async fn inject_faults(cluster: &Cluster, faults: &[Fault], duration: Duration) {
-    let injector = Injector { cluster, active: RefCell::default(), stale_replica: Cell::new(None) };
+    let end_time = cluster.world().now() + duration;
+    let injector =
+        Injector { cluster, end_time, active: RefCell::default(), stale_replica: Cell::new(None) };
     cluster.monitor().begin_faults();
     if !faults.is_empty() {
         cluster.allow_lease_expiry();
@@ -54,7 +56,6 @@ pub async fn inject_faults(cluster: &Cluster, faults: &[Fault], duration: Durati
     }
     injector.apply_conditions(0.0);
     for node in cluster.list_servers() {
-        cluster.get_machine(node).disk().stall_syncs(Duration::ZERO);
         cluster.start_node(node);
     }
     cluster.monitor().end_faults();
@@ -62,6 +63,8 @@ pub async fn inject_faults(cluster: &Cluster, faults: &[Fault], duration: Durati
 
 struct Injector<'a> {
     cluster: &'a Cluster,
+    /// The time at which all faults end.
+    end_time: Duration,
     /// By index in the list, with roles resolved to replicas.
     active: RefCell<BTreeMap<usize, FaultKind>>,
     /// The last replica whose disk was emptied or rolled back.
@@ -146,7 +149,11 @@ impl Injector<'_> {
                     vms.crash_vm(vm.key());
                 }
             }
-            FaultKind::StalledSync(node) => cluster.get_machine(node).disk().stall_syncs(duration),
+            FaultKind::StalledSync(node) => {
+                // A sync that has started to wait cannot be released before the stall's end.
+                let remaining_time = self.end_time.saturating_sub(world.now());
+                cluster.get_machine(node).disk().stall_syncs(duration.min(remaining_time));
+            }
             FaultKind::WallClockStep(node, seconds) => {
                 cluster.get_machine(node).step_wall_clock(SignedDuration::from_secs(seconds));
             }

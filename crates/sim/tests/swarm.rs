@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use sandplane_sim::swarm::Plan;
-use sandplane_sim::{Fault, FaultKind, RunOptions, run_sweep, shrink_faults};
+use sandplane_sim::{Fault, FaultKind, Node, RunOptions, run_sweep, shrink_faults};
 
 #[test]
 fn short_sweep_passes_and_matches_single_runs() {
@@ -51,4 +51,17 @@ fn shrinking_keeps_only_the_faults_that_the_failure_needs() {
     let needed = [3, 4, 17].map(create_fault);
     assert_eq!(shrink_faults(&faults, |kept| needed.iter().all(|it| kept.contains(it))), needed);
     assert_eq!(shrink_faults(&faults, |_| true), []);
+}
+
+#[test]
+fn stalled_syncs_end_with_the_fault_phase() {
+    let mut plan = Plan::generate(1);
+    let stall_syncs = |number| Fault {
+        start: Duration::ZERO,
+        trigger: None,
+        duration: 10 * plan.duration,
+        kind: FaultKind::StalledSync(Node::Replica(number)),
+    };
+    plan.faults = (1..=3).map(stall_syncs).collect();
+    assert_eq!(plan.run(&RunOptions::default()).violations, []);
 }
