@@ -28,8 +28,11 @@ pub(crate) async fn restore_vm(
             Observation::Restored
         }
         Err(error) => {
-            tracing::warn!(%session, %epoch, %error, "restore failed");
             let is_corrupt = matches!(error, RestoreError::Corrupt(_));
+            match is_corrupt {
+                true => tracing::error!(%session, %epoch, %error, "restore failed"),
+                false => tracing::warn!(%session, %epoch, %error, "restore failed"),
+            }
             Observation::RestoreFailed(RestoreFailure::new(is_corrupt, error.to_string()))
         }
     }

@@ -73,9 +73,10 @@ impl Operation<'_> {
                 }
                 if is_corrupt {
                     record_coverage("snapshot_object_corrupt");
-                    let error = RestoreError::from_corruption(&target.writer, &target.key, &cause);
-                    tracing::error!(%error, "snapshot object is corrupt");
-                    return Err(error);
+                    // Only the caller knows whether the snapshot is still the saved one.
+                    let key = &target.key;
+                    tracing::warn!(key, cause, "snapshot object is damaged or was collected");
+                    return Err(RestoreError::from_corruption(&target.writer, key, &cause));
                 }
             }
             if is_marker_missing {
