@@ -55,6 +55,18 @@ product bug has a scripted test.
   run in which it was sent. Tests: `return_during_the_grace_period_ends_the_old_epochs_requests_first`
   and `request_of_an_earlier_run_is_refused`.
 
+### A delete completed while the VM could still run
+
+- **Found by** `swarm` seed 57588, one in about 130,000: P3 `unbound_vm_can_run`.
+- **Ordering.** An agent crashes, and its disk is emptied and then replaced with an older copy. The
+  new agent lists a VM's files but cannot find its process, which runs under the previous
+  incarnation's lease. The session is deleted. The agent removes the files and reports the VM as
+  found and destroyed, so the delete completes before that lease has expired.
+- **Cause.** The agent counted a listed VM as found, although files on an old disk are no evidence.
+- **Fix.** `destroy_vm` returns whether the process has verifiably ended. Without that or an earlier
+  sight of the process, the retirement waits for the earlier lease. Test:
+  `removing_the_files_of_a_listed_vm_is_no_evidence_that_it_has_stopped`.
+
 ### A stopped VM was lost at an agent restart
 
 Found on real processes by `sandplane chaos`, and missed by the simulator. See `fault-testing.md`.

@@ -165,9 +165,9 @@ impl Host {
         access(&mut slot.machine.lock(), &self.create_view(&state))
     }
 
-    fn start_vm_task(self: &Arc<Self>, key: VmKey, was_found: bool) -> Arc<VmSlot> {
+    fn start_vm_task(self: &Arc<Self>, key: VmKey, was_listed: bool) -> Arc<VmSlot> {
         let slot = Arc::new(VmSlot {
-            machine: Mutex::new(VmMachine::new(key.clone(), was_found, self.runtime.now())),
+            machine: Mutex::new(VmMachine::new(key.clone(), was_listed, self.runtime.now())),
             key,
             vm: Mutex::new(None),
             task_signal: Notify::new(),

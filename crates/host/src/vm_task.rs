@@ -66,7 +66,7 @@ impl VmTask {
             Action::Destroy(permit) => self
                 .control("destroy", host.driver.destroy_vm(&permit))
                 .await
-                .map(|()| Observation::Destroyed),
+                .map(|is_exit_verified| Observation::Destroyed { is_exit_verified }),
         };
         if let Some(observation) = observation {
             self.observe(observation);

@@ -43,7 +43,7 @@ pub enum VmEvent {
     Unassigned(VmContents),
     /// The retired VM is not on the host.
     Destroyed {
-        /// `false`: the host never saw the VM, which may still run under an earlier lease.
+        /// `false`: the host saw neither its process nor its exit, so it may still run under an earlier lease.
         was_found: bool,
     },
     /// The reporting incarnation has found the VM's process, which has not confirmed a freeze. It

@@ -93,17 +93,20 @@ impl ProcessDriver {
         run_blocking(move || job(&host)).await
     }
 
-    async fn end_vm(&self, key: &VmKey) -> io::Result<()> {
+    async fn end_vm(&self, key: &VmKey) -> io::Result<bool> {
         let guard = self.host.locks.lock(key).await;
         let (vm, guard) = self.run_job(|host| Ok((host.find_process(&guard)?, guard))).await?;
-        if let Some(vm) = vm {
+        if let Some(vm) = &vm {
             vm.endpoint.process.kill()?;
             vm.wait_for_exit().await;
         }
         self.run_job(move |host| {
+            // An unreadable record is no evidence, and must not prevent the removal.
+            let is_exit_verified =
+                vm.is_some() || matches!(host.find_vm(&guard), Ok(VmLookup::Exited));
             host.get_directory(&guard).remove()?;
             host.vms.lock().remove(&guard.key);
-            Ok(())
+            Ok(is_exit_verified)
         })
         .await
     }
@@ -259,7 +262,7 @@ impl VmDriver for ProcessDriver {
         Ok(Arc::new(vm))
     }
 
-    async fn destroy_vm(&self, permit: &DestroyPermit) -> Result<(), VmError> {
+    async fn destroy_vm(&self, permit: &DestroyPermit) -> Result<bool, VmError> {
         let key = permit.key();
         self.end_vm(key).await.map_err(describe_failure(format!("destroy VM {key}")))
     }

@@ -114,21 +114,24 @@ impl VmDriver for SimDriver {
         Ok(Arc::new(self.create_handle(vm?)))
     }
 
-    async fn destroy_vm(&self, permit: &DestroyPermit) -> Result<(), VmError> {
+    async fn destroy_vm(&self, permit: &DestroyPermit) -> Result<bool, VmError> {
         let key = permit.key();
         self.begin_operation(&self.machine.environment.config.latencies.destroy).await.apply(|| {
             let mut state = self.machine.state.lock();
-            state.files.remove(key);
-            let vm = if state.hidden.contains(key) { None } else { state.processes.remove(key) };
+            let had_files = state.files.remove(key);
+            if state.hidden.contains(key) {
+                return Ok(false);
+            }
+            let vm = state.processes.remove(key);
             drop(state);
-            if let Some(vm) = vm {
+            if let Some(vm) = &vm {
                 vm.end_process(VmEvent::Destroyed {
                     open_capture: vm.get_open_capture(),
                     open_request_count: vm.get_open_request_count(),
                     could_run: vm.can_run(),
                 });
             }
-            Ok(())
+            Ok(had_files || vm.is_some())
         })
     }
 

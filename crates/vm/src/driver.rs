@@ -45,7 +45,9 @@ pub trait VmDriver: Send + Sync {
     /// `destroy_vm` removes whatever was created.
     async fn create_vm(&self, key: &VmKey, size: VmSize) -> Result<Arc<dyn Vm>, VmError>;
     /// Ends the VM's process, waits for its exit and removes its files. A missing VM is not an error.
-    async fn destroy_vm(&self, permit: &DestroyPermit) -> Result<(), VmError>;
+    ///
+    /// Returns whether the process has verifiably ended. Files alone are not evidence of that.
+    async fn destroy_vm(&self, permit: &DestroyPermit) -> Result<bool, VmError>;
     /// Lets the VMs that this driver instance started under `period` run until `deadline`.
     ///
     /// VMs started under any other period are frozen from now on. VMs started by an earlier driver

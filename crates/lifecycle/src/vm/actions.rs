@@ -56,6 +56,7 @@ impl VmMachine {
                 Some(assignment)
                     if (assignment.intent == Intent::Restore
                         || is_bug_planted("r3_restores_missing_vm"))
+                        && !self.was_listed
                         && !self.was_found =>
                 {
                     self.process = Process::Restoring;

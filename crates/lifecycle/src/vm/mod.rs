@@ -79,7 +79,10 @@ pub enum Observation {
     /// The VM's process has verifiably ended.
     Exited,
     /// `Destroy` succeeded.
-    Destroyed,
+    Destroyed {
+        /// Whether the driver verified that the VM's process has ended.
+        is_exit_verified: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -131,7 +134,9 @@ pub struct VmMachine {
     key: VmKey,
     assignment: Option<Arc<Assignment>>,
     process: Process,
-    /// Whether this agent has seen the VM or its files, or has tried to create it.
+    /// Whether the driver listed the VM, for which files on an old disk are enough.
+    was_listed: bool,
+    /// Whether this agent has seen the VM's process or its exit, or has tried to create it.
     was_found: bool,
     /// Whether guest requests of an earlier agent or epoch may still be on their way to the guest.
     /// A freeze ends them, so one precedes any further admission or `Run`.
@@ -151,13 +156,14 @@ pub struct VmMachine {
 }
 
 impl VmMachine {
-    /// Creates the machine of a VM that the driver listed (`was_found`) or an assignment names.
-    pub fn new(key: VmKey, was_found: bool, now: Instant) -> Self {
+    /// Creates the machine of a VM that the driver listed (`was_listed`) or an assignment names.
+    pub fn new(key: VmKey, was_listed: bool, now: Instant) -> Self {
         Self {
             key,
             assignment: None,
             process: Process::Unchecked,
-            was_found,
+            was_listed,
+            was_found: false,
             awaits_freeze: false,
             found_contents: VmContents::Unknown,
             eviction: None,
@@ -266,7 +272,10 @@ impl VmMachine {
                 self.process = Process::Exited;
                 self.abort_requests();
             }
-            Observation::Destroyed => self.process = Process::Destroyed,
+            Observation::Destroyed { is_exit_verified } => {
+                self.was_found |= is_exit_verified;
+                self.process = Process::Destroyed;
+            }
         }
     }
 

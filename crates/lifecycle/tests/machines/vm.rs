@@ -19,7 +19,7 @@ struct Agent {
 }
 
 impl Agent {
-    fn start(cluster: Fixture, was_found: bool) -> Self {
+    fn start(cluster: Fixture, was_listed: bool) -> Self {
         let now = Instant::default();
         let mut lease = HostLease::default();
         lease.extend(now, now, LEASE_DURATION);
@@ -32,7 +32,7 @@ impl Agent {
             eviction_grace_period: GRACE_PERIOD,
         };
         let key = VmKey { cluster: parse_name("c"), session: get_session_id(), vm: VmId(1) };
-        let mut agent = Self { cluster, machine: VmMachine::new(key, was_found, now), view };
+        let mut agent = Self { cluster, machine: VmMachine::new(key, was_listed, now), view };
         agent.receive_assignment();
         agent
     }
@@ -212,6 +212,21 @@ fn restarted_agent_neither_restores_nor_gives_up_a_vm_that_it_cannot_find() {
     agent.perform(Action::Find, Observation::NotFound);
     assert_eq!(agent.next_action(), Action::Wait(None));
     assert_eq!(agent.machine.get_pending_report(&agent.view), None);
+}
+
+#[test]
+fn removing_the_files_of_a_listed_vm_is_no_evidence_that_it_has_stopped() {
+    for is_exit_verified in [false, true] {
+        let mut cluster = Fixture::with_active_session();
+        cluster.commit(Command::Delete(get_session_id(), None));
+        cluster.register_host("a");
+        let mut agent = Agent::start(cluster, true);
+        assert!(matches!(agent.next_action(), Action::Destroy(_)));
+        agent.observe(Observation::Destroyed { is_exit_verified });
+        let report = agent.machine.get_pending_report(&agent.view).unwrap();
+        agent.cluster.commit(agent.cluster.wrap_report("a", report));
+        assert_eq!(agent.cluster.get_session().has_answering_retired_vm(), !is_exit_verified);
+    }
 }
 
 #[test]

@@ -171,7 +171,8 @@ async fn vms_belong_to_one_data_directory() {
     copy_directory(&machine.data_dir, &other_machine.data_dir);
     let other_driver = other_machine.open_driver().await;
     assert_eq!(describe_lookup(&*other_driver, &create_key(1)).await, "unknown");
-    destroy_vm(&*other_driver, &create_key(1)).await;
+    assert_eq!(other_driver.list_vms().await.unwrap(), [create_key(1)]);
+    assert!(!destroy_vm(&*other_driver, &create_key(1)).await);
     terminate_all_vms(&other_machine.data_dir).await.unwrap();
     assert_eq!(get_write_sequence(&*vm).await, Ok(0));
 

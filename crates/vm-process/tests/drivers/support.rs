@@ -63,8 +63,8 @@ fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
     }
 }
 
-pub(crate) async fn destroy_vm(driver: &dyn VmDriver, key: &VmKey) {
-    driver.destroy_vm(&create_destroy_permit(key)).await.unwrap();
+pub(crate) async fn destroy_vm(driver: &dyn VmDriver, key: &VmKey) -> bool {
+    driver.destroy_vm(&create_destroy_permit(key)).await.unwrap()
 }
 
 pub(crate) fn grant_lease(driver: &dyn VmDriver, period: LeasePeriod) {

@@ -25,8 +25,8 @@ async fn destroy_ends_the_vm_and_is_idempotent<M: Machine>() {
         driver.create_vm(&create_key(index), SMALL).await.unwrap();
     }
     assert_eq!(driver.list_vms().await.unwrap(), [1, 2, 10].map(create_key));
-    for index in [1, 1, 3] {
-        destroy_vm(&*driver, &create_key(index)).await;
+    for (index, is_exit_verified) in [(1, true), (1, false), (3, false)] {
+        assert_eq!(destroy_vm(&*driver, &create_key(index)).await, is_exit_verified);
     }
     vm.wait_for_exit().await;
     assert_eq!(vm.freeze().await, Err(VmError::Exited));
@@ -92,7 +92,7 @@ async fn crash_is_reported_to_every_instance<M: Machine>() {
     let driver = machine.open_driver().await;
     assert_eq!(driver.list_vms().await.unwrap(), [create_key(1)]);
     assert_eq!(describe_lookup(&*driver, &key).await, "exited");
-    destroy_vm(&*driver, &key).await;
+    assert!(destroy_vm(&*driver, &key).await);
     assert_eq!(driver.list_vms().await.unwrap(), []);
 }
 
