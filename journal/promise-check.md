@@ -1,0 +1,104 @@
+# Promise check on separate machines
+
+**Problem.** The simulator and the process tests were written with the code that they check, and run on
+one machine. They cannot drop a real page cache, step a real clock or cut a real network, and all but
+the simulator shorten the timeouts. A model that wrote none of the product made this check.
+
+## The promises, and what checks each
+
+`sandplane check` sees only one session's requests and responses. Read critically, it accepts a cluster
+that freezes every VM at the first missed heartbeat, that sets `rollback_required` or `vm_exited` on an
+unsaved session without any loss, or that takes `settle_timeout` to settle. It also has no rule for a
+refusal. So the run has clients of its own, in Python, that share no code with the product.
+
+| Source | Promise | Checked by |
+|---|---|---|
+| P1 | A rollback keeps every write before a checkpoint or a clean `idle` | History; probes |
+| P1, P4 | Every saved snapshot is complete in the store, also after its power loss | `fleet verify`; the audit's full comparison |
+| P2 | No VM is destroyed while it serves or uploads | Only by its effects: no failed guest request, lost write, `vm_exited` or `vm_missing` on a healthy host |
+| P3 | Old epochs and tokens are refused; epochs never fall | History |
+| P3, R10 | A host stops answering before its lease is expired, whatever its wall clock does; a replaced VM never answers again | Probes, which can still reach the host |
+| P4 | Every session settles within the bound | Monitor, with `pending_bytes` taken as 0 |
+| P4 | No `rollback_required` or `dead` without a real loss or an expired lease | Monitor, against the list of faults |
+| P5 | No acknowledged write is lost without a requested rollback; a 4xx applies nothing | History; probes |
+| R9 | A 90 s partition freezes, rebinds and rolls back nothing. A resume on a suspect host returns the existing binding. | Probes; monitor; hosts' logs |
+| API | Guests keep serving while the coordinators or the store are down | Probes |
+| API | A host that returns after its lease has lost nothing | Probes |
+| API | `confirm-lost` is refused for a live host, and ends the wait for a dead one | Its exit code; monitor |
+| API | A session is evicted after five idle minutes, and not earlier | Unused probes |
+| R13 | Three replicas recover from a power loss by themselves; an empty one catches up | History; monitor; no epoch alarm |
+| Targets | A leader's failure fails no request and stalls for at most 1 s | Latency of `get` in the histories |
+
+## Method
+
+23 separate virtual machines: 3 coordinators and 18 hosts with one core and 4 GiB each, the store with
+2 cores, and the clients with 6. Round trips take 1 to 2 ms or more, and the processors' speeds can differ by
+a factor of 2. Stand-in VMs, a release build, and the default timeouts. The store has the reference
+latencies and 200 MB/s for uploads. Two hosts are destroyed early, which leaves 16.
+
+These run together for 800 s:
+
+| Client | Load |
+|---|---|
+| `bench --coordinators`, open loop | 300 sessions of 48 MiB in two classes, one of which accepts rollbacks; 3 templates; Zipf return bursts, an eviction wave and a drain. All are audited. |
+| `bench --coordinators`, random operations | 96 sessions at a time, Zipf 1.0 |
+| Probes | 4 sessions on each host. Three read and write a counter 4 times a second and resume every 2 s: one is never saved, one checkpoints and waits for its host, one rolls back as soon as it may and keeps polling its old binding. The fourth is written once. |
+| Monitor | Lists all sessions and hosts about twice a second, which limits the precision of its times |
+
+## Runs
+
+| Run | Commit | Random load | Requests | Verified answers | Probe reads | Broken promises | Other failures |
+|---|---|---|---|---|---|---|---|
+| 1 | a3c3044 | 48 clients | 398,897 | 63,611 | 155,987 | 0 | 1, 2 |
+| 2 | a3c3044 | 64 clients, short pauses | 338,425 | 145,542 | 134,314 | 0 | 1, 3 |
+| 3 | 48e2df1 | as in run 2 | 327,708 | 141,135 | 155,616 | 0 | none |
+
+Every run had the same faults at the same times. The table has the worst figure of all runs. *Settled* is
+the time from the end of the fault until the last affected session was settled; its bound is 30 s.
+
+| At | Fault | Seen | Settled |
+|---|---|---|---|
+| 0 s | A host is destroyed and never confirmed | It was `lost` at 676 to 691 s, because each election restarted its timer. Saved sessions became `idle` with `rollback_required`, and the others `dead`. | 601.4 s after the last election; bound 630 s |
+| 10 s | Power loss of a host, restarted after 8 s | The new agent reported the exits at once, with the same outcomes | 1.0 s |
+| 27 s | The leader is paused for 15 s | No `get` failed. No answer for 0.67 s; the slowest call took 1.02 s. | 0.3 s |
+| 52 s | The leader is killed, and restarted after 6 s | No `get` failed. No answer for 0.72 s; the slowest call took 0.76 s. | 0.2 s |
+| 67 s | Power loss of all three coordinators, for 7 s | No answer for 8.5 s. No guest request to a binding failed, and no epoch or snapshot went back. | 2.0 s |
+| 89 s | A coordinator is destroyed, and replaced with an empty disk 53 s later | It was the leader in runs 1 and 2. No `get` failed. No answer for 0.80 s; the slowest call took 1.01 s. | 1.2 s |
+| 163 s | Power loss of the store, for 12 s | `fleet verify` then read 364 to 404 snapshots, about 700 MB, under load, and found no damage | 2.7 s |
+| 179 s | A host is destroyed, and confirmed lost 20 s later | The confirmation of a live host was refused | 0.2 s |
+| 209 s | Wall clocks of coordinators and hosts step to ±10 min, to ∓1 day and back, over 30 s; neighbours step in opposite directions | No election, expiry or idle eviction. At one day the store refused their requests, so transfers waited. | 3.0 s |
+| 275 s | 6 of 16 hosts are cut off from the coordinators for 90 s | They were `suspect` and never expired or froze. In each run, all of the probes' 927 or more resumes returned the first binding, and none of their 14,514 or more guest requests failed. | 1.6 s |
+| 401 s | 3 hosts are cut off for 150 s, and their clocks step by ±10 min meanwhile | The last answer came at 118.3 to 120.0 s, at least 3 s before the expiry. Waiting sessions continued without loss. No binding from before a rollback answered. | 1.9 s |
+| 567 s (582 s in run 1) | 3 hosts receive nothing from the coordinators for 140 s | The same; the last answer came at 117.5 to 120.7 s | 1.9 s |
+
+The longest stall of a client at a leader's failure was 1.02 s, which misses the target of 1 s. The
+cluster was answering again by 0.8 s. The time matches the client's wait of 1 s before it also asks the
+next coordinator.
+
+The faults cost availability, as they should: in run 1, 11% of the open-loop load's later requests were
+misses, and `rollback_required` and `session_dead` were the most frequent causes. A resume that was
+placed on a host as it was cut off took 10.4 s, about `suspect_timeout`.
+
+## Failures
+
+| | Seen | Cause | Change |
+|---|---|---|---|
+| 1 | The final `fleet verify` exited with 1, with `host_unchecked` for both destroyed hosts | It skipped only a `lost` host without VMs. A VM's record stays until its host reports the destruction, so after any permanent loss the command failed for ever. | It skips every `lost` host. `confirming_a_lost_host_settles_its_sessions` now runs it. |
+| 2 | 96% of the random load's requests were `get`, and only 4,528 of its answers were verified | The load leaves a session unused for about `idle_timeout`. At 5 minutes that soon held for every session. Its checks passed, but showed little. | From run 2 on, the file's `idle_timeout` is 500 ms while the cluster keeps 5 minutes, with 64 clients and a timeout of 3 s. The check requires 20,000 verified answers. `docs/workloads.md` warns of it. |
+| 3 | Healthy coordinators logged `snapshot object is corrupt` at error level, 8 times | A collector read the manifest of a snapshot that had just been replaced and collected. It skipped that pass correctly; only the message was false. | The engine warns that the object is damaged or was collected. A host logs an error when a restore fails on corruption. |
+
+The simulator runs neither `fleet verify` nor a check of log levels, so it could not have found 1 or 3.
+`fleet verify` printed the same false message in run 1, which a later commit had already removed.
+
+Two figures of the check itself were wrong, and changed no verdict. It counted three `get` calls as failed
+that the load had cancelled after 100 ms. It also charged 326 s to the 90 s partition for a session of
+the destroyed host, which later resumed on one of the six.
+
+## Not checked
+
+- P2 directly: no client can see an upload or a destroy. The simulator checks it.
+- A host's power loss killed its processes and dropped unsynced writes, but kept the kernel's boot id.
+- Clock rate errors, a rolled-back disk, a partition among the coordinators, a quorum loss longer than
+  the lease, a host that returns after `host_lost_timeout`, and a restore from a backup.
+- Congestion and size: the sandboxes were small, and the store's link was never the limit.
+- Leaked objects.
