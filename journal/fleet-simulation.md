@@ -3,7 +3,7 @@
 `docs/scenarios.md` describes the result. All figures are simulated, except times and memory of the
 simulator itself. Those were measured on a 32-core virtual machine at a load average of 30 to 100, where
 most runs got half of a hardware thread, so CPU times are inflated and wall times are up to twice the CPU
-times. No figure was taken on an idle machine.
+times. No figure in this file was taken on an idle machine.
 
 ## The problem
 
@@ -152,7 +152,10 @@ for file in scenarios/*.toml; do
 done
 ```
 
-**The target of 30 simulated minutes in 5 minutes is not met with the reference load.** `fleet-roll-full`
-simulates 30 minutes after its warm-up in 298 CPU-s and 4.0 GiB, but has one request in 4 minutes for each session.
-With a request every 6 s, `idle-wave` takes 294 CPU-s for the warm-up and 7.5 minutes, which extrapolates to 15 to
-20 minutes for 30. That run was not made.
+**The target of 30 simulated minutes in 5 minutes is not met with the reference load.**
+[Benchmarks](../docs/benchmarks.md#simulator) has the runs of `workloads/fleet-30-minutes.toml` on an idle machine.
+`fleet-roll-full` simulates 30 minutes in 298 CPU-s only because each session has one request in 4 minutes. The
+earlier estimate of 15 to 20 minutes, extrapolated from `idle-wave` under load, still stands without huge pages: no
+such run finished within the limit of 14.5 minutes. The file's return bursts come from a Monte Carlo model of its
+activity distributions, in which 40,000 active sessions need about 42 returns a second, close to the store's 45. The
+number of active sessions was not read from the runs.
