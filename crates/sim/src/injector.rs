@@ -34,7 +34,7 @@ type NodeImage = (DiskImage, sandplane_vm_sim::DiskImage);
 /// `buggify` sites are active during this time, and failed or cancelled store writes can be applied
 /// up to the network's `max_late_delay` later. It replaces the network's message filter.
 pub async fn inject_faults(cluster: &Cluster, faults: &[Fault], duration: Duration) {
-    let end_time = cluster.world().now() + duration;
+    let end_time = cluster.world().now().saturating_add(duration);
     let injector =
         Injector { cluster, end_time, active: RefCell::default(), stale_replica: Cell::new(None) };
     cluster.monitor().begin_faults();

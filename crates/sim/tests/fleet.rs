@@ -89,6 +89,13 @@ fn partition_that_outlasts_the_lease_fails_the_check_for_undisturbed_vms() {
 }
 
 #[test]
+fn hosts_that_never_return_are_lost_and_their_sessions_roll_back() {
+    let expectations = "peak_lost_hosts.min = 1\nrollbacks.min = 1\npeak_dead_sessions.max = 0";
+    let report = run_reduced(get_text("heartbeat-partition-dead-hosts"), expectations);
+    assert_eq!(report.violations, []);
+}
+
+#[test]
 fn replica_race_rejects_stale_evictions() {
     let expectations = "rejected_stale_evictions.min = 10\nleader_changes.min = 4";
     assert_eq!(run_reduced(get_text("replica-race"), expectations).violations, []);
