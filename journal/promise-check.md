@@ -52,26 +52,29 @@ These run together for 800 s:
 | 1 | a3c3044 | 48 clients | 398,897 | 63,611 | 155,987 | 0 | 1, 2 |
 | 2 | a3c3044 | 64 clients, short pauses | 338,425 | 145,542 | 134,314 | 0 | 1, 3 |
 | 3 | 48e2df1 | as in run 2 | 327,708 | 141,135 | 155,616 | 0 | none |
+| 4 | b6213ce | as in run 2 | 342,363 | 146,444 | 147,310 | 0 | none |
 
-Every run had the same faults at the same times. The table has the worst figure of all runs. *Settled* is
+Run 3 followed the changes under [Failures](#failures), and run 4 the last fix of the product.
+
+Every run had the same faults. The table has the worst figure of all runs. *Settled* is
 the time from the end of the fault until the last affected session was settled; its bound is 30 s.
 
 | At | Fault | Seen | Settled |
 |---|---|---|---|
 | 0 s | A host is destroyed and never confirmed | It was `lost` at 676 to 691 s, because each election restarted its timer. Saved sessions became `idle` with `rollback_required`, and the others `dead`. | 601.4 s after the last election; bound 630 s |
 | 10 s | Power loss of a host, restarted after 8 s | The new agent reported the exits at once, with the same outcomes | 1.0 s |
-| 27 s | The leader is paused for 15 s | No `get` failed. No answer for 0.67 s; the slowest call took 1.02 s. | 0.3 s |
+| 27 s | The leader is paused for 15 s | No `get` failed. No answer for 0.72 s; the slowest call took 1.02 s. | 0.3 s |
 | 52 s | The leader is killed, and restarted after 6 s | No `get` failed. No answer for 0.72 s; the slowest call took 0.76 s. | 0.2 s |
 | 67 s | Power loss of all three coordinators, for 7 s | No answer for 8.5 s. No guest request to a binding failed, and no epoch or snapshot went back. | 2.0 s |
-| 89 s | A coordinator is destroyed, and replaced with an empty disk 53 s later | It was the leader in runs 1 and 2. No `get` failed. No answer for 0.80 s; the slowest call took 1.01 s. | 1.2 s |
-| 163 s | Power loss of the store, for 12 s | `fleet verify` then read 364 to 404 snapshots, about 700 MB, under load, and found no damage | 2.7 s |
+| 89 s | A coordinator is destroyed, and replaced with an empty disk 53 s later | It was the leader in runs 1, 2 and 4. No `get` failed. No answer for 0.80 s; the slowest call took 1.02 s. | 1.2 s |
+| 163 s | Power loss of the store, for 12 s | `fleet verify` then read 362 to 404 snapshots, about 700 MB, under load, and found no damage | 3.0 s |
 | 179 s | A host is destroyed, and confirmed lost 20 s later | The confirmation of a live host was refused | 0.2 s |
 | 209 s | Wall clocks of coordinators and hosts step to ±10 min, to ∓1 day and back, over 30 s; neighbours step in opposite directions | No election, expiry or idle eviction. At one day the store refused their requests, so transfers waited. | 3.0 s |
 | 275 s | 6 of 16 hosts are cut off from the coordinators for 90 s | They were `suspect` and never expired or froze. In each run, all of the probes' 927 or more resumes returned the first binding, and none of their 14,514 or more guest requests failed. | 1.6 s |
-| 401 s | 3 hosts are cut off for 150 s, and their clocks step by ±10 min meanwhile | The last answer came at 118.3 to 120.0 s, at least 3 s before the expiry. Waiting sessions continued without loss. No binding from before a rollback answered. | 1.9 s |
+| 401 s | 3 hosts are cut off for 150 s, and their clocks step by ±10 min meanwhile | The last answer came at 117.9 to 120.0 s, about 3 s before the expiry. Waiting sessions continued without loss. No binding from before a rollback answered. | 1.9 s |
 | 567 s (582 s in run 1) | 3 hosts receive nothing from the coordinators for 140 s | The same; the last answer came at 117.5 to 120.7 s | 1.9 s |
 
-The longest stall of a client at a leader's failure was 1.02 s, which misses the target of 1 s. The
+The longest stall of a client's `get` at a leader's failure was 1.02 s, which misses the target of 1 s. The
 cluster was answering again by 0.8 s. The time matches the client's wait of 1 s before it also asks the
 next coordinator.
 
@@ -94,7 +97,22 @@ Two figures of the check itself were wrong, and changed no verdict. It counted t
 that the load had cancelled after 100 ms. It also charged 326 s to the 90 s partition for a session of
 the destroyed host, which later resumed on one of the six.
 
-## Not checked
+## Two runs on one machine
+
+`sandplane chaos --duration 30m` has short timeouts, and adds the faults that the runs above lack: erased
+and rolled-back disks, partitions of the leader, paused agents and VMs, and a slow or failing store. Both
+runs shared a busy 32-core machine.
+
+| Seed | Code | Rounds | Faults | Requests | Verified answers | Unverified | Rollbacks | Longest settling | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | Before b6213ce | 54 | 1,098 | 353,243 | 68,373 | 223 | 371 | 6.9 s | 0 |
+| 2 | b6213ce | 54 | 1,119 | 332,131 | 62,556 | 144 | 382 | 7.0 s | 0 |
+
+`sandplane check` passed both histories. So did a separate script, which checks epochs, bindings,
+requested rollbacks, `write_sequence` and answers after a delete, but not contents. Seed 1 did not find
+the bug that b6213ce fixes; the simulator did.
+
+## Not checked on separate machines
 
 - P2 directly: no client can see an upload or a destroy. The simulator checks it.
 - A host's power loss killed its processes and dropped unsynced writes, but kept the kernel's boot id.
