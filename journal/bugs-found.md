@@ -88,3 +88,21 @@ Later sweeps:
 ## At fleet size
 
 `fleet-simulation.md` has the three bugs that the full-size scenarios found.
+
+## Sweeps
+
+| Commit | Seeds | Failures | Causes |
+|---|---|---|---|
+| 0b41180 | 60,000 | 10 | Two product bugs, one false alarm |
+| f4af595 | 67,851 | 2 | One product bug, one simulator bug |
+| 48e2df1 | 78,949 | 0 | |
+| b6213ce | 250,000 | 0 | |
+
+The first 8,000 seeds of an earlier commit had passed, so a sweep of that size says little: the rarest
+product bug showed once in about 200,000 seeds. Profile-guided optimization with thin LTO and
+`target-cpu=native` took a seed from 0.21-0.25 to 0.15 CPU-s on a busy machine, in single runs. Its trace
+hashes equal those of a plain release build of 7270194 on seeds 0 to 4,999.
+
+The two replaced checks above (`needless_expiry` outside the drift bound, and stalls that end with the
+phase) and the description of the fleet's count of pending bytes were each read by a model that had not
+written them.

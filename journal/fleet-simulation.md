@@ -115,9 +115,20 @@ The shares are of a profile of the first version at a fifth of the size. The cha
 
 The rest of the profile is flat and dominated by cache misses.
 
-## Results
+## A wider sweep
 
-The sweep of 10 seeds for each scenario has not been run. These are the full-size runs so far, on three
+[Benchmarks](../docs/benchmarks.md#full-size-scenarios) has its results: 10 seeds of three scenarios, and 3
+of the other nine. It showed three defects of the simulator, and none of the product.
+
+| Symptom | Cause | State |
+|---|---|---|
+| `heartbeat-partition-dead-hosts` panicked on all 10 seeds | A regression of the fix for stalled syncs: a permanent fault lasts `Duration::MAX`, which overflowed the phase's end time. No reduced test had a permanent fault. | Fixed. Test: `hosts_that_never_return_are_lost_and_their_sessions_roll_back`. |
+| `combined`, seeds 3, 4 and 6: `binding_changed` | In seed 3 a race's client sent an evict 2 ms before the watch began, and it committed just after. Only an evict that is sent during the watch ends it. The other two fail on race sessions at the same moment, and were not replayed. | Open. The watch should skip sessions with an evict in flight. |
+| `combined`, seeds 1 and 7: `load_failed` | The timeline's drain or undrain got `stale_epoch` for the generation just below the current one. Probably the network's duplicate was applied first; not replayed. | Open. The load should accept the refusal if the host has the requested setting. |
+
+## First results
+
+These are the first full-size runs, on three
 successive builds. Seed 1 of every scenario but `combined` precedes the fix of duplicate appends. No run broke a
 promise. Two earlier runs are omitted, because they showed bugs above: seed 1 of `replica-race`, and of
 `heartbeat-partition-dead-hosts`. A resume percentile of 60 s means at least that: it falls on a miss.
