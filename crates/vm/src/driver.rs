@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use sandplane_lifecycle::{DestroyPermit, Instant, LeasePeriod, SnapshotId, VmKey, VmSize};
 use sandplane_runtime::{Request, Response};
 
-use crate::{Capture, Geometry, PageWriter};
+use crate::{AccessedPages, Capture, Geometry, PageWriter, Pager};
 
 /// An operation on a VM failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -62,6 +62,20 @@ pub trait VmDriver: Send + Sync {
 pub trait Vm: PageWriter {
     /// Returns the VM's geometry.
     fn geometry(&self) -> Geometry;
+    /// Returns the VM's pager, or `None` if the driver needs every page before the VM runs.
+    fn get_pager(&self) -> Option<Arc<dyn Pager>> {
+        None
+    }
+    /// Returns the pages accessed since the previous call, as a hint for prefetching. The result of
+    /// a cancelled call is lost. A driver that does not track accesses returns no pages.
+    async fn take_accessed_pages(&self) -> Result<AccessedPages, VmError> {
+        Ok(AccessedPages::default())
+    }
+    /// Returns the number of pages that a capture with `parent` would hold now, or `None` if the
+    /// driver cannot tell without capturing.
+    async fn count_dirty_pages(&self, _parent: Option<SnapshotId>) -> Result<Option<u64>, VmError> {
+        Ok(None)
+    }
     /// Ends the restore of a new VM, which stays frozen. `device_state` is empty for a VM that
     /// boots. `base` is the session's own snapshot that was restored, if any; dirty tracking starts
     /// relative to the restored contents.
@@ -84,7 +98,7 @@ pub trait Vm: PageWriter {
     /// incremental if `parent` is the previous capture, that capture's own parent, or the restored
     /// base. Otherwise, or if `force_full` is set, it holds every page that may be non-zero.
     /// Dropping the capture releases its resources; its pages stay dirty until it is named as a
-    /// `parent`.
+    /// `parent`. A capture that would not be incremental fails while any page is missing.
     async fn capture(
         &self,
         id: SnapshotId,

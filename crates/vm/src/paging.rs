@@ -1,0 +1,68 @@
+//! Lazy restore: a VM runs while some of its pages are still in the object store.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::{Device, PageSets, VmError};
+
+/// A missing page for which the guest is waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageFault {
+    /// The page's device.
+    pub device: Device,
+    /// The page's index in the device.
+    pub page: u32,
+}
+
+/// The pages that a VM has yet to load. The VM keeps them across restarts of the agent.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct MissingPages {
+    /// The pages that were neither installed nor overwritten whole.
+    pub pages: PageSets,
+    /// The host's description of where to load them from. The driver does not interpret it.
+    pub source: Bytes,
+}
+
+/// The pages that a guest has accessed, whether or not they were missing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AccessedPages {
+    /// Pages accessed by the VM's first request that accessed any. They are reported once that
+    /// request has ended, and are also in `read` or `written` of this or an earlier result.
+    pub first_answer: PageSets,
+    /// Pages that were read.
+    pub read: PageSets,
+    /// Pages that were written.
+    pub written: PageSets,
+}
+
+/// Supplies the missing pages of one VM.
+///
+/// A guest that reads a missing page, or writes a part of one, blocks until the page is installed.
+/// A write of the whole page does not block, and the page is no longer missing afterwards. Missing
+/// pages are clean: they equal the restored base. A blocked guest can be frozen, and captured
+/// incrementally. A capture that would be full fails while any page is missing.
+#[async_trait]
+pub trait Pager: Send + Sync {
+    /// Replaces the missing pages. It is called before `finish_restore` and before any install,
+    /// and fails once the VM has run.
+    async fn mark_missing(&self, missing: MissingPages) -> Result<(), VmError>;
+    /// Writes those of `pages` that are still missing, and ignores the others. `data` holds all of
+    /// `pages`, concatenated in ascending order. A page that could not be written stays missing.
+    ///
+    /// It may be called in any state after `mark_missing`, and concurrently.
+    async fn install_pages(
+        &self,
+        device: Device,
+        pages: &RoaringBitmap,
+        data: Bytes,
+    ) -> Result<(), VmError>;
+    /// Returns the pages that are still missing, and the `source` given to `mark_missing`.
+    async fn get_missing_pages(&self) -> Result<MissingPages, VmError>;
+    /// Waits until the guest is blocked on a page other than `previous`, and returns that page.
+    ///
+    /// A fault lasts until its page is installed or its request ends, so none is lost by a
+    /// cancellation or a restart of the agent. Waiting does not delay any other operation.
+    async fn wait_for_fault(&self, previous: Option<PageFault>) -> Result<PageFault, VmError>;
+}
