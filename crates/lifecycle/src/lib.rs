@@ -33,7 +33,7 @@ pub use event::{RestoreFailure, SnapshotPurpose, StoredSnapshot, VmContents, VmE
 pub use host_lease::HostLease;
 pub use lease_timers::{GrantDecision, LeaseTimers};
 pub use names::{ClusterId, HostId, InvalidName, SessionId, TemplateName, VmKey};
-pub use snapshot::{ManifestDigest, SnapshotId, SnapshotOrigin, SnapshotRef};
+pub use snapshot::{ManifestDigest, PackLocation, SnapshotId, SnapshotOrigin, SnapshotRef};
 pub use spec::{Capacity, VmSize};
 pub use states::{DeadReason, HostState, SessionState};
 pub use time::Instant;

@@ -43,13 +43,35 @@ pub enum SnapshotOrigin {
     },
 }
 
-/// What a reader needs to fetch a manifest and verify it.
+/// Where the frames of one pack of a session are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PackLocation {
+    /// The capture that wrote the pack.
+    pub writer: SnapshotId,
+    /// The pack's id.
+    pub id: [u8; 16],
+    /// Offset of the first frame.
+    pub start: u32,
+    /// Offset of the end of the last frame.
+    pub end: u32,
+}
+
+/// What a reader needs to fetch a manifest and verify it, and to fetch the working set meanwhile.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ManifestDigest {
     /// Length of the manifest in bytes.
     pub length: u64,
     /// BLAKE3 hash of the manifest.
     pub hash: [u8; 32],
+    /// The packs that hold the predicted working set. Only a hint: the manifest is authoritative.
+    pub working_set: Vec<PackLocation>,
+}
+
+impl ManifestDigest {
+    /// Describes a manifest without working-set packs.
+    pub const fn new(length: u64, hash: [u8; 32]) -> Self {
+        Self { length, hash, working_set: Vec::new() }
+    }
 }
 
 /// A snapshot that is completely stored. An empty host can restore it from this alone.

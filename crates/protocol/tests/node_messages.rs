@@ -19,7 +19,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         ("blue".parse()?, "a".parse()?, "s".parse()?);
     let (incarnation, vm, epoch, index) = (Incarnation(1), VmId(2), Epoch(3), LogIndex(4));
     let origin = SnapshotOrigin::Template { name: "base".parse()?, upload_id: 5 };
-    let snapshot = SnapshotRef { origin, manifest: ManifestDigest { length: 6, hash: [7; 32] } };
+    let snapshot = SnapshotRef { origin, manifest: ManifestDigest::new(6, [7; 32]) };
     let assignment = Assignment {
         session: session.clone(),
         vm,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures::{Stream, StreamExt, stream};
-use sandplane_lifecycle::{FoundSnapshot, ManifestDigest, SessionId, SnapshotOrigin, SnapshotRef};
+use sandplane_lifecycle::{FoundSnapshot, SessionId, SnapshotOrigin, SnapshotRef};
 use sandplane_runtime::CpuWork;
 
 use crate::corruption::ReadTarget;
@@ -104,12 +104,12 @@ impl Operation<'_> {
         let decode = move |data: &[u8]| {
             let name = format!("/{}.manifest", hex::encode(hash_bytes(data)));
             ensure!(expected_key.ends_with(&name), "the manifest does not match its key");
-            Ok((blake3::hash(data).into(), Manifest::decode(data)))
+            Ok(Manifest::decode(data).map(|manifest| (manifest.create_digest(data), manifest)))
         };
-        let ((hash, manifest), _) = self.read_verified(target, decode).await?;
-        let manifest = manifest.map_err(|FormatError(cause)| {
+        let (decoded, _) = self.read_verified(target, decode).await?;
+        let (digest, manifest) = decoded.map_err(|FormatError(cause)| {
             RestoreError::Incompatible(format!("manifest {key}: {cause}"))
         })?;
-        Ok((SnapshotRef { origin, manifest: ManifestDigest { length, hash } }, manifest))
+        Ok((SnapshotRef { origin, manifest: digest }, manifest))
     }
 }

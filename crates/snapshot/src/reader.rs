@@ -25,6 +25,8 @@ pub(crate) struct PackPages {
     pub(crate) writer: SnapshotOrigin,
     pub(crate) pack: Arc<Pack>,
     pub(crate) pages: RoaringBitmap,
+    /// See [`PackEntry::is_working_set`].
+    pub(crate) is_working_set: bool,
 }
 
 impl PackPages {
@@ -34,6 +36,7 @@ impl PackPages {
             writer: entry.resolve_writer(owner),
             pack: entry.pack.clone(),
             pages: entry.compute_live_pages(),
+            is_working_set: entry.is_working_set,
         };
         manifest.packs.iter().map(convert_entry).collect()
     }
@@ -46,7 +49,12 @@ impl PackPages {
         };
         let mut obsolete_pages = &self.pack.layout.pages - &self.pages;
         obsolete_pages.optimize();
-        PackEntry { writer, pack: self.pack.clone(), obsolete_pages }
+        PackEntry {
+            writer,
+            pack: self.pack.clone(),
+            obsolete_pages,
+            is_working_set: self.is_working_set,
+        }
     }
 }
 

@@ -56,7 +56,7 @@ pub(super) async fn add_template(
                 name: request.name.clone(),
                 upload_id: request.upload_id,
             },
-            manifest: ManifestDigest { length: request.manifest_length, hash },
+            manifest: ManifestDigest::new(request.manifest_length, hash),
         },
     };
     let accepted = commit(&node, Command::AddTemplate(template)).await?;

@@ -91,7 +91,7 @@ impl VmMachine {
         };
         Some(StoredSnapshot {
             id: upload.id,
-            manifest: upload.manifest?,
+            manifest: upload.manifest.clone()?,
             parent: upload.parent,
             is_full: upload.is_full,
             checkpoint: upload.checkpoint,

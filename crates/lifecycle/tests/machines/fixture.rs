@@ -150,7 +150,7 @@ impl Fixture {
                 incarnation: assignment.incarnation,
                 sequence: self.index.0,
             },
-            manifest: ManifestDigest { length: 1, hash: [0; 32] },
+            manifest: ManifestDigest::new(1, [0; 32]),
             parent: assignment.saved_id(),
             is_full: assignment.is_rewrite_required,
             checkpoint: assignment.pending_checkpoint,

@@ -31,7 +31,7 @@ impl Fixture {
                     session: get_session_id(),
                     id: create_snapshot_id(vm),
                 },
-                manifest: ManifestDigest { length: 1, hash: [1; 32] },
+                manifest: ManifestDigest::new(1, [1; 32]),
             },
             size: VmSize::DEFAULT,
             template: None,

@@ -9,7 +9,7 @@ use crate::fixture::*;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const GRACE_PERIOD: Duration = Duration::from_secs(5);
 const LEASE_DURATION: Duration = Duration::from_secs(120);
-const MANIFEST: ManifestDigest = ManifestDigest { length: 1, hash: [1; 32] };
+const MANIFEST: ManifestDigest = ManifestDigest::new(1, [1; 32]);
 
 /// Host `a`'s machine for VM 1 of session `s`.
 struct Agent {

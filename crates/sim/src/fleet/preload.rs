@@ -171,7 +171,7 @@ impl Preloader {
             for (name, data) in objects {
                 self.store.insert_object(&[prefix.as_str(), name].concat(), data.clone());
             }
-            return Ok(*manifest);
+            return Ok(manifest.clone());
         }
         let template = self.state.require_session(id)?.spec().template.clone();
         let origin = SnapshotOrigin::Session { session: id.clone(), id: FIRST_SNAPSHOT };
@@ -182,7 +182,7 @@ impl Preloader {
             block_on(self.engine.list_session_objects(id))?.into_iter().filter_map(|it| {
                 Some((it.key.strip_prefix(&prefix)?.to_owned(), self.store.get_object(&it.key)?))
             });
-        self.snapshots.insert(contents.to_vec(), (manifest, objects.collect()));
+        self.snapshots.insert(contents.to_vec(), (manifest.clone(), objects.collect()));
         Ok(manifest)
     }
 

@@ -27,7 +27,7 @@ impl Monitor {
             let SavedSnapshot { id, snapshot, .. } = record.saved()?;
             let prefix = sandplane_snapshot::format_session_prefix(cluster, record.id());
             let (contents, keys, first_prefix) =
-                preloaded.entry(snapshot.manifest).or_insert_with(|| {
+                preloaded.entry(snapshot.manifest.clone()).or_insert_with(|| {
                     let geometry =
                         Geometry { size: record.spec().size, page_bytes: self.page_bytes };
                     // Until now, deleting any of the session's objects was a violation.

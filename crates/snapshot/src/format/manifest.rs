@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roaring::RoaringBitmap;
-use sandplane_lifecycle::{SnapshotId, SnapshotOrigin, SnapshotRef};
+use sandplane_lifecycle::{ManifestDigest, PackLocation, SnapshotId, SnapshotOrigin, SnapshotRef};
 use sandplane_vm::{Device, Geometry};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,8 @@ use super::pack::Pack;
 use super::{FormatError, decode_record, encode_record, ensure};
 
 const MAGIC: &[u8; 4] = b"SPMF";
+/// Limit on the pack locations in a [`ManifestDigest`], which the coordinator keeps in memory.
+const MAX_WORKING_SET_PACKS: usize = 16;
 
 /// A pack from which a snapshot takes at least one page.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,6 +28,8 @@ pub(crate) struct PackEntry {
     pub(crate) pack: Arc<Pack>,
     /// The pack's pages that are not part of the snapshot. The others are live.
     pub(crate) obsolete_pages: RoaringBitmap,
+    /// Whether a restore fetches the whole pack together with the manifest.
+    pub(crate) is_working_set: bool,
 }
 
 /// The root object of a snapshot.
@@ -35,6 +39,8 @@ pub(crate) struct Manifest {
     pub(crate) template: Option<SnapshotRef>,
     /// Pages of the template that are zero in this snapshot.
     pub(crate) zero_pages: RoaringBitmap,
+    /// The pages that the guest is predicted to access first after a restore, wherever they are.
+    pub(crate) working_set: RoaringBitmap,
     pub(crate) packs: Vec<PackEntry>,
     pub(crate) device_state: Bytes,
 }
@@ -58,6 +64,20 @@ impl PackEntry {
 impl Manifest {
     pub(crate) fn encode(&self) -> Bytes {
         encode_record(MAGIC, self).into()
+    }
+
+    /// Returns the digest of this manifest, whose encoding is `data`.
+    pub(crate) fn create_digest(&self, data: &[u8]) -> ManifestDigest {
+        let locate_pack = |entry: &PackEntry| {
+            let (start, end) = (entry.pack.index_length, entry.pack.length().try_into().ok()?);
+            Some(PackLocation { writer: entry.writer?, id: entry.pack.id, start, end })
+        };
+        let entries = self.packs.iter().filter(|entry| entry.is_working_set);
+        ManifestDigest {
+            length: data.len() as u64,
+            hash: blake3::hash(data).into(),
+            working_set: entries.filter_map(locate_pack).take(MAX_WORKING_SET_PACKS).collect(),
+        }
     }
 
     pub(crate) fn decode(data: &[u8]) -> Result<Self, FormatError> {

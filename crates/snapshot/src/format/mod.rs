@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Version of manifests, packs and the cluster marker.
-pub(crate) const VERSION: u8 = 1;
+pub(crate) const VERSION: u8 = 2;
 /// Limit on the uncompressed size of a frame, and so of a page.
 pub(crate) const MAX_FRAME_BYTES: u32 = 1 << 20;
 /// Limit on the uncompressed size of a pack's pages.

@@ -39,12 +39,14 @@ fn create_manifest() -> Manifest {
         writer: Some(WRITER),
         pack: Arc::new(pack),
         obsolete_pages: obsolete.iter().collect(),
+        is_working_set: obsolete.is_empty(),
     };
     let size = VmSize { memory_bytes: 2 << 20, disk_bytes: 4096 };
     Manifest {
         geometry: Geometry { size, page_bytes: PAGE_BYTES },
         template: None,
         zero_pages: (100..120).collect(),
+        working_set: RoaringBitmap::from([3, 200]),
         packs: vec![create_entry(create_sample_pack(), &[3]), create_entry(create_pack([3]), &[])],
         device_state: Bytes::from_static(b"registers"),
     }
@@ -193,9 +195,9 @@ fn inconsistent_manifests_are_rejected() {
 }
 
 #[test]
-fn version_1_objects_stay_readable() {
-    let manifest = Manifest::decode(include_bytes!("testdata/version-1.manifest")).unwrap();
-    let data = include_bytes!("testdata/version-1.pack");
+fn version_2_objects_stay_readable() {
+    let manifest = Manifest::decode(include_bytes!("testdata/version-2.manifest")).unwrap();
+    let data = include_bytes!("testdata/version-2.pack");
     let entry = &manifest.packs[0];
     assert_eq!(verify_pack(entry.pack.id, data).as_ref(), Ok(&*entry.pack));
     let pages = entry.compute_live_pages();

@@ -123,7 +123,7 @@ impl Upload<'_> {
         match self.operation.read_verified(target, move |data| verify_pack(pack_id, data)).await {
             Ok((pack, _)) if pack.layout.page_bytes == self.geometry.page_bytes => {
                 let pages = pack.layout.pages.clone();
-                Ok(Some(PackPages { writer, pack: Arc::new(pack), pages }))
+                Ok(Some(PackPages { writer, pack: Arc::new(pack), pages, is_working_set: false }))
             }
             Ok(_) | Err(RestoreError::Corrupt(_)) => Ok(None),
             Err(error) => Err(error),

@@ -7,9 +7,8 @@ mod compaction;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use bytes::Bytes;
 use roaring::RoaringBitmap;
-use sandplane_lifecycle::{ManifestDigest, SnapshotOrigin, SnapshotRef};
+use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef};
 use sandplane_runtime::CpuWork;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use sandplane_vm::{Capture, Geometry};
@@ -155,6 +154,7 @@ impl Upload<'_> {
             geometry: self.geometry,
             template,
             zero_pages,
+            working_set: RoaringBitmap::new(),
             packs: packs.iter().map(PackPages::to_entry).collect(),
             device_state: self.request.capture.info().device_state.clone(),
         };
@@ -186,16 +186,16 @@ impl Upload<'_> {
         let work = CpuWork::Serialize((4 * frame_count + manifest.device_state.len()) as u64);
         let encode = move || {
             let data = manifest.encode();
-            (blake3::hash(&data).into(), data)
+            (manifest.create_digest(&data), data)
         };
-        let (hash, data): ([u8; 32], Bytes) = engine.runtime.compute(work, encode).await;
+        let (digest, data) = engine.runtime.compute(work, encode).await;
         let length = data.len() as u64;
         if length > MAX_MANIFEST_BYTES {
             let cause = format!("manifest length is {length}; the limit is {MAX_MANIFEST_BYTES}");
             return Err(AttemptError::Fatal(UploadError::Invalid(cause)));
         }
         let origin = self.request.origin.clone();
-        let snapshot = SnapshotRef { origin, manifest: ManifestDigest { length, hash } };
+        let snapshot = SnapshotRef { origin, manifest: digest };
         let key = engine.keys.format_manifest_key(&snapshot);
         self.operation.retry(&key, || self.operation.put(&key, data.clone())).await?;
         Ok(snapshot)
