@@ -1,8 +1,10 @@
 //! Calls to whichever coordinator answers.
 
+use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures::future;
 use sandplane_protocol::rpc::{Rpc, RpcClient, RpcError};
 use sandplane_runtime::{Backoff, Runtime};
 use sandplane_testpoint::buggify;
@@ -10,10 +12,14 @@ use sandplane_testpoint::buggify;
 use crate::{AgentError, HostConfig};
 
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// Far above a commit's latency, and short enough that an election and one report to the failed
+/// leader together take less than a second.
+const HEDGE_DELAY: Duration = Duration::from_millis(150);
 
 /// Sends messages to one coordinator until it fails, and then to the next. Hosts start at random
 /// ones, which spreads them over the replicas.
 pub(crate) struct Coordinators {
+    runtime: Runtime,
     rpc: RpcClient,
     urls: Vec<String>,
     current_index: AtomicUsize,
@@ -27,7 +33,8 @@ impl Coordinators {
             .checked_rem(urls.len() as u64)
             .ok_or(AgentError::NoCoordinators)?;
         let rpc = RpcClient::new(runtime.clone(), config.node_token.clone());
-        Ok(Self { rpc, urls, current_index: AtomicUsize::new(first_index as usize) })
+        let current_index = AtomicUsize::new(first_index as usize);
+        Ok(Self { runtime: runtime.clone(), rpc, urls, current_index })
     }
 
     /// Sends `message` once.
@@ -36,16 +43,51 @@ impl Coordinators {
         message: &M,
         timeout: Duration,
     ) -> Result<M::Reply, RpcError> {
+        self.call_replica(self.current_index.load(Ordering::Relaxed), message, timeout).await
+    }
+
+    /// Like [`Self::call`], but after `HEDGE_DELAY` without a reply also sends `message` to the
+    /// next coordinator, and continues with the one that answers first.
+    pub(crate) async fn call_with_hedging<M: Rpc>(
+        &self,
+        message: &M,
+        timeout: Duration,
+    ) -> Result<M::Reply, RpcError> {
         let index = self.current_index.load(Ordering::Relaxed);
+        let hedge = async {
+            self.runtime.sleep(HEDGE_DELAY).await;
+            let next_index = (index + 1) % self.urls.len();
+            if next_index != index
+                && let Ok(reply) = self.rpc.call(&self.urls[next_index], message, timeout).await
+            {
+                self.leave_replica(index);
+                return Ok(reply);
+            }
+            future::pending().await
+        };
+        let call = self.call_replica(index, message, timeout);
+        future::select(pin!(call), pin!(hedge)).await.factor_first().0
+    }
+
+    async fn call_replica<M: Rpc>(
+        &self,
+        index: usize,
+        message: &M,
+        timeout: Duration,
+    ) -> Result<M::Reply, RpcError> {
         let result = self.rpc.call(&self.urls[index], message, timeout).await;
         if result.is_err() || buggify("host_changes_coordinator") {
-            // Fails if a concurrent call has already moved on.
-            let next_index = (index + 1) % self.urls.len();
-            self.current_index
-                .compare_exchange(index, next_index, Ordering::Relaxed, Ordering::Relaxed)
-                .ok();
+            self.leave_replica(index);
         }
         result
+    }
+
+    /// Moves to the replica after `index`, unless a concurrent call has already moved on.
+    fn leave_replica(&self, index: usize) {
+        let next_index = (index + 1) % self.urls.len();
+        self.current_index
+            .compare_exchange(index, next_index, Ordering::Relaxed, Ordering::Relaxed)
+            .ok();
     }
 }
 

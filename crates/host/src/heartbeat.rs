@@ -44,7 +44,7 @@ pub(crate) async fn send_heartbeats(host: Arc<Host>) -> Fenced {
             let mut state = host.state.lock();
             if std::mem::take(&mut state.is_heartbeat_failing) || state.timeouts != reply.timeouts {
                 state.timeouts = reply.timeouts;
-                host.report_signal.notify_one();
+                host.changed_vms.extend(state.vms.keys().cloned());
             }
             let grant_index = reply.update.index;
             host.apply_update(&mut state, reply.update);

@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 
 use crate::HostConfig;
 use crate::coordinators::Coordinators;
+use crate::report_schedule::ChangedVms;
 use crate::vm_task::run_vm_task;
 
 const MIN_CALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -34,8 +35,8 @@ pub(crate) struct Host {
     pub(crate) request_limit: RequestLimit,
     /// Lock order: this, then one [`VmSlot::machine`].
     pub(crate) state: Mutex<HostState>,
-    /// Signals that a VM may have a new report.
-    pub(crate) report_signal: Notify,
+    /// The VMs that may have a new report.
+    pub(crate) changed_vms: ChangedVms,
     /// Signals that a new lease period has started.
     pub(crate) lease_signal: Notify,
 }
@@ -91,7 +92,7 @@ impl Host {
             binding_key: BindingKey::derive(&config.node_token),
             request_limit: RequestLimit::new(config.max_requests, "guest requests on this host"),
             state: Mutex::new(state),
-            report_signal: Notify::new(),
+            changed_vms: ChangedVms::default(),
             lease_signal: Notify::new(),
             config,
             runtime,
@@ -128,6 +129,7 @@ impl Host {
             });
             slot.machine.lock().assign(assignment, now);
             slot.task_signal.notify_one();
+            self.changed_vms.insert(&slot.key);
         }
     }
 
@@ -142,6 +144,7 @@ impl Host {
             tracing::info!(%period, "lease granted");
             self.lease_signal.notify_one();
             state.wake_vm_tasks();
+            self.changed_vms.extend(state.vms.keys().cloned());
         }
     }
 

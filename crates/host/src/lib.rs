@@ -11,6 +11,7 @@ mod host;
 mod metrics;
 mod proxy;
 mod registration;
+mod report_schedule;
 mod reporter;
 mod server;
 mod transfers;

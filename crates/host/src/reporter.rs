@@ -4,40 +4,50 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sandplane_lifecycle::{Command, Instant, SessionId, VmEvent, VmId, VmReport};
+use sandplane_lifecycle::{Command, Instant, VmEvent, VmReport};
 use sandplane_protocol::node::{Fenced, Report};
 
 use crate::coordinators::create_backoff;
 use crate::host::{Host, HostState};
+use crate::report_schedule::{CheckTimes, SlotKey};
 
 /// Delay before a report that was committed without effect is sent again.
 const REPEAT_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// The latest committed report of each VM, with the time at which it may be repeated.
-type CommittedReports = BTreeMap<(SessionId, VmId), (VmReport, Instant)>;
+#[derive(Default)]
+struct Reporter {
+    /// The latest committed report of each VM, with the time at which it may be repeated.
+    committed: BTreeMap<SlotKey, (VmReport, Instant)>,
+    check_times: CheckTimes,
+}
 
 /// Sends reports until the coordinators fence this incarnation.
 pub(crate) async fn send_reports(host: Arc<Host>) -> Fenced {
     let runtime = &host.runtime;
-    let mut committed = CommittedReports::new();
+    let mut reporter = Reporter::default();
     let mut backoff = None;
     loop {
-        let (request, timeout, next_check) = {
+        let (request, timeout) = {
             let state = host.state.lock();
-            let (reports, next_check) = collect_due_reports(&host, &state, &mut committed);
             let request = Report {
                 sender: host.identity.clone(),
                 applied_index: state.applied_index,
-                reports,
+                reports: reporter.collect_due_reports(&host, &state),
             };
-            (request, state.call_timeout(), next_check)
+            (request, state.call_timeout())
         };
         if request.reports.is_empty() {
-            runtime.timeout(next_check - runtime.now(), host.report_signal.notified()).await.ok();
+            let change = host.changed_vms.wait_for_change();
+            match reporter.check_times.get_earliest_time() {
+                Some(time) => runtime.timeout(time - runtime.now(), change).await.unwrap_or(()),
+                None => change.await,
+            }
             continue;
         }
-        let update = match host.coordinators.call(&request, timeout).await {
+        let result = host.coordinators.call_with_hedging(&request, timeout).await;
+        host.changed_vms.extend(request.reports.iter().map(get_slot_key));
+        let update = match result {
             Ok(Ok(update)) => update,
             Ok(Err(fenced)) => return fenced,
             Err(error) => {
@@ -51,48 +61,57 @@ pub(crate) async fn send_reports(host: Arc<Host>) -> Fenced {
         host.apply_update(&mut state, update);
         let repeat_at = runtime.now() + REPEAT_DELAY;
         for report in request.reports {
-            let key = (report.session.clone(), report.vm);
+            let key = get_slot_key(&report);
             if matches!(report.event, VmEvent::Destroyed { .. }) {
                 state.vms.remove(&key);
+                reporter.committed.remove(&key);
+                reporter.check_times.remove(&key);
             } else {
-                committed.insert(key, (report, repeat_at));
+                reporter.committed.insert(key, (report, repeat_at));
             }
         }
     }
 }
 
-/// Returns the reports to send now, and the time at which another can become due by itself.
-fn collect_due_reports(
-    host: &Host,
-    state: &HostState,
-    committed: &mut CommittedReports,
-) -> (Vec<VmReport>, Instant) {
-    let view = host.create_view(state);
-    committed.retain(|_, (_, repeat_at)| view.now < *repeat_at);
-    let mut reports = Vec::new();
-    // A VM with an open request now cannot become idle before this.
-    let mut next_check = view.now + view.idle_timeout;
-    for (key, slot) in &state.vms {
-        let machine = slot.machine.lock();
-        let check_at = match (machine.get_pending_report(&view), committed.get(key)) {
-            // A host that is heard but hears nothing could not apply the eviction, nor the new epoch
-            // of a resume that cancels it, so that resume would wait although the VM runs.
-            (Some(VmReport { event: VmEvent::Idle { .. }, .. }), _)
-                if state.is_heartbeat_failing =>
-            {
-                None
+fn get_slot_key(report: &VmReport) -> SlotKey {
+    (report.session.clone(), report.vm)
+}
+
+impl Reporter {
+    /// Examines the VMs that have changed or whose check is due, and returns the reports to send.
+    fn collect_due_reports(&mut self, host: &Host, state: &HostState) -> Vec<VmReport> {
+        let view = host.create_view(state);
+        // Another thread can insert a VM again during this pass.
+        let mut reports = BTreeMap::new();
+        while reports.len() < Command::MAX_REPORTS
+            && let Some(key) =
+                self.check_times.pop_due(view.now).or_else(|| host.changed_vms.pop_first())
+        {
+            let Some(slot) = state.vms.get(&key) else { continue };
+            if self.committed.get(&key).is_some_and(|(_, repeat_at)| *repeat_at <= view.now) {
+                self.committed.remove(&key);
             }
-            (Some(report), Some((previous, repeat_at))) if report == *previous => Some(*repeat_at),
-            (Some(report), _) => {
-                reports.push(report);
-                None
-            }
-            (None, _) => machine.get_idle_report_time(&view).filter(|&time| time > view.now),
-        };
-        next_check = check_at.map_or(next_check, |time| time.min(next_check));
-        if reports.len() == Command::MAX_REPORTS {
-            break;
+            let machine = slot.machine.lock();
+            let check_at = match (machine.get_pending_report(&view), self.committed.get(&key)) {
+                // A host that is heard but hears nothing could not apply the eviction, nor the new
+                // epoch of a resume that cancels it, so that resume would wait although the VM runs.
+                (Some(VmReport { event: VmEvent::Idle { .. }, .. }), _)
+                    if state.is_heartbeat_failing =>
+                {
+                    None
+                }
+                (Some(report), Some((previous, repeat_at))) if report == *previous => {
+                    Some(*repeat_at)
+                }
+                (Some(report), _) => {
+                    reports.insert(key, report);
+                    continue;
+                }
+                (None, _) => machine.get_idle_report_time(&view).filter(|&time| time > view.now),
+            };
+            // A VM with an open request now cannot become idle before `idle_timeout` has passed.
+            self.check_times.schedule_check(&key, check_at.unwrap_or(view.now + view.idle_timeout));
         }
+        reports.into_values().collect()
     }
-    (reports, next_check)
 }

@@ -35,10 +35,10 @@ pub(crate) async fn run_vm_task(host: Arc<Host>, slot: Arc<VmSlot>) {
     while !task.slot.machine.lock().is_destroyed() {
         let action = task.host.with_machine(&task.slot, |machine, view| machine.next_action(view));
         task.slot.request_signal.notify_waiters();
-        task.host.report_signal.notify_one();
+        task.host.changed_vms.insert(&task.slot.key);
         task.perform(action).await;
     }
-    task.host.report_signal.notify_one();
+    task.host.changed_vms.insert(&task.slot.key);
 }
 
 impl VmTask {
@@ -114,7 +114,10 @@ impl VmTask {
         let result = loop {
             select_biased! {
                 result = operation => break result,
-                observation = &mut self.transfer => self.observe(observation),
+                observation = &mut self.transfer => {
+                    self.observe(observation);
+                    self.host.changed_vms.insert(&self.slot.key);
+                }
             }
         };
         match result.unwrap_or_else(|elapsed| Err(VmError::Failed(elapsed.to_string()))) {
@@ -148,7 +151,7 @@ async fn find_vm(host: &Host, slot: &VmSlot) -> Result<Observation, VmError> {
     match host.driver.find_vm(&slot.key).await? {
         VmLookup::Alive(vm) => {
             slot.machine.lock().observe(Observation::Located, host.runtime.now());
-            host.report_signal.notify_one();
+            host.changed_vms.insert(&slot.key);
             let is_frozen = vm.is_frozen().await?;
             let contents = match vm.has_run().await? {
                 true => VmContents::Written(vm.geometry().size),
