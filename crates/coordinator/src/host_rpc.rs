@@ -70,7 +70,7 @@ async fn register_host(
     Message(request): Message<Register>,
 ) -> Reply<Register> {
     node.read(|state| get_cluster_id(state).map(drop))?;
-    let Register { host: id, previous_incarnation, start_nonce, url, capacity } = request;
+    let Register { host: id, previous_incarnation, start_nonce, url, capacity, platform } = request;
     let lease_duration = node.config.timeouts.lease_duration;
     let registration = Registration {
         host: id.clone(),
@@ -78,6 +78,7 @@ async fn register_host(
         start_nonce,
         url,
         capacity,
+        platform,
         lease_duration,
     };
     // The state below shows the outcome, also of an earlier copy of this request.

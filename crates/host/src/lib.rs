@@ -23,7 +23,7 @@ use std::time::Duration;
 use axum::Router;
 use futures::FutureExt;
 use futures::future::Shared;
-use sandplane_lifecycle::{Capacity, HostId};
+use sandplane_lifecycle::{Capacity, HostId, VmPlatform};
 use sandplane_protocol::Token;
 use sandplane_protocol::node::Fenced;
 use sandplane_runtime::{ObjectStore, Runtime, Task};
@@ -51,6 +51,8 @@ pub struct HostConfig {
     pub node_token: Token,
     /// Limits on the host's VMs.
     pub capacity: Capacity,
+    /// The platform of its VMs, or `None` for stand-in VMs.
+    pub platform: Option<VmPlatform>,
     /// How long a forced eviction waits for open guest requests.
     pub eviction_grace_period: Duration,
     /// Settings of uploads and restores.

@@ -32,6 +32,7 @@ pub(crate) async fn register_host(
         start_nonce: runtime.random_u64(),
         url: config.url.clone(),
         capacity: config.capacity,
+        platform: config.platform.clone(),
     };
     let mut backoff = create_backoff(MAX_RETRY_DELAY);
     let mut failure_count = 0_u64;

@@ -32,7 +32,7 @@ pub use counters::{Attempt, Epoch, Generation, Incarnation, LeasePeriod, LogInde
 pub use event::{RestoreFailure, SnapshotPurpose, StoredSnapshot, VmContents, VmEvent, VmReport};
 pub use host_lease::HostLease;
 pub use lease_timers::{GrantDecision, LeaseTimers};
-pub use names::{ClusterId, HostId, InvalidName, SessionId, TemplateName, VmKey};
+pub use names::{ClusterId, HostId, InvalidName, SessionId, TemplateName, VmKey, VmPlatform};
 pub use snapshot::{ManifestDigest, PackLocation, SnapshotId, SnapshotOrigin, SnapshotRef};
 pub use spec::{Capacity, VmSize};
 pub use states::{DeadReason, HostState, SessionState};

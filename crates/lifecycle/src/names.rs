@@ -142,6 +142,9 @@ define_names! {
     HostId, "host id";
     /// Name of an immutable base image.
     TemplateName, "template name";
+    /// A driver with the settings on which its device state depends, such as the machine type and
+    /// the CPU model. A snapshot resumes only on its own platform. The stand-in VM has none.
+    VmPlatform, "VM platform";
     /// Random name of a cluster, committed when it initializes.
     ClusterId, "cluster id";
 }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, SessionId, TemplateName, VmId};
+use crate::{Incarnation, SessionId, TemplateName, VmId, VmPlatform};
 
 /// Identifies one capture within a session. A later capture compares greater, and no two writers
 /// share an id.
@@ -40,6 +40,8 @@ pub enum SnapshotOrigin {
         name: TemplateName,
         /// Random number that separates concurrent uploads of one name.
         upload_id: u64,
+        /// The platform of every VM that descends from it.
+        platform: Option<VmPlatform>,
     },
 }
 

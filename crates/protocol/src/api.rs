@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use sandplane_lifecycle::{
     ClusterId, DeadReason, Epoch, Generation, HostId, HostState, Incarnation, SessionId,
-    SessionState, SnapshotOrigin, SnapshotRef, TemplateName, VmId, VmSize,
+    SessionState, SnapshotOrigin, SnapshotRef, TemplateName, VmId, VmPlatform, VmSize,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -238,6 +238,10 @@ pub struct Template {
     pub memory_bytes: u64,
     /// Size of the guest's disk.
     pub disk_bytes: u64,
+    /// The driver, machine type and CPU model that a host needs. Absent for stand-in VMs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub platform: Option<VmPlatform>,
     /// Random number in the keys of the uploaded objects.
     pub upload_id: u64,
     /// Length of the manifest in bytes.
@@ -249,11 +253,14 @@ pub struct Template {
 impl Template {
     /// Describes an uploaded image. Returns `None` if `snapshot` belongs to a session.
     pub fn from_snapshot(snapshot: &SnapshotRef, size: VmSize) -> Option<Self> {
-        let SnapshotOrigin::Template { name, upload_id } = &snapshot.origin else { return None };
+        let SnapshotOrigin::Template { name, upload_id, platform } = &snapshot.origin else {
+            return None;
+        };
         Some(Self {
             name: name.clone(),
             memory_bytes: size.memory_bytes,
             disk_bytes: size.disk_bytes,
+            platform: platform.clone(),
             upload_id: *upload_id,
             manifest_length: snapshot.manifest.length,
             manifest_hash: hex::encode(snapshot.manifest.hash),

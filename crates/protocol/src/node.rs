@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use sandplane_lifecycle::{
-    AssignmentUpdate, Capacity, ClusterId, HostId, Incarnation, LogIndex, Timeouts, VmKey, VmReport,
+    AssignmentUpdate, Capacity, ClusterId, HostId, Incarnation, LogIndex, Timeouts, VmKey,
+    VmPlatform, VmReport,
 };
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +52,8 @@ pub struct Register {
     pub url: String,
     /// Limits on the host's VMs.
     pub capacity: Capacity,
+    /// The platform of its VMs, or `None` for stand-in VMs.
+    pub platform: Option<VmPlatform>,
 }
 
 /// Reply to [`Register`].

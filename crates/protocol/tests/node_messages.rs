@@ -18,7 +18,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
     let (cluster, host, session): (ClusterId, HostId, SessionId) =
         ("blue".parse()?, "a".parse()?, "s".parse()?);
     let (incarnation, vm, epoch, index) = (Incarnation(1), VmId(2), Epoch(3), LogIndex(4));
-    let origin = SnapshotOrigin::Template { name: "base".parse()?, upload_id: 5 };
+    let origin = SnapshotOrigin::Template { name: "base".parse()?, upload_id: 5, platform: None };
     let snapshot = SnapshotRef { origin, manifest: ManifestDigest::new(6, [7; 32]) };
     let assignment = Assignment {
         session: session.clone(),
@@ -48,6 +48,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         start_nonce: 8,
         url,
         capacity,
+        platform: None,
     });
     let sender = identity.clone();
     fuzz_message(Heartbeat { sender, applied_index: index, silence, is_forwarded: false });

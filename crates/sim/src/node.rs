@@ -219,6 +219,7 @@ impl Cluster {
             coordinator_urls: self.list_replicas().map(Node::to_url).collect(),
             node_token: create_token("node"),
             capacity: settings.capacity,
+            platform: None,
             eviction_grace_period: settings.eviction_grace_period,
             snapshot: settings.engine.clone(),
             max_requests: sandplane_host::DEFAULT_MAX_REQUESTS,

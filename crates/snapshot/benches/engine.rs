@@ -126,7 +126,11 @@ impl Bench {
     ) -> SnapshotRef {
         let id = SnapshotId { vm: VmId(1), incarnation: Incarnation(1), sequence };
         let origin = match sequence {
-            0 => SnapshotOrigin::Template { name: session.parse().unwrap(), upload_id: 0 },
+            0 => SnapshotOrigin::Template {
+                name: session.parse().unwrap(),
+                upload_id: 0,
+                platform: None,
+            },
             _ => SnapshotOrigin::Session { session: session.parse().unwrap(), id },
         };
         let device_state = Bytes::new();

@@ -55,6 +55,7 @@ pub(super) async fn add_template(
             origin: SnapshotOrigin::Template {
                 name: request.name.clone(),
                 upload_id: request.upload_id,
+                platform: request.platform.clone(),
             },
             manifest: ManifestDigest::new(request.manifest_length, hash),
         },

@@ -25,7 +25,7 @@ pub(super) fn to_api_error(refusal: Refusal) -> ApiError {
         | Refusal::EpochAlarm
         | Refusal::HostAlive(_) => ErrorCode::InvalidState,
         Refusal::Dead(_) => ErrorCode::SessionDead,
-        Refusal::NoCapacity => ErrorCode::NoCapacity,
+        Refusal::NoCapacity | Refusal::NoCompatibleHost(_) => ErrorCode::NoCapacity,
         Refusal::AwaitingDrain | Refusal::Recovering => ErrorCode::Unavailable,
     };
     code.with_message(refusal)

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Capacity, ClusterId, DeadReason, Epoch, Generation, HostId, Incarnation, LeaseId, LeaseState,
     LogIndex, RecoveryPhase, RecoveryStep, SessionId, SessionState, SnapshotId, Template,
-    TemplateName, Term, VmReport,
+    TemplateName, Term, VmPlatform, VmReport,
 };
 
 /// A request to change the cluster's state. Each names the version that it expects and is checked
@@ -129,6 +129,8 @@ pub struct Registration {
     pub url: String,
     /// Limits on the host's VMs.
     pub capacity: Capacity,
+    /// The platform of its VMs, or `None` for stand-in VMs.
+    pub platform: Option<VmPlatform>,
     /// Duration of each grant to this incarnation.
     pub lease_duration: Duration,
 }
@@ -222,6 +224,9 @@ pub enum Refusal {
     /// No eligible host has room for the VM.
     #[error("no eligible host is ready and has capacity for the session")]
     NoCapacity,
+    /// Hosts are registered, but none of them runs the session's platform.
+    #[error("no host runs the session's VM platform {}", .0.as_ref().map_or("stand-in", |it| it.as_str()))]
+    NoCompatibleHost(Option<VmPlatform>),
     /// The host is not silent.
     #[error("host {0} is sending heartbeats")]
     HostAlive(HostId),

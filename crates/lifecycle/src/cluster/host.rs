@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Assignment, AssignmentUpdate, Capacity, Generation, HostId, HostState, Incarnation, LogIndex,
-    Refusal, SessionId, VmId, VmSize,
+    Refusal, SessionId, VmId, VmPlatform, VmSize,
 };
 
 /// How long a lease has been silent, in ascending order.
@@ -61,6 +61,7 @@ pub struct Host {
     pub(super) id: HostId,
     pub(super) url: Arc<str>,
     pub(super) capacity: Capacity,
+    pub(super) platform: Option<VmPlatform>,
     pub(super) incarnation: Incarnation,
     pub(super) start_nonce: u64,
     pub(super) generation: Generation,

@@ -22,6 +22,7 @@ impl Transaction<'_> {
             start_nonce,
             url,
             capacity,
+            platform,
             lease_duration,
         } = registration;
         let previous = self.state.get_host(&id);
@@ -42,6 +43,7 @@ impl Transaction<'_> {
             id: id.clone(),
             url: url.into(),
             capacity,
+            platform,
             incarnation,
             start_nonce,
             generation: Generation(self.state.counter_floor),

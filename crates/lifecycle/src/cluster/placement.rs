@@ -25,8 +25,9 @@ impl Transaction<'_> {
         if let Some(host) = &pinned_host {
             self.state.require_host(host)?;
         }
-        let host =
-            self.choose_host(session, pinned_host.as_ref(), &[]).ok_or(Refusal::NoCapacity)?;
+        let host = self
+            .choose_host(session, pinned_host.as_ref(), &[])
+            .ok_or_else(|| self.explain_missing_host(session))?;
         session.epoch = session.epoch.next();
         let placement = create_placement(session, host);
         let refusing_hosts = Vec::new();
@@ -72,6 +73,15 @@ impl Transaction<'_> {
         Some(vm)
     }
 
+    fn explain_missing_host(&self, session: &Session) -> Refusal {
+        if self.state.hosts.is_empty()
+            || self.state.hosts().any(|host| is_compatible(host, session))
+        {
+            return Refusal::NoCapacity;
+        }
+        Refusal::NoCompatibleHost(session.spec.get_platform().cloned())
+    }
+
     fn choose_host(
         &self,
         session: &Session,
@@ -81,6 +91,7 @@ impl Transaction<'_> {
         let find_eligible = |id: &HostId| {
             self.state
                 .get_host(id)
+                .filter(|host| is_compatible(host, session))
                 .filter(|host| host.has_capacity_for(session.spec.size) && !excluded.contains(id))
         };
         match pinned {
@@ -88,6 +99,10 @@ impl Transaction<'_> {
             None => self.state.placement_order.iter().find_map(|(_, id)| find_eligible(id)),
         }
     }
+}
+
+fn is_compatible(host: &Host, session: &Session) -> bool {
+    host.platform.as_ref() == session.spec.get_platform()
 }
 
 fn create_placement(session: &Session, host: &Host) -> Placement {

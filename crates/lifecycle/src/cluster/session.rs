@@ -19,7 +19,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Assignment, Attempt, DeadReason, Epoch, HostId, Incarnation, Intent, LeaseId, LogIndex,
-    Refusal, SessionId, SessionState, SnapshotId, SnapshotRef, TemplateName, VmId, VmSize,
+    Refusal, SessionId, SessionState, SnapshotId, SnapshotOrigin, SnapshotRef, TemplateName, VmId,
+    VmPlatform, VmSize,
 };
 
 /// An immutable base image.
@@ -42,6 +43,16 @@ pub struct SessionSpec {
     pub template: Option<Arc<Template>>,
     /// The client's labels.
     pub metadata: BTreeMap<String, String>,
+}
+
+impl SessionSpec {
+    /// Returns the platform of its VMs, or `None` for stand-in VMs.
+    pub fn get_platform(&self) -> Option<&VmPlatform> {
+        match &self.template.as_ref()?.snapshot.origin {
+            SnapshotOrigin::Template { platform, .. } => platform.as_ref(),
+            SnapshotOrigin::Session { .. } => None,
+        }
+    }
 }
 
 /// A snapshot that is stored and recorded.

@@ -83,6 +83,7 @@ impl Fixture {
             host,
             start_nonce: self.index.0,
             capacity: Capacity { max_vms: 2, memory_bytes: 8 << 30, disk_bytes: 40 << 30 },
+            platform: None,
             lease_duration: Timeouts::default().lease_duration,
         })
     }

@@ -28,6 +28,36 @@ fn placement_respects_vm_slots_and_memory() {
 }
 
 #[test]
+fn placement_requires_the_platform_of_the_template() {
+    let mut fixture = Fixture::new();
+    let platform: Option<VmPlatform> = Some(parse_name("qemu"));
+    let name: TemplateName = parse_name("linux");
+    let origin =
+        SnapshotOrigin::Template { name: name.clone(), upload_id: 1, platform: platform.clone() };
+    let snapshot = SnapshotRef { origin, manifest: ManifestDigest::new(1, [0; 32]) };
+    fixture.commit(Command::AddTemplate(Template {
+        name: name.clone(),
+        size: VmSize::DEFAULT,
+        snapshot,
+    }));
+    let create = Command::CreateSession(NewSession { template: Some(name), ..create_request("s") });
+    let expected = Err(Refusal::NoCompatibleHost(platform.clone()));
+    assert_eq!(fixture.assert_no_effect(create.clone()), expected);
+
+    let Command::RegisterHost(registration) = fixture.create_registration("c") else {
+        unreachable!()
+    };
+    fixture.commit(Command::RegisterHost(Registration { platform, ..registration }));
+    for id in ["t", "u", "v", "w"] {
+        fixture.commit(Command::CreateSession(create_request(id)));
+    }
+    let stand_in = Command::CreateSession(create_request("x"));
+    assert_eq!(fixture.assert_no_effect(stand_in), Err(Refusal::NoCapacity));
+    fixture.commit(create);
+    assert_eq!(fixture.get_assignment("c").session, get_session_id());
+}
+
+#[test]
 fn suspect_host_keeps_its_bindings_and_loses_its_restores() {
     let mut fixture = Fixture::with_active_session();
     let assignment = fixture.get_assignment("a");

@@ -117,6 +117,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         coordinator_urls: arguments.coordinators,
         node_token,
         capacity,
+        platform: None,
         eviction_grace_period: arguments.eviction_grace_period,
         snapshot: EngineConfig::default(),
         max_requests: arguments.max_requests.min(get_connection_limit()),

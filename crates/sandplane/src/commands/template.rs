@@ -110,7 +110,8 @@ pub(crate) async fn upload_template(
     let total_bytes =
         capture.info().pages.iter().map(|pages| pages.len() * u64::from(PAGE_BYTES)).sum();
     // 53 bits are exact in every JSON parser.
-    let origin = SnapshotOrigin::Template { name, upload_id: runtime.random_u64() >> 11 };
+    let origin =
+        SnapshotOrigin::Template { name, upload_id: runtime.random_u64() >> 11, platform: None };
     let request =
         UploadRequest { origin, capture, parent: None, template: None, reuse_stored_packs: false };
     let snapshot = watch_upload(&engine, total_bytes, engine.upload(request)).await??;

@@ -88,6 +88,7 @@ impl Preloader {
             start_nonce: 0,
             url: Node::Host(1).to_url(),
             capacity: config.capacity,
+            platform: None,
             lease_duration: config.timeouts.lease_duration,
         }))?;
         Ok(preloader)
@@ -118,7 +119,7 @@ impl Preloader {
 
     pub(super) fn add_template(&mut self, image: &TemplateImage) -> Result<(), EnvironmentError> {
         let TemplateImage { name, geometry, extents } = image;
-        let origin = SnapshotOrigin::Template { name: name.clone(), upload_id: 0 };
+        let origin = SnapshotOrigin::Template { name: name.clone(), upload_id: 0, platform: None };
         let capture = GeneratedCapture::new(self.runtime.clone(), *geometry, extents);
         let snapshot = self.upload(origin, capture, None)?;
         self.apply(Command::AddTemplate(Template {

@@ -143,7 +143,11 @@ impl Plan {
         let client = cluster.create_client(runtime.clone());
         let geometry = Geometry { size: self.load.size, page_bytes: self.cluster.page_bytes };
         let request = UploadRequest {
-            origin: SnapshotOrigin::Template { name: name.clone(), upload_id: self.seed },
+            origin: SnapshotOrigin::Template {
+                name: name.clone(),
+                upload_id: self.seed,
+                platform: None,
+            },
             capture: Arc::new(GeneratedCapture::new(runtime.clone(), geometry, extents)),
             parent: None,
             template: None,

@@ -61,7 +61,7 @@ impl KeySpace {
             SnapshotOrigin::Session { session, id } => {
                 format!("{}{id}/", self.format_session_prefix(session))
             }
-            SnapshotOrigin::Template { name, upload_id } => {
+            SnapshotOrigin::Template { name, upload_id, .. } => {
                 format!("{}/templates/{name}/{upload_id:016x}/", self.format_root(name.as_str()))
             }
         }

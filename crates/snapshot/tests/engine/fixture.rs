@@ -87,7 +87,8 @@ impl Session {
 }
 
 pub(crate) fn create_template_request(capture: Arc<dyn Capture>) -> UploadRequest {
-    let origin = SnapshotOrigin::Template { name: "base".parse().unwrap(), upload_id: 7 };
+    let origin =
+        SnapshotOrigin::Template { name: "base".parse().unwrap(), upload_id: 7, platform: None };
     UploadRequest { origin, capture, parent: None, template: None, reuse_stored_packs: false }
 }
 
