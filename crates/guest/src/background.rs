@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use sandplane_protocol::guest::{ByteRange, MAX_TRANSFER_BYTES};
 
 use crate::guest::State;
+use crate::paging::Access;
 use crate::{Guest, Platform, Storage};
 
 const NANOS_PER_MINUTE: u128 = 60_000_000_000;
@@ -57,7 +58,8 @@ impl<P: Platform> Guest<P> {
     }
 }
 
-/// Overwrites the part of one pseudo-random page that lies in the non-empty `range`.
+/// Overwrites the part of one pseudo-random page that lies in the non-empty `range`. Skips the
+/// write if it would block, since no task could wait for the page.
 fn write_random_page(
     state: &mut State<impl Storage>,
     range: ByteRange,
@@ -72,7 +74,10 @@ fn write_random_page(
     // Two fifths of the bytes are random, so that the page compresses about 2.5 times.
     let random_bytes = (data.len() * 2).div_ceil(5);
     rng.fill(&mut data[..random_bytes]);
-    state.pages.write(range.device, start, &data)?;
+    let target = ByteRange { device: range.device, offset: start, length: end - start };
+    if state.pages.find_blocking_page(target, Access::Write).is_none() {
+        state.pages.write(range.device, start, &data)?;
+    }
     state.device_state.background_write_count = write_count.wrapping_add(1);
     Ok(())
 }

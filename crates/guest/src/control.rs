@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::MutexGuard;
 use sandplane_lifecycle::{LeasePeriod, SnapshotId, VmSize};
 use sandplane_testpoint::record_coverage;
-use sandplane_vm::{CaptureInfo, Device, RoaringBitmap, VmError};
+use sandplane_vm::{AccessedPages, CaptureInfo, Device, MissingPages, RoaringBitmap, VmError};
 use serde::{Deserialize, Serialize};
 
 use crate::device_state::DeviceState;
@@ -20,7 +20,7 @@ use crate::{CaptureNumber, Guest, Lease, Platform};
 pub struct DriverInstance(pub u64);
 
 /// Exclusive access to a guest for the latest driver instance. The methods implement those of
-/// [`sandplane_vm::Vm`] that have the same names.
+/// [`sandplane_vm::Vm`] and [`sandplane_vm::Pager`] that have the same names.
 pub struct Control<'a, P: Platform> {
     guest: &'a Guest<P>,
     state: MutexGuard<'a, State<P::Storage>>,
@@ -81,6 +81,40 @@ impl<P: Platform> Control<'_, P> {
     ) -> Result<(), VmError> {
         self.continue_restore()?;
         self.state.pages.restore(device, pages, data).map_err(describe_failure("write pages"))
+    }
+
+    /// Replaces the missing pages. Fails once the VM has run.
+    pub fn mark_missing(mut self, missing: MissingPages) -> Result<(), VmError> {
+        self.continue_restore()?;
+        self.state.pages.mark_missing(missing).map_err(describe_failure("mark missing pages"))
+    }
+
+    /// Writes those of `pages` that are still missing, and returns them.
+    pub fn install_pages(
+        mut self,
+        device: Device,
+        pages: &RoaringBitmap,
+        data: &[u8],
+    ) -> Result<RoaringBitmap, VmError> {
+        let installed = self.state.pages.install(device, pages, data);
+        self.guest.faults.resolved.notify_waiters();
+        installed.map_err(describe_failure("install pages"))
+    }
+
+    /// Returns the pages that are still missing.
+    pub fn get_missing_pages(self) -> MissingPages {
+        self.state.pages.missing.clone()
+    }
+
+    /// Returns the pages accessed since the previous call.
+    pub fn take_accessed_pages(mut self) -> AccessedPages {
+        self.state.pages.accesses.take_pages()
+    }
+
+    /// Returns the number of pages that a capture with `parent` would hold.
+    pub fn count_dirty_pages(mut self, parent: Option<SnapshotId>) -> u64 {
+        self.guest.catch_up_between_requests(&mut self.state);
+        self.state.pages.count_dirty_pages(parent)
     }
 
     /// Loads the device state and starts dirty tracking. Fails once the VM has run.

@@ -23,6 +23,11 @@ pub(crate) struct DirtyTracker {
     recently_written: PageSets,
 }
 
+/// Returns the number of pages that are in `first` or in `second`.
+pub(crate) fn count_union(first: &PageSets, second: &PageSets) -> u64 {
+    first.iter().zip(second).map(|(first, second)| first.union_len(second)).sum()
+}
+
 impl DirtyTracker {
     /// Starts tracking relative to the restored contents.
     pub(crate) fn new(base: Option<SnapshotId>) -> Self {
@@ -32,6 +37,12 @@ impl DirtyTracker {
 
     pub(crate) fn mark_written(&mut self, device: Device, pages: Range<u32>) {
         self.recently_written[device as usize].insert_range(pages);
+    }
+
+    /// Returns the number of pages written since `parent`, if they are known.
+    pub(crate) fn count_written(&self, parent: Option<SnapshotId>) -> Option<u64> {
+        let baseline = self.baselines.iter().find(|it| it.id == parent)?;
+        Some(count_union(&baseline.written, &self.recently_written))
     }
 
     /// Records capture `id`, and returns the pages written since `parent` if they are known.

@@ -10,6 +10,7 @@ use sandplane_vm::{Device, Geometry, VmError};
 use crate::device_state::DeviceState;
 use crate::dirty::DirtyTracker;
 use crate::pages::Pages;
+use crate::paging::FaultQueue;
 use crate::serve::Admission;
 use crate::{CaptureNumber, DriverInstance, Lease, Platform};
 
@@ -19,6 +20,7 @@ pub struct Guest<P: Platform> {
     pub(crate) geometry: Geometry,
     pub(crate) state: Mutex<State<P::Storage>>,
     pub(crate) admission: Admission,
+    pub(crate) faults: FaultQueue,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,7 +85,13 @@ impl<P: Platform> Guest<P> {
             ended_run_count: 0,
             background_clock: Instant::default(),
         };
-        Self { platform, geometry, state: Mutex::new(state), admission: Admission::new() }
+        Self {
+            platform,
+            geometry,
+            state: Mutex::new(state),
+            admission: Admission::new(),
+            faults: FaultQueue::default(),
+        }
     }
 
     /// Returns the guest's platform.
@@ -99,6 +107,13 @@ impl<P: Platform> Guest<P> {
     /// Returns whether the guest can change its contents or answer a request now.
     pub fn can_run(&self) -> bool {
         self.state.lock().can_run(self.platform.now())
+    }
+
+    /// Returns the number and the lease deadline of the current run, if the guest can run now.
+    pub fn get_run(&self) -> Option<(u64, Instant)> {
+        let state = self.state.lock();
+        let run = state.run.as_ref().filter(|_| state.can_run(self.platform.now()))?;
+        Some((state.ended_run_count, run.lease.get_deadline(run.period)?))
     }
 
     /// Returns whether the last of `run` and `freeze` was not `run`.

@@ -4,11 +4,14 @@ use std::io;
 use std::ops::Range;
 
 use sandplane_lifecycle::SnapshotId;
+use sandplane_protocol::guest::ByteRange;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
-use sandplane_vm::{Device, Geometry, PageSets, RoaringBitmap};
+use sandplane_vm::{Device, Geometry, MissingPages, PageFault, PageSets, RoaringBitmap};
 use serde::{Deserialize, Serialize};
 
-use crate::dirty::DirtyTracker;
+use crate::accesses::AccessLog;
+use crate::dirty::{DirtyTracker, count_union};
+use crate::paging::Access;
 use crate::{Area, Storage};
 
 /// Identifies one capture of one VM, even if its snapshot id is used again.
@@ -36,8 +39,11 @@ struct WriteFailure {
 pub(crate) struct Pages<S> {
     pub(crate) storage: S,
     pub(crate) dirty: DirtyTracker,
+    pub(crate) accesses: AccessLog,
+    /// Pages whose bytes in the storage are meaningless until they are installed or overwritten.
+    pub(crate) missing: MissingPages,
     geometry: Geometry,
-    /// Pages that may be non-zero.
+    /// Pages that may be non-zero in the storage.
     resident: PageSets,
     latest_capture: CaptureNumber,
     open_capture: Option<Box<OpenCapture>>,
@@ -50,6 +56,8 @@ impl<S: Storage> Pages<S> {
         Self {
             storage,
             dirty: DirtyTracker::default(),
+            accesses: AccessLog::default(),
+            missing: MissingPages::default(),
             geometry,
             resident: PageSets::default(),
             latest_capture: CaptureNumber::default(),
@@ -63,6 +71,7 @@ impl<S: Storage> Pages<S> {
         self.end_capture();
         Device::ALL.into_iter().try_for_each(|device| self.storage.clear(Area::Live(device)))?;
         self.resident = PageSets::default();
+        self.missing = MissingPages::default();
         Ok(())
     }
 
@@ -73,32 +82,122 @@ impl<S: Storage> Pages<S> {
         pages: &RoaringBitmap,
         data: &[u8],
     ) -> io::Result<()> {
-        let page_count = self.geometry.page_count(device);
-        if let Some(page) = pages.max().filter(|&page| u64::from(page) >= page_count) {
-            let message = format!("page {page} is outside the device's {page_count} pages");
-            return Err(io::Error::other(message));
-        }
-        let expected_bytes = pages.len() * u64::from(self.geometry.page_bytes);
-        if data.len() as u64 != expected_bytes {
-            let message = format!("data has {} bytes, expected {expected_bytes}", data.len());
-            return Err(io::Error::other(message));
-        }
+        self.validate_page_data(device, pages, data)?;
         self.end_capture();
         self.resident[device as usize] |= pages;
         for (offset, span) in iterate_page_runs(pages, self.geometry.page_bytes) {
             write_all(&mut self.storage, Area::Live(device), offset, &data[span])
                 .map_err(|failure| failure.error)?;
         }
+        self.missing.pages[device as usize] -= pages;
         Ok(())
     }
 
-    /// Reads the live contents into `buffer`, which must be zeroed.
+    pub(crate) fn mark_missing(&mut self, missing: MissingPages) -> io::Result<()> {
+        for (device, pages) in Device::ALL.into_iter().zip(&missing.pages) {
+            self.validate_page_indexes(device, pages)?;
+        }
+        self.end_capture();
+        self.missing = missing;
+        Ok(())
+    }
+
+    /// Writes those of `pages` that are missing, and returns them. No capture holds a missing page,
+    /// so nothing needs to be preserved.
+    pub(crate) fn install(
+        &mut self,
+        device: Device,
+        pages: &RoaringBitmap,
+        data: &[u8],
+    ) -> io::Result<RoaringBitmap> {
+        self.validate_page_data(device, pages, data)?;
+        // A later undo would overwrite the installed pages.
+        self.apply_pending_undo()?;
+        let page_bytes = self.geometry.page_bytes;
+        let mut installed = pages & &self.missing.pages[device as usize];
+        if installed.len() < pages.len() {
+            record_coverage("install_of_present_page");
+            if is_bug_planted("r15_late_install_overwrites_write") {
+                installed = pages.clone();
+            }
+        }
+        for (offset, span) in iterate_subset_runs(&installed, pages, page_bytes) {
+            write_all(&mut self.storage, Area::Live(device), offset, &data[span])
+                .map_err(|failure| failure.error)?;
+        }
+        self.resident[device as usize] |= &installed;
+        self.missing.pages[device as usize] -= &installed;
+        Ok(installed)
+    }
+
+    fn validate_page_indexes(&self, device: Device, pages: &RoaringBitmap) -> io::Result<()> {
+        let page_count = self.geometry.page_count(device);
+        if let Some(page) = pages.max().filter(|&page| u64::from(page) >= page_count) {
+            let message = format!("page {page} is outside the device's {page_count} pages");
+            return Err(io::Error::other(message));
+        }
+        Ok(())
+    }
+
+    fn validate_page_data(
+        &self,
+        device: Device,
+        pages: &RoaringBitmap,
+        data: &[u8],
+    ) -> io::Result<()> {
+        self.validate_page_indexes(device, pages)?;
+        let expected_bytes = pages.len() * u64::from(self.geometry.page_bytes);
+        if data.len() as u64 != expected_bytes {
+            let message = format!("data has {} bytes, expected {expected_bytes}", data.len());
+            return Err(io::Error::other(message));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn is_missing(&self, fault: PageFault) -> bool {
+        self.missing.pages[fault.device as usize].contains(fault.page)
+    }
+
+    /// Returns the first missing page whose contents `access` to `range` needs.
+    pub(crate) fn find_blocking_page(&self, range: ByteRange, access: Access) -> Option<PageFault> {
+        let ByteRange { device, offset, length } = range;
+        let pages = self.get_page_range(offset, length as usize);
+        let missing = &self.missing.pages[device as usize];
+        let first_missing = missing.range(pages.clone()).next()?;
+        let page_bytes = u64::from(self.geometry.page_bytes);
+        let is_covered = |page: u32| {
+            let start = u64::from(page) * page_bytes;
+            offset <= start && start + page_bytes <= offset + length
+        };
+        let page = match access {
+            Access::Read if is_bug_planted("r15_missing_page_reads_as_zeros") => None,
+            Access::Read => Some(first_missing),
+            Access::Write if is_bug_planted("r15_partial_write_skips_load") => None,
+            Access::Write => [pages.start, pages.end - 1]
+                .into_iter()
+                .find(|&page| missing.contains(page) && !is_covered(page)),
+        };
+        page.map(|page| PageFault { device, page })
+    }
+
+    /// Returns the number of pages that a capture with `parent` would hold.
+    pub(crate) fn count_dirty_pages(&self, parent: Option<SnapshotId>) -> u64 {
+        let written_count = self.dirty.count_written(parent);
+        written_count.unwrap_or_else(|| count_union(&self.resident, &self.missing.pages))
+    }
+
+    /// Reads the live contents into `buffer`, which must be zeroed. No page may block the read.
     pub(crate) fn read(
         &mut self,
         device: Device,
         offset: u64,
         buffer: &mut [u8],
     ) -> io::Result<()> {
+        self.accesses.record_read(device, self.get_page_range(offset, buffer.len()));
+        self.read_storage(device, offset, buffer)
+    }
+
+    fn read_storage(&mut self, device: Device, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.apply_pending_undo()?;
         // Reading a hole would fill the page cache with zeros.
         let pages = self.get_page_range(offset, buffer.len());
@@ -108,10 +207,10 @@ impl<S: Storage> Pages<S> {
         self.storage.read_at(Area::Live(device), offset, buffer)
     }
 
-    /// Writes all of `data`, or nothing.
+    /// Writes all of `data`, or nothing. No page may block the write.
     pub(crate) fn write(&mut self, device: Device, offset: u64, data: &[u8]) -> io::Result<()> {
         let mut old_data = vec![0; data.len()];
-        self.read(device, offset, &mut old_data)?;
+        self.read_storage(device, offset, &mut old_data)?;
         let pages = self.get_page_range(offset, data.len());
         self.preserve_captured_pages(device, pages.clone())?;
         if let Err(failure) = write_all(&mut self.storage, Area::Live(device), offset, data) {
@@ -122,6 +221,8 @@ impl<S: Storage> Pages<S> {
             return Err(failure.error);
         }
         self.resident[device as usize].insert_range(pages.clone());
+        self.missing.pages[device as usize].remove_range(pages.clone());
+        self.accesses.record_write(device, pages.clone());
         if !(self.open_capture.is_some() && is_bug_planted("r8_write_during_upload_is_clean")) {
             self.dirty.mark_written(device, pages);
         }
@@ -172,6 +273,12 @@ impl<S: Storage> Pages<S> {
         force_full: bool,
     ) -> io::Result<(CaptureNumber, PageSets, bool)> {
         self.apply_pending_undo()?;
+        let missing_count: u64 = self.missing.pages.iter().map(RoaringBitmap::len).sum();
+        if missing_count > 0 && (force_full || self.dirty.count_written(parent).is_none()) {
+            record_coverage("full_capture_with_missing_pages");
+            let message = format!("a full capture needs {missing_count} missing pages");
+            return Err(io::Error::other(message));
+        }
         self.end_capture();
         let written = self.dirty.record_capture(id, parent).filter(|_| !force_full);
         let is_incremental = written.is_some();
@@ -210,11 +317,8 @@ impl<S: Storage> Pages<S> {
             self.storage.read_at(Area::Live(device), offset, buffer)
         })?;
         let preserved = pages & &capture.preserved[device as usize];
-        for (offset, span) in iterate_page_runs(&preserved, page_bytes) {
-            let first_page = (offset / u64::from(page_bytes)) as u32;
-            let start = (pages.rank(first_page) - 1) as usize * page_bytes as usize;
-            let buffer = &mut data[start..][..span.len()];
-            self.storage.read_at(Area::Preserved(device), offset, buffer)?;
+        for (offset, span) in iterate_subset_runs(&preserved, pages, page_bytes) {
+            self.storage.read_at(Area::Preserved(device), offset, &mut data[span])?;
         }
         Ok(data)
     }
@@ -251,6 +355,24 @@ fn iterate_page_runs(
         let start = end;
         end += ((run.end() - run.start()) as usize + 1) * page_bytes as usize;
         Some((u64::from(*run.start()) * u64::from(page_bytes), start..end))
+    })
+}
+
+/// Yields each run of consecutive pages of `subset` as its offset in the device and its bytes in the
+/// concatenation of `pages`.
+fn iterate_subset_runs(
+    subset: &RoaringBitmap,
+    pages: &RoaringBitmap,
+    page_bytes: u32,
+) -> impl Iterator<Item = (u64, Range<usize>)> {
+    let is_whole = subset.len() == pages.len();
+    iterate_page_runs(subset, page_bytes).map(move |(offset, span)| {
+        if is_whole {
+            return (offset, span);
+        }
+        let first_page = (offset / u64::from(page_bytes)) as u32;
+        let start = (pages.rank(first_page) - 1) as usize * page_bytes as usize;
+        (offset, start..start + span.len())
     })
 }
 

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use http::{HeaderName, HeaderValue};
+use http::{HeaderMap, HeaderName, HeaderValue};
 use parking_lot::Mutex;
 use sandplane_runtime::Request;
 
@@ -32,7 +32,7 @@ impl LatestRun {
     }
 }
 
-/// Returns the run in which `request` was sent, if its driver started that run.
-pub(crate) fn get_run_number(request: &Request) -> Option<u64> {
-    request.headers().get(RUN_NUMBER_HEADER)?.to_str().ok()?.parse().ok()
+/// Returns the run in which a request with `headers` was sent, if its driver started that run.
+pub fn get_run_number(headers: &HeaderMap) -> Option<u64> {
+    headers.get(RUN_NUMBER_HEADER)?.to_str().ok()?.parse().ok()
 }

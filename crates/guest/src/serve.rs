@@ -25,6 +25,7 @@ use sha2::{Digest as _, Sha256};
 use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::guest::State;
+use crate::paging::Access;
 use crate::request::{
     Route, check_limit, parse_route, validate_background_writes, validate_digest, validate_range,
 };
@@ -149,7 +150,7 @@ impl<P: Platform> Guest<P> {
     pub async fn serve_request(&self, request: Request) -> Result<Response, VmError> {
         let run_ended = pin!(self.admission.run_ended.notified());
         let run_number =
-            get_run_number(&request).unwrap_or_else(|| self.state.lock().ended_run_count);
+            get_run_number(request.headers()).unwrap_or_else(|| self.state.lock().ended_run_count);
         drop(self.lock_running(run_number).map_err(|_| VmError::Frozen)?);
         let Ok(_slot) = self.admission.request_slots.try_acquire() else {
             let message = format!("the guest has {MAX_OPEN_REQUESTS} open requests");
@@ -174,6 +175,7 @@ impl<P: Platform> Guest<P> {
             let message = "the VM was frozen or its lease expired during the request";
             return Ok(ErrorCode::Unavailable.with_message(message).into_response());
         }
+        self.record_answer();
         Ok(response)
     }
 
@@ -186,6 +188,28 @@ impl<P: Platform> Guest<P> {
         let state = self.state.lock();
         let is_running = state.ended_run_count == run_number && state.can_run(self.platform.now());
         is_running.then_some(state).ok_or(Refusal::Frozen)
+    }
+
+    /// Waits until no missing page blocks `access` to `range`, or until the run ends.
+    async fn lock_range(
+        &self,
+        run_number: u64,
+        range: ByteRange,
+        access: Access,
+    ) -> Result<MutexGuard<'_, State<P::Storage>>, Refusal> {
+        self.lock_present_range(range, access, || self.lock_running(run_number)).await
+    }
+
+    async fn read_range(
+        &self,
+        run_number: u64,
+        range: ByteRange,
+        buffer: &mut Vec<u8>,
+    ) -> Result<(), Refusal> {
+        let mut state = self.lock_range(run_number, range, Access::Read).await?;
+        buffer.clear();
+        buffer.resize(range.length as usize, 0);
+        Ok(state.pages.read(range.device, range.offset, buffer)?)
     }
 
     async fn receive(&self, request: Request) -> Result<Operation, ApiError> {
@@ -227,7 +251,7 @@ impl<P: Platform> Guest<P> {
             Operation::Write(range, body) => {
                 let write_sequence = write_sequence.saturating_add(1);
                 {
-                    let mut state = self.lock_running(run_number)?;
+                    let mut state = self.lock_range(run_number, range, Access::Write).await?;
                     state.pages.write(range.device, range.offset, &body.data)?;
                     state.device_state.write_sequence = write_sequence;
                 }
@@ -236,8 +260,8 @@ impl<P: Platform> Guest<P> {
                 Ok(Json(GuestStatus { write_sequence }).into_response())
             }
             Operation::Read(range, reservation) => {
-                let mut data = vec![0; range.length as usize];
-                self.lock_running(run_number)?.pages.read(range.device, range.offset, &mut data)?;
+                let mut data = Vec::new();
+                self.read_range(run_number, range, &mut data).await?;
                 self.platform.yield_after_io(range.length).await;
                 let body = Bytes::from_owner(Buffer { data, reservation });
                 Ok(([(WRITE_SEQUENCE_HEADER, write_sequence)], body).into_response())
@@ -269,9 +293,8 @@ impl<P: Platform> Guest<P> {
             let end = range.offset + range.length;
             for offset in (range.offset..end).step_by(DIGEST_STEP_BYTES as usize) {
                 let length = DIGEST_STEP_BYTES.min(end - offset);
-                data.clear();
-                data.resize(length as usize, 0);
-                self.lock_running(run_number)?.pages.read(range.device, offset, &mut data)?;
+                let step = ByteRange { device: range.device, offset, length };
+                self.read_range(run_number, step, &mut data).await?;
                 hasher.update(&data);
                 step_bytes += length;
                 if step_bytes >= DIGEST_STEP_BYTES {

@@ -1,6 +1,8 @@
 //! States that the drivers' contract tests cannot reach: they need a manual clock, storage that
 //! fails even to overwrite, or exact control over polling.
 
+mod paging;
+
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -81,13 +83,17 @@ impl Lease for MinuteLease {
     }
 }
 
-fn start_guest() -> Guest<TestMachine> {
+fn create_guest() -> Guest<TestMachine> {
     let machine = TestMachine::default();
     machine.writable_bytes.store(u64::MAX, SeqCst);
     let areas = Area::ALL.map(|_| vec![0; DEVICE_BYTES as usize]);
     let size = VmSize { memory_bytes: DEVICE_BYTES, disk_bytes: DEVICE_BYTES };
     let geometry = Geometry { size, page_bytes: 16 };
-    let guest = Guest::new(machine.clone(), TestStorage { areas, machine }, geometry);
+    Guest::new(machine.clone(), TestStorage { areas, machine }, geometry)
+}
+
+fn start_guest() -> Guest<TestMachine> {
+    let guest = create_guest();
     guest.lock_control(INSTANCE).unwrap().finish_restore(&[], None).unwrap();
     run_guest(&guest);
     guest

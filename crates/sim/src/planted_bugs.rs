@@ -33,6 +33,7 @@ pub enum Detection {
 pub const PLANTED_BUGS: &[PlantedBug] = if HAS_PLANTED_BUGS { CATALOG } else { &[] };
 
 const CONSENSUS_TEST: &str = "consensus/tests/simulated/planted.rs";
+const PAGING_TEST: &str = "guest/src/tests/paging.rs";
 const RESTORE_TEST: &str = "sim/tests/restore.rs";
 
 const fn expect_swarm(
@@ -89,6 +90,9 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r14_adopts_foreign_vms", P2, "foreign_vm_changed", 500),
     expect_test("r14_restore_ignores_old_leases", RESTORE_TEST),
     expect_test("r14_restored_session_is_current", RESTORE_TEST),
+    expect_test("r15_late_install_overwrites_write", PAGING_TEST),
+    expect_test("r15_missing_page_reads_as_zeros", PAGING_TEST),
+    expect_test("r15_partial_write_skips_load", PAGING_TEST),
     expect_swarm("r15_one_invalid_read_is_corruption", P4, "needless_corruption", 1000),
     expect_swarm("r15_skip_frame_checksum", P1, "restored_contents_differ", 1000),
     expect_swarm("r15_unreadable_frame_reads_as_zeros", P1, "restored_contents_differ", 2000),

@@ -11,7 +11,7 @@ use sandplane_guest::{DriverInstance, LatestRun};
 use sandplane_vm::VmError;
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::identity::{Service, VmName, require_same_user};
 use crate::process::Process;
@@ -19,6 +19,8 @@ use crate::shared_page::LeasePage;
 use crate::wire::{Command, CommandMessage, Frame, Reply, receive_frame, send_frame};
 
 const MAX_QUEUED_COMMANDS: usize = 256;
+/// Bounds the sockets and the buffers that installs take in one VM.
+const MAX_CONCURRENT_INSTALLS: usize = 16;
 /// A dying process closes its sockets before it has ended. A failed operation waits this long for
 /// evidence of the exit, and otherwise reports `Failed`.
 const EXIT_EVIDENCE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -59,6 +61,8 @@ struct Job {
 pub(crate) struct Connection {
     pub(crate) endpoint: Arc<Endpoint>,
     pub(crate) latest_run: LatestRun,
+    pub(crate) install_slots: Arc<Semaphore>,
+    instance: DriverInstance,
     jobs: mpsc::Sender<Job>,
 }
 
@@ -78,7 +82,8 @@ impl Connection {
         tokio::spawn(
             async move { tokio::join!(sender.run(queue), watched.process.wait_for_exit()) },
         );
-        Self { endpoint, latest_run: LatestRun::default(), jobs }
+        let install_slots = Arc::new(Semaphore::new(MAX_CONCURRENT_INSTALLS));
+        Self { endpoint, latest_run: LatestRun::default(), install_slots, instance, jobs }
     }
 
     /// Queues `command` at once. It is sent even if the returned future is dropped.
@@ -94,11 +99,33 @@ impl Connection {
             let frame = receiver.await.map_err(|_| {
                 VmError::Failed(format!("the VM has {MAX_QUEUED_COMMANDS} queued commands"))
             })??;
-            match frame.message {
-                Reply::Failed(message) => Err(VmError::Failed(message)),
-                _ => Ok(frame),
-            }
+            check_reply(frame)
         }
+    }
+
+    /// Sends `command` on a new socket, so that it is not ordered with any other command.
+    pub(crate) async fn send_unordered(
+        &self,
+        command: Command,
+        payload: &[u8],
+    ) -> Result<Frame<Reply>, VmError> {
+        let message = CommandMessage { instance: self.instance, command };
+        let exchange = async {
+            let mut stream = self.endpoint.connect(Service::Control).await?;
+            send_frame(&mut stream, &message, payload, &[]).await?;
+            receive_frame(&mut stream).await
+        };
+        match exchange.await {
+            Ok(frame) => check_reply(frame),
+            Err(error) => Err(self.endpoint.classify_failure(error).await),
+        }
+    }
+}
+
+fn check_reply(frame: Frame<Reply>) -> Result<Frame<Reply>, VmError> {
+    match frame.message {
+        Reply::Failed(message) => Err(VmError::Failed(message)),
+        _ => Ok(frame),
     }
 }
 

@@ -19,6 +19,7 @@ mod driver;
 mod identity;
 mod inventory;
 mod key_lock;
+mod pager;
 mod process;
 mod shared_page;
 mod vm;

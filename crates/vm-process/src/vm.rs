@@ -11,7 +11,9 @@ use http_body_util::BodyExt;
 use hyper_util::rt::TokioIo;
 use sandplane_lifecycle::{LeasePeriod, SnapshotId};
 use sandplane_runtime::{Body, Request, Response};
-use sandplane_vm::{Capture, Device, Geometry, PageWriter, RoaringBitmap, Vm, VmError};
+use sandplane_vm::{
+    AccessedPages, Capture, Device, Geometry, PageWriter, Pager, RoaringBitmap, Vm, VmError,
+};
 
 use crate::capture::ProcessCapture;
 use crate::connection::Connection;
@@ -34,6 +36,24 @@ impl PageWriter for Connection {
 impl Vm for Connection {
     fn geometry(&self) -> Geometry {
         self.endpoint.name.geometry()
+    }
+
+    fn get_pager(&self) -> Option<Arc<dyn Pager>> {
+        Some(Arc::new(self.clone()))
+    }
+
+    async fn take_accessed_pages(&self) -> Result<AccessedPages, VmError> {
+        match self.submit(Command::TakeAccessedPages, Bytes::new()).await?.message {
+            Reply::AccessedPages(pages) => Ok(pages),
+            _ => Err(VmError::Failed("the VM's reply is not its accessed pages".into())),
+        }
+    }
+
+    async fn count_dirty_pages(&self, parent: Option<SnapshotId>) -> Result<Option<u64>, VmError> {
+        match self.submit(Command::CountDirtyPages { parent }, Bytes::new()).await?.message {
+            Reply::DirtyPageCount(page_count) => Ok(Some(page_count)),
+            _ => Err(VmError::Failed("the VM's reply is not its dirty page count".into())),
+        }
     }
 
     async fn finish_restore(

@@ -16,13 +16,13 @@ use rustix::net::{
 };
 use sandplane_guest::{CaptureNumber, DriverInstance};
 use sandplane_lifecycle::{LeasePeriod, SnapshotId, VmSize};
-use sandplane_vm::{Device, PageSets, RoaringBitmap};
+use sandplane_vm::{AccessedPages, Device, PageFault, PageSets, RoaringBitmap};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
 
-const PROTOCOL_VERSION: u8 = 1;
+const PROTOCOL_VERSION: u8 = 2;
 /// Maximum length of a message and of a payload.
 const MAX_PART_BYTES: usize = 256 << 20;
 /// A buffer grows beyond this only as bytes arrive.
@@ -54,6 +54,19 @@ pub(crate) enum Command {
     /// The reply's payload holds the pages.
     ReadCapture(CaptureNumber, Device, RoaringBitmap),
     ReleaseCapture(CaptureNumber),
+    /// The payload holds the source of the pages.
+    MarkMissing(PageSets),
+    /// The payload holds the pages.
+    InstallPages(Device, RoaringBitmap),
+    GetMissingPages,
+    /// Closing the connection cancels the wait.
+    WaitForFault {
+        previous: Option<PageFault>,
+    },
+    TakeAccessedPages,
+    CountDirtyPages {
+        parent: Option<SnapshotId>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,6 +86,11 @@ pub(crate) enum Reply {
     /// The payload holds the device state. The descriptors are the memory file, the disk file and
     /// the page that holds the VM's change count.
     Captured(CaptureReply),
+    /// The payload holds the source of the pages.
+    MissingPages(PageSets),
+    Fault(PageFault),
+    AccessedPages(AccessedPages),
+    DirtyPageCount(u64),
 }
 
 #[derive(Serialize, Deserialize)]

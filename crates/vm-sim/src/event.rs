@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sandplane_guest::AppliedWrite;
 use sandplane_lifecycle::{LeasePeriod, SnapshotId};
-use sandplane_vm::CaptureInfo;
+use sandplane_vm::{CaptureInfo, Device, RoaringBitmap};
 
 use crate::SimVm;
 
@@ -21,6 +21,13 @@ pub enum VmEvent<'a> {
     Restored {
         /// The session's own snapshot that was restored.
         base: Option<SnapshotId>,
+    },
+    /// Missing pages were installed.
+    Installed {
+        /// The pages' device.
+        device: Device,
+        /// The pages that the install wrote.
+        pages: &'a RoaringBitmap,
     },
     /// `run` was applied. [`SimVm::can_run`] tells whether the lease lets the VM run.
     Ran {

@@ -12,7 +12,8 @@ use sandplane_guest::{CaptureNumber, DriverInstance, LatestRun, Lease};
 use sandplane_lifecycle::{LeasePeriod, SnapshotId, VmSize};
 use sandplane_runtime::{Request, Response, Runtime};
 use sandplane_vm::{
-    Capture, CaptureInfo, Device, Geometry, PageWriter, RoaringBitmap, Vm, VmError,
+    AccessedPages, Capture, CaptureInfo, Device, Geometry, MissingPages, PageFault, PageWriter,
+    Pager, RoaringBitmap, Vm, VmError,
 };
 
 use crate::{SimVm, VmEvent};
@@ -127,9 +128,76 @@ impl PageWriter for VmHandle {
 }
 
 #[async_trait]
+impl Pager for VmHandle {
+    async fn mark_missing(&self, missing: MissingPages) -> Result<(), VmError> {
+        self.submit(move |it| it.vm.guest.lock_control(it.instance)?.mark_missing(missing)).await
+    }
+
+    async fn install_pages(
+        &self,
+        device: Device,
+        pages: &RoaringBitmap,
+        data: Bytes,
+    ) -> Result<(), VmError> {
+        if self.vm.has_exited() {
+            return Err(VmError::Exited);
+        }
+        let platform = self.vm.guest.platform();
+        let latencies = &platform.environment.config.latencies.control;
+        let plan = platform.environment.plan_operation(&self.agent_runtime, latencies);
+        let (reply_sender, reply) = oneshot::channel();
+        let (vm, instance, pages) = (self.vm.clone(), self.instance, pages.clone());
+        // As with the process driver, an install is not ordered with other operations, and can be
+        // applied after its caller was cancelled.
+        platform.runtime.spawn_detached(async move {
+            let platform = vm.guest.platform();
+            platform.runtime.sleep(plan.latency).await;
+            platform.environment.charge_disk(data.len()).await;
+            let result = plan.apply(|| {
+                let pages =
+                    vm.guest.lock_control(instance)?.install_pages(device, &pages, &data)?;
+                vm.emit_event(VmEvent::Installed { device, pages: &pages });
+                Ok(())
+            });
+            reply_sender.send(result).ok();
+        });
+        self.vm.wait_for_reply(reply).await
+    }
+
+    async fn get_missing_pages(&self) -> Result<MissingPages, VmError> {
+        self.submit(|it| Ok(it.vm.guest.lock_control(it.instance)?.get_missing_pages())).await
+    }
+
+    async fn wait_for_fault(&self, previous: Option<PageFault>) -> Result<PageFault, VmError> {
+        let (exited, fault) = (self.vm.wait_for_exit(), self.vm.guest.wait_for_fault(previous));
+        let Either::Right((fault, _)) = future::select(pin!(exited), pin!(fault)).await else {
+            return Err(VmError::Exited);
+        };
+        let latencies = &self.vm.guest.platform().environment.config.latencies.control;
+        self.agent_runtime.sleep(*latencies.start()).await;
+        Ok(fault)
+    }
+}
+
+#[async_trait]
 impl Vm for VmHandle {
     fn geometry(&self) -> Geometry {
         self.vm.geometry()
+    }
+
+    fn get_pager(&self) -> Option<Arc<dyn Pager>> {
+        Some(Arc::new(self.clone()))
+    }
+
+    async fn take_accessed_pages(&self) -> Result<AccessedPages, VmError> {
+        self.submit(|it| Ok(it.vm.guest.lock_control(it.instance)?.take_accessed_pages())).await
+    }
+
+    async fn count_dirty_pages(&self, parent: Option<SnapshotId>) -> Result<Option<u64>, VmError> {
+        self.submit(move |it| {
+            Ok(Some(it.vm.guest.lock_control(it.instance)?.count_dirty_pages(parent)))
+        })
+        .await
     }
 
     async fn finish_restore(

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use sandplane_guest::{AppliedWrite, Area, CaptureNumber, Guest, Platform};
 use sandplane_lifecycle::{Instant, SnapshotId, VmKey, VmSize};
 use sandplane_runtime::Runtime;
-use sandplane_vm::{Device, Geometry, VmError};
+use sandplane_vm::{Device, Geometry, PageSets, VmError};
 use tokio::sync::Notify;
 
 use crate::VmEvent;
@@ -117,7 +117,13 @@ impl SimVm {
         self.guest.get_open_request_count()
     }
 
-    /// Hashes memory and disk. Equal contents at an equal page size give an equal hash.
+    /// Returns the pages that the VM has yet to load.
+    pub fn get_missing_pages(&self) -> PageSets {
+        self.guest.get_missing_pages().pages
+    }
+
+    /// Hashes memory and disk. Equal contents at an equal page size give an equal hash. A missing
+    /// page hashes as zeros, unless a failed install has written to it.
     pub fn hash_contents(&self) -> [u8; 32] {
         self.guest.inspect_storage(MemoryStorage::hash_contents)
     }

@@ -28,8 +28,8 @@ pub struct MissingPages {
 /// The pages that a guest has accessed, whether or not they were missing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AccessedPages {
-    /// Pages accessed by the VM's first request that accessed any. They are reported once that
-    /// request has ended, and are also in `read` or `written` of this or an earlier result.
+    /// Pages read up to the VM's first answer that follows a read. They are reported once, after
+    /// that answer, and are also in `read` of this or an earlier result.
     pub first_answer: PageSets,
     /// Pages that were read.
     pub read: PageSets,
@@ -60,7 +60,7 @@ pub trait Pager: Send + Sync {
     ) -> Result<(), VmError>;
     /// Returns the pages that are still missing, and the `source` given to `mark_missing`.
     async fn get_missing_pages(&self) -> Result<MissingPages, VmError>;
-    /// Waits until the guest is blocked on a page other than `previous`, and returns that page.
+    /// Waits for the oldest pending fault. While `previous` is pending, only later faults count.
     ///
     /// A fault lasts until its page is installed or its request ends, so none is lost by a
     /// cancellation or a restart of the agent. Waiting does not delay any other operation.

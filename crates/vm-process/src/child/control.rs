@@ -2,12 +2,15 @@
 
 use std::io;
 use std::os::fd::AsFd;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
+use futures::future::{self, Either};
 use sandplane_guest::{Area, CaptureNumber};
-use sandplane_vm::{CaptureInfo, Device, VmError};
+use sandplane_vm::{CaptureInfo, Device, MissingPages, VmError};
+use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
 
 use super::VmServer;
@@ -18,7 +21,8 @@ use crate::wire::{CaptureReply, Command, CommandMessage, Frame, Reply, receive_f
 pub(super) async fn serve_connection(server: Arc<VmServer>, mut stream: UnixStream) {
     let mut capture = None;
     while let Ok(frame) = receive_frame(&mut stream).await {
-        let reply = apply_command(&server, frame, &mut capture)
+        let reply = apply_command(&server, &mut stream, frame, &mut capture)
+            .await
             .unwrap_or_else(|error| Frame::new(Reply::Failed(error.to_string()), Bytes::new()));
         server.activity.notify_one();
         let descriptors: Vec<_> = reply.descriptors.iter().map(AsFd::as_fd).collect();
@@ -31,8 +35,9 @@ pub(super) async fn serve_connection(server: Arc<VmServer>, mut stream: UnixStre
     }
 }
 
-fn apply_command(
+async fn apply_command(
     server: &VmServer,
+    stream: &mut UnixStream,
     frame: Frame<CommandMessage>,
     capture: &mut Option<CaptureNumber>,
 ) -> Result<Frame<Reply>, VmError> {
@@ -71,6 +76,31 @@ fn apply_command(
             return Ok(Frame::new(Reply::Done, server.guest.read_capture(number, device, &pages)?));
         }
         Command::ReleaseCapture(number) => server.guest.release_capture(number),
+        Command::MarkMissing(pages) => {
+            lock_control()?.mark_missing(MissingPages { pages, source: payload })?;
+        }
+        Command::InstallPages(device, pages) => {
+            lock_control()?.install_pages(device, &pages, &payload)?;
+        }
+        Command::GetMissingPages => {
+            let MissingPages { pages, source } = lock_control()?.get_missing_pages();
+            return Ok(Frame::new(Reply::MissingPages(pages), source));
+        }
+        Command::WaitForFault { previous } => {
+            let (fault, closed) = (server.guest.wait_for_fault(previous), stream.read_u8());
+            return match future::select(pin!(fault), pin!(closed)).await {
+                Either::Left((fault, _)) => Ok(Frame::new(Reply::Fault(fault), Bytes::new())),
+                Either::Right(_) => Err(VmError::Failed("the wait was cancelled".into())),
+            };
+        }
+        Command::TakeAccessedPages => {
+            let pages = lock_control()?.take_accessed_pages();
+            return Ok(Frame::new(Reply::AccessedPages(pages), Bytes::new()));
+        }
+        Command::CountDirtyPages { parent } => {
+            let page_count = lock_control()?.count_dirty_pages(parent);
+            return Ok(Frame::new(Reply::DirtyPageCount(page_count), Bytes::new()));
+        }
     }
     Ok(Frame::new(Reply::Done, Bytes::new()))
 }

@@ -21,3 +21,4 @@ mod captures;
 mod guest_api;
 mod leases;
 mod lifecycle;
+mod paging;

@@ -1,0 +1,150 @@
+//! Device accesses that wait for missing pages, and the page faults that they raise.
+
+use std::io;
+use std::pin::pin;
+
+use futures::future;
+use parking_lot::{Mutex, MutexGuard};
+use sandplane_protocol::guest::ByteRange;
+use sandplane_testpoint::record_coverage;
+use sandplane_vm::{Device, MissingPages, PageFault};
+use tokio::sync::Notify;
+
+use crate::guest::State;
+use crate::request::validate_range;
+use crate::{Guest, Platform};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Access {
+    Read,
+    Write,
+}
+
+/// The pages on which accesses are blocked.
+#[derive(Default)]
+pub(crate) struct FaultQueue {
+    /// Each fault and its number of blocked accesses, oldest first.
+    entries: Mutex<Vec<(PageFault, usize)>>,
+    raised: Notify,
+    /// Notified when pages may have stopped being missing.
+    pub(crate) resolved: Notify,
+}
+
+/// Keeps a fault in its queue until it is dropped.
+struct FaultGuard<'a> {
+    queue: &'a FaultQueue,
+    fault: PageFault,
+}
+
+impl FaultQueue {
+    fn raise_fault(&self, fault: PageFault) -> FaultGuard<'_> {
+        record_coverage("guest_page_fault");
+        let mut entries = self.entries.lock();
+        match entries.iter_mut().find(|(queued, _)| *queued == fault) {
+            Some((_, access_count)) => *access_count += 1,
+            None => entries.push((fault, 1)),
+        }
+        drop(entries);
+        self.raised.notify_waiters();
+        FaultGuard { queue: self, fault }
+    }
+}
+
+impl Drop for FaultGuard<'_> {
+    fn drop(&mut self) {
+        self.queue.entries.lock().retain_mut(|(fault, access_count)| {
+            *access_count -= usize::from(*fault == self.fault);
+            *access_count > 0
+        });
+    }
+}
+
+impl<P: Platform> Guest<P> {
+    /// Implements [`Pager::wait_for_fault`](sandplane_vm::Pager::wait_for_fault).
+    pub async fn wait_for_fault(&self, previous: Option<PageFault>) -> PageFault {
+        loop {
+            let raised = self.faults.raised.notified();
+            if let Some(fault) = self.find_fault_after(previous) {
+                return fault;
+            }
+            raised.await;
+        }
+    }
+
+    fn find_fault_after(&self, previous: Option<PageFault>) -> Option<PageFault> {
+        let state = self.state.lock();
+        let entries = self.faults.entries.lock();
+        let previous_index = entries.iter().position(|(fault, _)| Some(*fault) == previous);
+        let mut later = entries[previous_index.map_or(0, |index| index + 1)..].iter();
+        later.find(|(fault, _)| state.pages.is_missing(*fault)).map(|(fault, _)| *fault)
+    }
+
+    /// Returns the pages that are still missing.
+    pub fn get_missing_pages(&self) -> MissingPages {
+        self.state.lock().pages.missing.clone()
+    }
+
+    /// Reads `buffer.len()` bytes at `offset` for a virtual machine monitor, whether or not the VM
+    /// runs. Waits for missing pages.
+    pub async fn read_device(
+        &self,
+        device: Device,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> io::Result<()> {
+        let range = ByteRange { device, offset, length: buffer.len() as u64 };
+        buffer.fill(0);
+        self.lock_device_range(range, Access::Read).await?.pages.read(device, offset, buffer)
+    }
+
+    /// Writes all of `data` at `offset`, or nothing, for a virtual machine monitor, whether or not
+    /// the VM runs. Waits for missing pages that `data` covers only in part.
+    pub async fn write_device(&self, device: Device, offset: u64, data: &[u8]) -> io::Result<()> {
+        let range = ByteRange { device, offset, length: data.len() as u64 };
+        self.lock_device_range(range, Access::Write).await?.pages.write(device, offset, data)?;
+        self.faults.resolved.notify_waiters();
+        Ok(())
+    }
+
+    /// Records that a request was answered. The first call that follows a read completes
+    /// [`AccessedPages::first_answer`](sandplane_vm::AccessedPages::first_answer).
+    pub fn record_answer(&self) {
+        self.state.lock().pages.accesses.record_answer();
+    }
+
+    async fn lock_device_range(
+        &self,
+        range: ByteRange,
+        access: Access,
+    ) -> io::Result<MutexGuard<'_, State<P::Storage>>> {
+        validate_range(range, self.geometry)
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error.to_string()))?;
+        self.lock_present_range(range, access, || Ok(self.state.lock())).await
+    }
+
+    /// Returns the result of `lock_state` once no missing page blocks `access` to `range`.
+    /// `lock_state` is called again after each install and at the end of a run.
+    pub(crate) async fn lock_present_range<'a, E>(
+        &'a self,
+        range: ByteRange,
+        access: Access,
+        lock_state: impl Fn() -> Result<MutexGuard<'a, State<P::Storage>>, E>,
+    ) -> Result<MutexGuard<'a, State<P::Storage>>, E> {
+        let mut guard: Option<FaultGuard<'_>> = None;
+        loop {
+            let resolved = pin!(self.faults.resolved.notified());
+            let run_ended = pin!(self.admission.run_ended.notified());
+            let fault = {
+                let state = lock_state()?;
+                match state.pages.find_blocking_page(range, access) {
+                    Some(fault) => fault,
+                    None => return Ok(state),
+                }
+            };
+            if guard.as_ref().is_none_or(|guard| guard.fault != fault) {
+                guard = Some(self.faults.raise_fault(fault));
+            }
+            future::select(resolved, run_ended).await;
+        }
+    }
+}
