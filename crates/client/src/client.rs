@@ -7,7 +7,8 @@ use http::Method;
 use sandplane_lifecycle::{Epoch, Generation, HostId, Incarnation, SessionId};
 use sandplane_protocol::api::{
     Cluster, CreateSession, DeleteSession, ExpectedEpoch, ExpectedGeneration, ExpectedIncarnation,
-    Host, HostList, ListSessions, ResumeSession, Session, SessionList, Template, TemplateList,
+    Host, HostList, ListSessions, ResumeSession, Session, SessionList, SetIdleTimeout, Template,
+    TemplateList,
 };
 use sandplane_runtime::Runtime;
 use serde::Serialize;
@@ -112,6 +113,16 @@ impl Client {
     ) -> Result<Session, ClientError> {
         let path = format!("/v1/sessions/{id}/checkpoint");
         self.post_json(path, &ExpectedEpoch { epoch }, Latency::Transfer).await
+    }
+
+    /// Sets a session's idle timeout in `seconds`. `None` selects the cluster's.
+    pub async fn set_idle_timeout(
+        &self,
+        id: &SessionId,
+        seconds: Option<u64>,
+    ) -> Result<Session, ClientError> {
+        let path = format!("/v1/sessions/{id}/idle-timeout");
+        self.post_json(path, &SetIdleTimeout { seconds }, Latency::Consensus).await
     }
 
     /// Deletes a session, at `epoch` if one is given. Returns once its VM can no longer answer.

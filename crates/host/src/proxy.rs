@@ -11,6 +11,7 @@ use http_body::{Frame, SizeHint};
 use sandplane_lifecycle::{AdmissionError, RequestTicket, SessionId};
 use sandplane_protocol::node::GUEST_PATH_PREFIX;
 use sandplane_protocol::proxy::{rewrite_request, rewrite_response};
+use sandplane_protocol::tunnel::{Tunnel, UpgradeRequest};
 use sandplane_protocol::{ApiError, ErrorCode, get_bearer_token};
 use sandplane_runtime::{Body, Request, Response};
 use sandplane_vm::VmError;
@@ -49,6 +50,12 @@ impl OpenRequest {
             .with_message("the VM stopped serving during the request; its outcome is unknown"))
     }
 
+    /// Keeps the request open for as long as `tunnel` is, and closes `tunnel` on an abort.
+    async fn relay(self, tunnel: Tunnel) {
+        let relay = tunnel.relay(|| self.check_may_respond().is_ok());
+        future::select(pin!(relay), pin!(self.wait_for_abort())).await;
+    }
+
     async fn wait_for_abort(&self) -> ApiError {
         loop {
             let signal = self.slot.request_signal.notified();
@@ -83,11 +90,12 @@ pub(crate) async fn proxy_request(
 ) -> Result<Response, ApiError> {
     let open_request = OpenRequest::admit(host, session, get_bearer_token(request.headers())?)?;
     let vm = open_request.slot.vm.lock().clone().expect("a running VM has a handle");
+    let upgrade = UpgradeRequest::from_request(&request);
     let request = rewrite_request(request, GUEST_PATH_PREFIX.matches('/').count() + 1, "")?;
     let exchange = vm.send_request(request);
     // A valid ticket shows that the request belongs to the run in which it was admitted.
     open_request.check_may_respond().map_err(|_| to_api_error(AdmissionError::NotServing))?;
-    let response = match future::select(exchange, pin!(open_request.wait_for_abort())).await {
+    let mut response = match future::select(exchange, pin!(open_request.wait_for_abort())).await {
         Either::Left((Ok(response), _)) => response,
         Either::Left((Err(VmError::Frozen), _)) => {
             return Err(to_api_error(AdmissionError::NotServing));
@@ -99,6 +107,10 @@ pub(crate) async fn proxy_request(
         Either::Right((aborted, _)) => return Err(aborted),
     };
     open_request.check_may_respond()?;
+    if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
+        open_request.host.runtime.clone().spawn_detached(open_request.relay(tunnel));
+        return Ok(rewrite_response(response));
+    }
     Ok(rewrite_response(response).map(|body| Body::new(GuardedBody { body, open_request })))
 }
 

@@ -110,7 +110,8 @@ impl Reporter {
                 (None, _) => machine.get_idle_report_time(&view).filter(|&time| time > view.now),
             };
             // A VM with an open request now cannot become idle before `idle_timeout` has passed.
-            self.check_times.schedule_check(&key, check_at.unwrap_or(view.now + view.idle_timeout));
+            let earliest_idle_time = view.now + machine.get_idle_timeout(&view);
+            self.check_times.schedule_check(&key, check_at.unwrap_or(earliest_idle_time));
         }
         reports.into_values().collect()
     }

@@ -1,6 +1,7 @@
 //! What the coordinator tells a host about its VMs.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use sandplane_testpoint::is_bug_planted;
 use serde::{Deserialize, Serialize};
@@ -55,6 +56,8 @@ pub struct Assignment {
     pub is_rewrite_required: bool,
     /// Log index of the latest checkpoint request that no saved snapshot covers.
     pub pending_checkpoint: Option<LogIndex>,
+    /// Replaces the cluster's idle timeout.
+    pub idle_timeout: Option<Duration>,
     /// Log index of the latest resume, which counts as activity.
     pub resume_index: LogIndex,
 }

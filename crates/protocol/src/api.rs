@@ -44,6 +44,8 @@ pub struct Session {
     pub memory_bytes: u64,
     /// Size of the guest's disk.
     pub disk_bytes: u64,
+    /// The idle timeout that replaces the cluster's.
+    pub idle_timeout_seconds: Option<u64>,
     /// The client's labels.
     pub metadata: BTreeMap<String, String>,
 }
@@ -109,6 +111,14 @@ pub struct ResumeSession {
     /// Pins the placement of an `idle` session.
     #[schema(value_type = Option<String>)]
     pub host: Option<HostId>,
+}
+
+/// Body of `POST /v1/sessions/{id}/idle-timeout`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SetIdleTimeout {
+    /// From 1 second to 365 days. Default: the cluster's timeout.
+    pub seconds: Option<u64>,
 }
 
 /// Body of evict and checkpoint.

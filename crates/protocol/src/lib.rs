@@ -11,6 +11,7 @@ pub mod node;
 pub mod proxy;
 pub mod rpc;
 pub mod server;
+pub mod tunnel;
 
 pub use auth::{InvalidToken, Token, get_bearer_token, require_token};
 pub use binding_token::BindingKey;

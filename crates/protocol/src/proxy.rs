@@ -1,20 +1,20 @@
 //! Rewriting guest requests and responses for the next hop.
 
-use http::{HeaderMap, HeaderName, Uri, header};
+use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri, header};
 use sandplane_lifecycle::SessionId;
 use sandplane_runtime::{Request, Response};
 use serde::Deserialize;
 
+use crate::tunnel::UpgradeRequest;
 use crate::{ApiError, ErrorCode};
 
 /// Headers that describe one connection, and are not forwarded (RFC 9110, section 7.6.1).
-const HOP_BY_HOP_HEADERS: [HeaderName; 6] = [
+const HOP_BY_HOP_HEADERS: [HeaderName; 5] = [
     header::CONNECTION,
     HeaderName::from_static("keep-alive"),
     header::PROXY_AUTHORIZATION,
     header::TE,
     header::TRANSFER_ENCODING,
-    header::UPGRADE,
 ];
 
 /// The path parameters of a guest route. The guest's own path is never decoded.
@@ -24,9 +24,14 @@ pub struct GuestPath {
     pub id: SessionId,
 }
 
-fn remove_hop_by_hop_headers(headers: &mut HeaderMap) {
+fn remove_hop_by_hop_headers(headers: &mut HeaderMap, is_upgrade: bool) {
+    let protocol = headers.remove(header::UPGRADE).filter(|_| is_upgrade);
     for name in HOP_BY_HOP_HEADERS {
         headers.remove(name);
+    }
+    if let Some(protocol) = protocol {
+        headers.insert(header::CONNECTION, HeaderValue::from_static("Upgrade"));
+        headers.insert(header::UPGRADE, protocol);
     }
 }
 
@@ -37,6 +42,7 @@ pub fn rewrite_request(
     segment_count: usize,
     base_url: &str,
 ) -> Result<Request, ApiError> {
+    let is_upgrade = UpgradeRequest::from_request(&request).is_some();
     let (mut parts, body) = request.into_parts();
     let path =
         parts.uri.path().splitn(segment_count + 2, '/').nth(segment_count + 1).unwrap_or_default();
@@ -49,7 +55,7 @@ pub fn rewrite_request(
     })?;
     parts.extensions.clear();
     parts.version = http::Version::HTTP_11;
-    remove_hop_by_hop_headers(&mut parts.headers);
+    remove_hop_by_hop_headers(&mut parts.headers, is_upgrade);
     for name in [header::AUTHORIZATION, header::EXPECT, header::HOST] {
         parts.headers.remove(name);
     }
@@ -58,6 +64,7 @@ pub fn rewrite_request(
 
 /// Prepares the next hop's response for the caller.
 pub fn rewrite_response(mut response: Response) -> Response {
-    remove_hop_by_hop_headers(response.headers_mut());
+    let is_upgrade = response.status() == StatusCode::SWITCHING_PROTOCOLS;
+    remove_hop_by_hop_headers(response.headers_mut(), is_upgrade);
     response
 }

@@ -29,6 +29,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         size: VmSize::DEFAULT,
         saved: None,
         template: Some(snapshot),
+        idle_timeout: None,
         is_rewrite_required: false,
         pending_checkpoint: Some(index),
         resume_index: index,

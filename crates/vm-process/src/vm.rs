@@ -124,8 +124,9 @@ impl Connection {
         // These describe the caller's connection. `Connection: close` would let the VM close the
         // socket during the upload of a refused body, and the refusal could be lost.
         *request.version_mut() = http::Version::HTTP_11;
-        for name in [header::CONNECTION, header::EXPECT, header::UPGRADE] {
-            request.headers_mut().remove(name);
+        request.headers_mut().remove(header::EXPECT);
+        if !request.headers().contains_key(header::UPGRADE) {
+            request.headers_mut().remove(header::CONNECTION);
         }
         let stream = match self.endpoint.connect(Service::Guest).await {
             Ok(stream) => stream,
@@ -149,9 +150,14 @@ async fn exchange_request(
 ) -> hyper::Result<Response> {
     let (mut sender, connection) =
         hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
-    let (connection, connection_guard) = connection.remote_handle();
+    let (connection, connection_guard) = connection.with_upgrades().remote_handle();
     tokio::spawn(connection);
     let response = sender.send_request(request).await?;
+    if response.status() == http::StatusCode::SWITCHING_PROTOCOLS {
+        // The task ends by handing the socket to the response's `OnUpgrade` extension.
+        connection_guard.forget();
+        return Ok(response.map(Body::new));
+    }
     Ok(response.map(|body| {
         Body::new(body.map_err(move |error| {
             let _owned_by_body = &connection_guard;

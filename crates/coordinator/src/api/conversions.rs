@@ -69,6 +69,7 @@ pub(super) fn to_api_session(node: &Node, state: &ClusterState, session: &Sessio
         template: spec.template.as_ref().map(|template| template.name.clone()),
         memory_bytes: spec.size.memory_bytes,
         disk_bytes: spec.size.disk_bytes,
+        idle_timeout_seconds: session.idle_timeout().map(|timeout| timeout.as_secs()),
         metadata: spec.metadata.clone(),
     }
 }

@@ -33,7 +33,8 @@ const MAX_CONCURRENT_BACKUPS: usize = 2;
     paths(
         sessions::create_session, sessions::list_sessions, sessions::get_session,
         sessions::delete_session, resume::resume_session, sessions::evict_session,
-        sessions::checkpoint_session, hosts::list_hosts, hosts::drain_host, hosts::undrain_host,
+        sessions::checkpoint_session, sessions::set_idle_timeout,
+        hosts::list_hosts, hosts::drain_host, hosts::undrain_host,
         hosts::confirm_host_lost, cluster::list_templates, cluster::add_template,
         cluster::get_cluster, fleet::export_backup, fleet::compare_vms,
     )
@@ -51,6 +52,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/sessions/{id}", get(sessions::get_session).delete(sessions::delete_session))
         .route("/v1/sessions/{id}/resume", post(resume::resume_session))
         .route("/v1/sessions/{id}/evict", post(sessions::evict_session))
+        .route("/v1/sessions/{id}/idle-timeout", post(sessions::set_idle_timeout))
         .route("/v1/sessions/{id}/checkpoint", post(sessions::checkpoint_session))
         .route("/v1/sessions/{id}/guest/", any(resume::proxy_guest_request))
         .route("/v1/sessions/{id}/guest/{*path}", any(resume::proxy_guest_request))

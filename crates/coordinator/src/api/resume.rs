@@ -12,6 +12,7 @@ use sandplane_lifecycle::{
 };
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::proxy::{GuestPath, rewrite_request, rewrite_response};
+use sandplane_protocol::tunnel::UpgradeRequest;
 use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_runtime::{Request, Response};
 use sandplane_testpoint::record_coverage;
@@ -48,6 +49,7 @@ pub(super) async fn proxy_guest_request(
 ) -> Result<Response, ApiError> {
     let session = resume(&node, &path.id, ResumeOptions::default()).await?;
     let binding = session.binding.expect("an active session has a binding");
+    let upgrade = UpgradeRequest::from_request(&request);
     let mut request = rewrite_request(request, GUEST_ROUTE_SEGMENT_COUNT, &binding.url)?;
     request.headers_mut().insert(header::AUTHORIZATION, binding.token.to_header_value());
     let cause = match future::select(
@@ -56,7 +58,12 @@ pub(super) async fn proxy_guest_request(
     )
     .await
     {
-        Either::Left((Ok(response), _)) => return Ok(rewrite_response(response)),
+        Either::Left((Ok(mut response), _)) => {
+            if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
+                node.runtime.spawn_detached(tunnel.relay(|| true));
+            }
+            return Ok(rewrite_response(response));
+        }
         Either::Left((Err(error), _)) => error.to_string(),
         Either::Right(((), _)) => "the VM stopped serving".to_owned(),
     };

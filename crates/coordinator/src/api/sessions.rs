@@ -1,6 +1,7 @@
 //! Creating, reading, evicting, checkpointing and deleting sessions.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, Query, RawQuery, State};
@@ -152,6 +153,21 @@ pub(super) async fn checkpoint_session(
         })
     });
     saved.await.map(Json)
+}
+
+/// Set the time without activity after which the session is evicted. Does not resume it.
+#[utoipa::path(
+    post, path = "/v1/sessions/{id}/idle-timeout", params(("id" = String, Path)), request_body = api::SetIdleTimeout,
+    responses((status = 200, description = "The session", body = api::Session), (status = "default", description = "Error", body = ApiError))
+)]
+pub(super) async fn set_idle_timeout(
+    State(node): State<Arc<Node>>,
+    Checked(Path(id)): Checked<Path<SessionId>>,
+    JsonBody(request): JsonBody<api::SetIdleTimeout>,
+) -> Result<Json<api::Session>, ApiError> {
+    commit(&node, Command::SetIdleTimeout(id.clone(), request.seconds.map(Duration::from_secs)))
+        .await?;
+    node.read(|state| read_session(&node, state, &id)).map(Json)
 }
 
 /// Delete a session for good. Returns once its VM can no longer answer.

@@ -27,6 +27,8 @@ pub enum Command {
     Evict(SessionId, Epoch),
     /// Requests a snapshot of a running VM.
     Checkpoint(SessionId, Epoch),
+    /// Sets a session's idle timeout; `None` selects the cluster's. Counts as activity.
+    SetIdleTimeout(SessionId, Option<Duration>),
     /// Ends a session for good.
     Delete(SessionId, Option<Epoch>),
     /// Approves the deletion of the objects that are unreachable from the examined state.
@@ -170,7 +172,7 @@ pub enum Refusal {
     /// A size is out of range or does not match the template.
     #[error("{0}")]
     InvalidSize(String),
-    /// A field that comes from a host exceeds its limit.
+    /// A field exceeds its limit.
     #[error("{0}")]
     OutOfRange(String),
     /// The expected epoch is not the current one.

@@ -65,6 +65,7 @@ impl ClusterState {
             Command::CreateSession(request) => transaction.create_session(request),
             Command::Resume(id, options) => transaction.resume(&id, options),
             Command::Evict(id, epoch) => transaction.evict(&id, epoch),
+            Command::SetIdleTimeout(id, timeout) => transaction.set_idle_timeout(&id, timeout),
             Command::Checkpoint(id, epoch) => transaction.checkpoint(&id, epoch),
             Command::Delete(id, epoch) => transaction.delete(&id, epoch),
             Command::ApproveCollection { session, epoch, saved } => {

@@ -14,6 +14,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -160,6 +161,7 @@ pub struct Session {
     pub(super) spec: Arc<SessionSpec>,
     pub(super) epoch: Epoch,
     pub(super) attempt: Attempt,
+    pub(super) idle_timeout: Option<Duration>,
     pub(super) saved: Option<Arc<SavedSnapshot>>,
     pub(super) starting: Option<Box<StartingVm>>,
     pub(super) activated: Option<Box<ActivatedVm>>,
@@ -187,6 +189,7 @@ impl Session {
             spec: Arc::new(spec),
             epoch: Epoch(counter_floor),
             attempt: Attempt::default(),
+            idle_timeout: None,
             saved: None,
             starting: None,
             activated: None,
@@ -210,6 +213,11 @@ impl Session {
     /// Returns the parameters of its creation.
     pub fn spec(&self) -> &SessionSpec {
         &self.spec
+    }
+
+    /// Returns the idle timeout that replaces the cluster's.
+    pub fn idle_timeout(&self) -> Option<Duration> {
+        self.idle_timeout
     }
 
     /// Returns the version of its binding.
@@ -349,6 +357,7 @@ impl Session {
                 // The template of a session that was recovered from its VM alone is unknown.
                 is_rewrite_required: self.saved().map_or(self.is_unverified, |it| it.is_corrupt),
                 pending_checkpoint: activated.and_then(|vm| vm.pending_checkpoint),
+                idle_timeout: self.idle_timeout,
                 resume_index: activated.map(|vm| vm.resume_index).unwrap_or_default(),
             };
             (&placement.host, assignment)

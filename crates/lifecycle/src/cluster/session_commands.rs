@@ -1,13 +1,14 @@
 //! Clients' commands on sessions and templates.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use sandplane_testpoint::is_bug_planted;
 
 use super::session::{Contact, Eviction};
 use super::transaction::Transaction;
 use super::{NewSession, Refusal, ResumeOptions, Session, SessionSpec, Template};
-use crate::{Epoch, SessionId, SessionState, VmSize};
+use crate::{Epoch, SessionId, SessionState, Timeouts, VmSize};
 
 impl Transaction<'_> {
     pub(super) fn add_template(&mut self, template: Template) -> Result<(), Refusal> {
@@ -139,6 +140,26 @@ impl Transaction<'_> {
                 return Err(Refusal::RollbackRequired(session.epoch));
             } else if let Some(saved) = &mut session.saved {
                 Arc::make_mut(saved).covered_index = transaction.index();
+            }
+            Ok(())
+        })
+    }
+
+    pub(super) fn set_idle_timeout(
+        &mut self,
+        id: &SessionId,
+        timeout: Option<Duration>,
+    ) -> Result<(), Refusal> {
+        if let Some(idle_timeout) = timeout {
+            let validation = Timeouts { idle_timeout, ..Timeouts::default() }.validate();
+            validation.map_err(|error| Refusal::OutOfRange(error.to_string()))?;
+        }
+        self.update_session(id, |transaction, session| {
+            session.check_not_dead()?;
+            session.idle_timeout = timeout;
+            // Voids an idle report that was made under the previous timeout.
+            if let Some(vm) = &mut session.activated {
+                vm.resume_index = transaction.index();
             }
             Ok(())
         })

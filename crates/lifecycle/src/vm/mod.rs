@@ -312,7 +312,12 @@ impl VmMachine {
 
     /// Returns when the VM becomes idle, or `None` while a request is open.
     fn get_idle_deadline(&self, host: &HostView) -> Option<Instant> {
-        (self.open_request_count == 0).then(|| self.last_activity + host.idle_timeout)
+        (self.open_request_count == 0).then(|| self.last_activity + self.get_idle_timeout(host))
+    }
+
+    /// Returns the session's idle timeout, or else the cluster's.
+    pub fn get_idle_timeout(&self, host: &HostView) -> Duration {
+        self.assignment().and_then(|it| it.idle_timeout).unwrap_or(host.idle_timeout)
     }
 
     fn is_idle(&self, host: &HostView) -> bool {

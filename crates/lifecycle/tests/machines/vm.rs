@@ -151,6 +151,27 @@ fn idle_eviction_is_refused_if_the_vm_was_used_since() {
 }
 
 #[test]
+fn session_idle_timeout_replaces_the_clusters_and_voids_an_earlier_idle_report() {
+    let mut agent = Agent::with_running_vm();
+    agent.advance_time(IDLE_TIMEOUT);
+    let late_report = agent.machine.get_pending_report(&agent.view).unwrap();
+    agent.commit(Command::SetIdleTimeout(get_session_id(), Some(IDLE_TIMEOUT * 2)));
+    agent.commit(agent.cluster.wrap_report("a", late_report));
+    agent.cluster.assert_state(SessionState::Active, 1);
+
+    agent.advance_time(IDLE_TIMEOUT);
+    assert_eq!(agent.machine.get_pending_report(&agent.view), None);
+    agent.advance_time(IDLE_TIMEOUT);
+    agent.send_report();
+    agent.cluster.assert_state(SessionState::Evicting, 1);
+
+    for timeout in [Duration::ZERO, Duration::MAX] {
+        let command = Command::SetIdleTimeout(get_session_id(), Some(timeout));
+        assert!(matches!(agent.cluster.assert_no_effect(command), Err(Refusal::OutOfRange(_))));
+    }
+}
+
+#[test]
 fn forced_eviction_gives_open_requests_a_grace_period() {
     let mut agent = Agent::with_running_vm();
     let ticket = agent.admit_request(1).unwrap();

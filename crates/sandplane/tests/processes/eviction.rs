@@ -189,6 +189,24 @@ async fn idle_session_is_evicted_although_it_is_polled_and_wakes_on_a_guest_requ
 }
 
 #[tokio::test]
+async fn session_idle_timeout_evicts_only_that_session() {
+    let idle_timeout = SECOND * 86_400;
+    let cluster =
+        TestCluster::start_with(|options| options.timeouts.idle_timeout = idle_timeout).await;
+    let bystander = Sandbox::create(&cluster.client, "bystander").await;
+    let sandbox = Sandbox::create(&cluster.client, "short").await;
+    assert_refused(
+        cluster.client.set_idle_timeout(&sandbox.id, Some(0)).await,
+        ErrorCode::InvalidRequest,
+    );
+    cluster.client.set_idle_timeout(&sandbox.id, Some(1)).await.unwrap();
+    assert_eq!(sandbox.wait_for_state(SessionState::Idle).await.idle_timeout_seconds, Some(1));
+    assert_eq!(bystander.fetch_session().await.state, SessionState::Active);
+    sandbox.verify().await;
+    sandbox.wait_for_state(SessionState::Idle).await;
+}
+
+#[tokio::test]
 async fn obsolete_objects_are_collected_and_delete_removes_the_rest() {
     let cluster = TestCluster::start().await;
     let client = &cluster.client;

@@ -186,6 +186,7 @@ fn describe_command(command: &Command) -> Vec<(Option<SessionId>, String)> {
         Command::Resume(session, _)
         | Command::Evict(session, _)
         | Command::Checkpoint(session, _)
+        | Command::SetIdleTimeout(session, _)
         | Command::Delete(session, _)
         | Command::ApproveCollection { session, .. } => Some(session),
         _ => None,

@@ -44,6 +44,7 @@ fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
         size: SMALL,
         saved: None,
         template: None,
+        idle_timeout: None,
         is_rewrite_required: false,
         pending_checkpoint: None,
         resume_index: Default::default(),
