@@ -1,13 +1,13 @@
 //! Sparse in-memory storage.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sandplane_guest::{Area, Storage};
-use sandplane_vm::Device;
+use sandplane_vm::{Device, PageSets};
 
 use crate::Faults;
 
@@ -17,6 +17,7 @@ const MIN_BLOCK_BYTES: u32 = 256;
 pub(crate) struct MemoryStorage {
     /// Blocks by index, for each area.
     areas: [BTreeMap<u64, Box<[u8]>>; Area::ALL.len()],
+    page_bytes: u64,
     block_bytes: u64,
     faults: Arc<Mutex<Faults>>,
     /// Number of changes of the live areas.
@@ -26,7 +27,13 @@ pub(crate) struct MemoryStorage {
 impl MemoryStorage {
     pub(crate) fn new(page_bytes: u32, faults: Arc<Mutex<Faults>>) -> Self {
         let block_bytes = page_bytes.max(MIN_BLOCK_BYTES).into();
-        Self { areas: Default::default(), block_bytes, faults, change_count: 0 }
+        Self {
+            areas: Default::default(),
+            page_bytes: page_bytes.into(),
+            block_bytes,
+            faults,
+            change_count: 0,
+        }
     }
 
     /// Hashes the live contents. A block of zeros hashes like a missing one.
@@ -34,9 +41,32 @@ impl MemoryStorage {
         let mut hasher = blake3::Hasher::new();
         for device in Device::ALL {
             for (index, block) in &self.areas[Area::Live(device).index()] {
-                if block.iter().any(|&byte| byte != 0) {
-                    hasher.update(&[device as u8]).update(&index.to_le_bytes()).update(block);
+                hash_block(&mut hasher, device, *index, block);
+            }
+        }
+        hasher.finalize().into()
+    }
+
+    /// Returns what `hash_contents` would after `missing` pages were copied from `reference`.
+    pub(crate) fn hash_merged_contents(&self, missing: &PageSets, reference: &Self) -> [u8; 32] {
+        let mut hasher = blake3::Hasher::new();
+        let mut block = vec![0; self.block_bytes as usize];
+        for (device, missing) in Device::ALL.into_iter().zip(missing) {
+            let area = Area::Live(device);
+            let [own_blocks, reference_blocks] =
+                [self, reference].map(|it| &it.areas[area.index()]);
+            let indexes: BTreeSet<_> = own_blocks.keys().chain(reference_blocks.keys()).collect();
+            for &index in indexes {
+                let (start, end) = (index * self.block_bytes, (index + 1) * self.block_bytes);
+                self.copy_bytes(area, start, &mut block);
+                let pages = (start / self.page_bytes) as u32..end.div_ceil(self.page_bytes) as u32;
+                for page in missing.range(pages).map(u64::from) {
+                    let offset = start.max(page * self.page_bytes);
+                    let page_end = end.min((page + 1) * self.page_bytes);
+                    let span = (offset - start) as usize..(page_end - start) as usize;
+                    reference.copy_bytes(area, offset, &mut block[span]);
                 }
+                hash_block(&mut hasher, device, index, &block);
             }
         }
         hasher.finalize().into()
@@ -53,6 +83,12 @@ impl MemoryStorage {
             buffer[(start - offset) as usize..][..length]
                 .copy_from_slice(&block[(start - block_offset) as usize..][..length]);
         }
+    }
+}
+
+fn hash_block(hasher: &mut blake3::Hasher, device: Device, index: u64, block: &[u8]) {
+    if block.iter().any(|&byte| byte != 0) {
+        hasher.update(&[device as u8]).update(&index.to_le_bytes()).update(block);
     }
 }
 

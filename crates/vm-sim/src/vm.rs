@@ -23,6 +23,7 @@ pub struct SimVm {
     pub(crate) open_capture: Mutex<Option<(CaptureNumber, SnapshotId)>>,
     /// Completes when the most recently submitted control operation has been applied.
     pub(crate) last_operation: Mutex<Option<oneshot::Receiver<()>>>,
+    reference: Mutex<Option<Arc<Self>>>,
     exited: Notify,
 }
 
@@ -73,6 +74,7 @@ impl SimVm {
             ),
             open_capture: Mutex::default(),
             last_operation: Mutex::default(),
+            reference: Mutex::default(),
             exited: Notify::new(),
         }))
     }
@@ -122,10 +124,22 @@ impl SimVm {
         self.guest.get_missing_pages().pages
     }
 
-    /// Hashes memory and disk. Equal contents at an equal page size give an equal hash. A missing
-    /// page hashes as zeros, unless a failed install has written to it.
+    /// Hashes memory and disk. Equal contents at an equal page size give an equal hash. Missing
+    /// pages are taken from the [reference](Self::set_reference), and are undefined without one.
     pub fn hash_contents(&self) -> [u8; 32] {
-        self.guest.inspect_storage(MemoryStorage::hash_contents)
+        let Some(reference) = self.reference.lock().clone() else {
+            return self.guest.inspect_storage(MemoryStorage::hash_contents);
+        };
+        let missing = self.get_missing_pages();
+        reference.guest.inspect_storage(|reference| {
+            self.guest.inspect_storage(|it| it.hash_merged_contents(&missing, reference))
+        })
+    }
+
+    /// Sets another VM, fully restored from this VM's base, from which [`Self::hash_contents`]
+    /// takes the missing pages.
+    pub fn set_reference(&self, reference: Arc<Self>) {
+        *self.reference.lock() = Some(reference);
     }
 
     /// Returns `length` bytes of `device` at `offset`.

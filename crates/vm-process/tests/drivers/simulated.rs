@@ -9,6 +9,7 @@ use http::StatusCode;
 use parking_lot::Mutex;
 use sandplane_lifecycle::VmSize;
 use sandplane_runtime_tokio::{create_runtime, read_boot_clock};
+use sandplane_vm::MissingPages;
 use sandplane_vm::{Device, RoaringBitmap};
 use sandplane_vm_sim::{
     DiskImage, DiskLoss, Faults, MachineConfig, Observer, SimVm, VmEvent, VmMachine,
@@ -129,4 +130,23 @@ async fn injected_faults_fail_and_stall_operations_in_order() {
     drop(vm.freeze().now_or_never());
     machine.0.set_faults(Faults::default());
     assert_eq!(vm.is_frozen().await, Ok(true));
+}
+
+#[tokio::test]
+async fn hash_takes_missing_pages_from_the_reference() {
+    let (machine, driver, reference_vm) = start_machine::<SimMachine>().await;
+    fill_memory_page(&*reference_vm, 1, 1).await;
+    fill_memory_page(&*reference_vm, 2, 2).await;
+    let vm = driver.create_vm(&create_key(2), SMALL).await.unwrap();
+    let missing = MissingPages { pages: [[1, 2].into(), [].into()], source: Bytes::new() };
+    vm.get_pager().unwrap().mark_missing(missing).await.unwrap();
+    vm.finish_restore(Bytes::new(), None).await.unwrap();
+    vm.run(PERIOD).await.unwrap();
+    let [reference, lazy] = [1, 2].map(|index| machine.0.get_vm(&create_key(index)).unwrap());
+    lazy.set_reference(reference.clone());
+    assert_eq!(lazy.hash_contents(), reference.hash_contents());
+    fill_memory_page(&*vm, 2, 0).await;
+    assert_ne!(lazy.hash_contents(), reference.hash_contents());
+    fill_memory_page(&*reference_vm, 2, 0).await;
+    assert_eq!(lazy.hash_contents(), reference.hash_contents());
 }

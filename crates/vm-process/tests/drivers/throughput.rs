@@ -6,7 +6,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use sandplane_lifecycle::VmSize;
-use sandplane_vm::{Capture, Device, RoaringBitmap};
+use sandplane_vm::{Capture, Device, MissingPages, RoaringBitmap, VmDriver};
 
 use crate::machines::{Machine, ProcessMachine};
 use crate::support::*;
@@ -31,11 +31,37 @@ async fn measure_reads(label: &str, captured: &dyn Capture, expected: &Bytes) {
     .await;
 }
 
+/// Installs a working set of 24 MiB, in scattered runs of 128 KiB, into each of 40 new VMs.
+async fn measure_installs(driver: &dyn VmDriver, batch_pages: usize) {
+    let pages: Vec<u32> = (0..6144).map(|index| index / 32 * 2000 + index % 32).collect();
+    let data = Bytes::from(vec![7; batch_pages * PAGE]);
+    let mut install_times = Vec::new();
+    for _ in 0..40 {
+        let vm = driver.create_vm(&create_key(0), VmSize::DEFAULT).await.unwrap();
+        let pager = vm.get_pager().unwrap();
+        let missing = [(0..500_000).collect(), RoaringBitmap::new()];
+        pager.mark_missing(MissingPages { pages: missing, source: Bytes::new() }).await.unwrap();
+        let install_batch = async |batch: &[u32]| {
+            let batch = batch.iter().collect();
+            pager.install_pages(Device::Memory, &batch, data.clone()).await.unwrap();
+        };
+        let start = Instant::now();
+        stream::iter(pages.chunks(batch_pages)).for_each_concurrent(None, install_batch).await;
+        install_times.push(start.elapsed());
+        destroy_vm(driver, &create_key(0)).await;
+    }
+    install_times.sort();
+    println!("install of 24 MiB in batches of {batch_pages} pages: p50 {:?}", install_times[20]);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "a benchmark"]
 async fn measure_throughput() {
     let machine = ProcessMachine::default();
     let driver = machine.open_driver().await;
+    for batch_pages in [16, 256, 2048] {
+        measure_installs(&*driver, batch_pages).await;
+    }
     let mut create_times = Vec::new();
     for index in 1..=200 {
         let start = Instant::now();
