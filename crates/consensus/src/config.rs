@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::SnapshotPolicy;
-use sandplane_protocol::Token;
+use sandplane_protocol::{Token, TokenSet};
 
 use crate::StartError;
 
@@ -18,7 +18,7 @@ pub struct ReplicaConfig {
     /// is fixed when the cluster initializes; the URLs can change between starts.
     pub peers: BTreeMap<u64, String>,
     /// Authenticates messages between replicas.
-    pub node_token: Token,
+    pub node_tokens: TokenSet,
     /// Operator override: peers that are gone for good, whose floor reply is not awaited.
     ///
     /// If this replica's disk is empty or rolled back as well, commands that only it and such a
@@ -75,7 +75,7 @@ impl ReplicaConfig {
     /// Creates a configuration with default tuning, no override and no backup.
     pub fn new(id: u64, peers: BTreeMap<u64, String>, node_token: Token) -> Self {
         let (lost_peers, backup, tuning) = Default::default();
-        Self { id, peers, node_token, lost_peers, backup, tuning }
+        Self { id, peers, node_tokens: node_token.into(), lost_peers, backup, tuning }
     }
 
     pub(crate) fn get_member_ids(&self) -> BTreeSet<u64> {

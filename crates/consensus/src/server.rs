@@ -37,7 +37,7 @@ pub(crate) fn create_router<M: StateMachine>(node: Arc<Node<M>>) -> Router {
             node.install_transfer(request).await
         })
         .0
-        .route_layer(from_fn_with_state(node.config.node_token.clone(), require_token))
+        .route_layer(from_fn_with_state(node.config.node_tokens.clone(), require_token))
         .with_state(node)
 }
 

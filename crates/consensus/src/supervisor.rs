@@ -46,7 +46,7 @@ pub(crate) async fn start_node<M: StateMachine>(
     let capacity = config.tuning.max_pending_operations;
     let (proposals, submissions) = Proposals::new(runtime.random_u64(), capacity);
     let node = Arc::new(Node {
-        rpc: RpcClient::new(runtime.clone(), config.node_token.clone()),
+        rpc: RpcClient::new(runtime.clone(), config.node_tokens.clone()),
         config,
         backup_hash,
         runtime: runtime.clone(),

@@ -79,7 +79,7 @@ async fn forwarded_command_above_the_limit_is_refused() {
     let (mut config, listener) = bind_members(&Tuning::default()).swap_remove(0);
     config.peers.retain(|&id, _| id == 0);
     let url = config.peers[&0].clone();
-    let client = RpcClient::new(runtime.clone(), config.node_token.clone());
+    let client = RpcClient::new(runtime.clone(), config.node_tokens.clone());
     let (replica, _server) = start_member(&runtime, directory.path(), (config, listener)).await;
 
     let command = encode_message(&(0u64, Bytes::from(vec![0; MAX_COMMAND_BYTES])));

@@ -3,16 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::extract::State;
 use axum::middleware::from_fn_with_state;
 use axum::routing::post;
+use axum::{Extension, Router};
 use sandplane_lifecycle::{
     ClusterState, Command, Host, LogIndex, RecoveryPhase, Refusal, Registration, Timeouts,
 };
 use sandplane_protocol::node::{Fenced, Heartbeat, HostIdentity, Register, RegisterReply, Report};
 use sandplane_protocol::rpc::{Message, Rpc};
-use sandplane_protocol::{ApiError, ErrorCode, require_token};
+use sandplane_protocol::{ApiError, AuthenticatedHost, ErrorCode, require_host_token};
 
 use crate::leases::grant_lease;
 use crate::node::{Node, get_cluster_id};
@@ -26,7 +26,10 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route(Register::PATH, post(register_host))
         .route(Heartbeat::PATH, post(handle_heartbeat))
         .route(Report::PATH, post(commit_report))
-        .route_layer(from_fn_with_state(node.config.replica.node_token.clone(), require_token))
+        .route_layer(from_fn_with_state(
+            node.config.replica.node_tokens.clone(),
+            require_host_token,
+        ))
         .with_state(node.clone())
 }
 
@@ -67,8 +70,10 @@ async fn propose_host_command(node: &Node, command: Command) -> Result<(), ApiEr
 
 async fn register_host(
     State(node): State<Arc<Node>>,
+    Extension(caller): Extension<AuthenticatedHost>,
     Message(request): Message<Register>,
 ) -> Reply<Register> {
+    caller.check_host(&request.host)?;
     node.read(|state| get_cluster_id(state).map(drop))?;
     let Register { host: id, previous_incarnation, start_nonce, url, capacity, platform } = request;
     let lease_duration = node.config.timeouts.lease_duration;
@@ -99,8 +104,10 @@ async fn register_host(
 
 async fn handle_heartbeat(
     State(node): State<Arc<Node>>,
+    Extension(caller): Extension<AuthenticatedHost>,
     Message(heartbeat): Message<Heartbeat>,
 ) -> Reply<Heartbeat> {
+    caller.check_host(&heartbeat.sender.host)?;
     let replica = &node.config.replica;
     let other_leader =
         node.replica.leader().filter(|&leader| leader != replica.id && !heartbeat.is_forwarded);
@@ -108,7 +115,7 @@ async fn handle_heartbeat(
         return grant_lease(&node, &heartbeat).await.map(Message);
     };
     let reply = node
-        .rpc
+        .create_host_client(&heartbeat.sender.host)
         .call(leader_url, &Heartbeat { is_forwarded: true, ..heartbeat }, FORWARD_TIMEOUT)
         .await;
     reply.map(Message).map_err(|error| {
@@ -119,8 +126,10 @@ async fn handle_heartbeat(
 /// Commits a host's events. An idle VM's event starts its eviction, so every replica evicts.
 async fn commit_report(
     State(node): State<Arc<Node>>,
+    Extension(caller): Extension<AuthenticatedHost>,
     Message(report): Message<Report>,
 ) -> Reply<Report> {
+    caller.check_host(&report.sender.host)?;
     let Report { sender, applied_index, reports } = report;
     // Hosts repeat their reports, which would fill the log while none can be applied.
     if let Some(RecoveryPhase::Reconciling { .. }) = node.read(ClusterState::recovery_phase) {

@@ -22,10 +22,10 @@ use axum::Router;
 use parking_lot::Mutex;
 use sandplane_consensus::{ReplicaConfig, ReplicaError};
 use sandplane_lifecycle::{ClusterState, InvalidTimeout, Timeouts};
-use sandplane_protocol::Token;
 use sandplane_protocol::server::finish_router;
 use sandplane_runtime::{Disk, ObjectStore, Runtime, Task};
 
+pub use crate::api::access::{ApiTokens, SharedToken};
 pub use crate::node::AppliedCommand;
 use crate::node::Node;
 pub use crate::recovery::decode_backup;
@@ -42,7 +42,7 @@ pub struct CoordinatorConfig {
     /// The replica's identity and peers.
     pub replica: ReplicaConfig,
     /// Authenticates API calls.
-    pub api_token: Token,
+    pub api_tokens: ApiTokens,
     /// The cluster's timeouts.
     pub timeouts: Timeouts,
     /// Each replica examines every session's objects once in this time. That finds late PUTs and
@@ -63,9 +63,9 @@ pub enum StartError {
     /// A timeout is out of range.
     #[error(transparent)]
     Timeout(#[from] InvalidTimeout),
-    /// Clients could act as nodes.
-    #[error("the API token and the node token must differ")]
-    SharedToken,
+    /// A token has two roles.
+    #[error(transparent)]
+    SharedToken(#[from] SharedToken),
     /// The replica cannot start.
     #[error(transparent)]
     Replica(#[from] sandplane_consensus::StartError),
@@ -87,9 +87,7 @@ impl Coordinator {
         store: Arc<dyn ObjectStore>,
     ) -> Result<Self, StartError> {
         config.timeouts.validate()?;
-        if config.api_token == config.replica.node_token {
-            return Err(StartError::SharedToken);
-        }
+        config.api_tokens.check_distinct(&config.replica.node_tokens)?;
         let node = Arc::new(Node::start(config, runtime.clone(), disk).await?);
         let tasks = vec![
             runtime.spawn(leases::expire_leases(node.clone())),

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use sandplane_consensus::{Replica, ReplicaConfig, StartError, StateMachine};
 use sandplane_lifecycle::{
-    ClusterId, ClusterState, Command, Effect, LeaseTimers, LogIndex, Outcome, Refusal, Term,
+    ClusterId, ClusterState, Command, Effect, HostId, LeaseTimers, LogIndex, Outcome, Refusal, Term,
 };
 use sandplane_protocol::rpc::RpcClient;
-use sandplane_protocol::{ApiError, BindingKey, ErrorCode};
+use sandplane_protocol::{ApiError, ErrorCode, Token, TokenSet};
 use sandplane_runtime::{Disk, Runtime};
 use sandplane_testpoint::publish_event;
 use serde::{Deserialize, Serialize};
@@ -47,8 +47,6 @@ pub(crate) struct Node {
     pub(crate) config: CoordinatorConfig,
     pub(crate) runtime: Runtime,
     pub(crate) replica: Replica<ReplicatedState>,
-    pub(crate) rpc: RpcClient,
-    pub(crate) binding_key: BindingKey,
     pub(crate) changes: Arc<Changes>,
     /// The timers of the latest term that this replica led. Lock order: this, then the state.
     pub(crate) lease_timers: Mutex<LeaseTimers>,
@@ -66,16 +64,23 @@ impl Node {
         let backup = config.replica.backup.take().map(mark_backup_restored).transpose();
         let replica_config =
             ReplicaConfig { backup: backup.map_err(StartError::Backup)?, ..config.replica.clone() };
-        let node_token = &config.replica.node_token;
         Ok(Self {
             replica: Replica::start(replica_config, runtime.clone(), disk, on_apply).await?,
-            rpc: RpcClient::new(runtime.clone(), node_token.clone()),
-            binding_key: BindingKey::derive(node_token),
             lease_timers: Mutex::new(LeaseTimers::new(Term::default())),
             config,
             runtime,
             changes,
         })
+    }
+
+    /// Returns the token of `host` that the primary node token yields.
+    pub(crate) fn derive_host_token(&self, host: &HostId) -> Option<Token> {
+        Some(self.config.replica.node_tokens.get_primary()?.derive_host_token(host))
+    }
+
+    /// Returns a client that authenticates with the token of `host`. No host receives a node token.
+    pub(crate) fn create_host_client(&self, host: &HostId) -> RpcClient {
+        RpcClient::new(self.runtime.clone(), TokenSet::from_iter(self.derive_host_token(host)))
     }
 
     /// Reads the local state, which is committed but may be stale.

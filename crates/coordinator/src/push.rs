@@ -72,5 +72,6 @@ async fn push_to_host(
     let Some((url, push)) = prepared.filter(|_| !buggify("skip_assignment_push")) else {
         return (id, None);
     };
-    (id, node.rpc.call(&url, &push, PUSH_TIMEOUT).await.ok())
+    let reply = node.create_host_client(&id).call(&url, &push, PUSH_TIMEOUT).await;
+    (id, reply.ok())
 }

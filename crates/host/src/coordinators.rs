@@ -32,7 +32,7 @@ impl Coordinators {
             .random_u64()
             .checked_rem(urls.len() as u64)
             .ok_or(AgentError::NoCoordinators)?;
-        let rpc = RpcClient::new(runtime.clone(), config.node_token.clone());
+        let rpc = RpcClient::new(runtime.clone(), config.host_tokens.clone());
         let current_index = AtomicUsize::new(first_index as usize);
         Ok(Self { runtime: runtime.clone(), rpc, urls, current_index })
     }

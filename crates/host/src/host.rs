@@ -9,8 +9,8 @@ use sandplane_lifecycle::{
     AssignmentUpdate, HostLease, HostView, Instant, Intent, LogIndex, SessionId, Timeouts, VmId,
     VmKey, VmMachine,
 };
+use sandplane_protocol::RequestLimit;
 use sandplane_protocol::node::HostIdentity;
-use sandplane_protocol::{BindingKey, RequestLimit};
 use sandplane_runtime::{ObjectStore, Runtime};
 use sandplane_snapshot::SnapshotEngine;
 use sandplane_vm::{Vm, VmDriver};
@@ -31,7 +31,6 @@ pub(crate) struct Host {
     pub(crate) engine: SnapshotEngine,
     pub(crate) coordinators: Coordinators,
     pub(crate) identity: HostIdentity,
-    pub(crate) binding_key: BindingKey,
     pub(crate) request_limit: RequestLimit,
     /// Lock order: this, then one [`VmSlot::machine`].
     pub(crate) state: Mutex<HostState>,
@@ -89,7 +88,6 @@ impl Host {
                 identity.cluster.clone(),
                 config.snapshot.clone(),
             ),
-            binding_key: BindingKey::derive(&config.node_token),
             request_limit: RequestLimit::new(config.max_requests, "guest requests on this host"),
             state: Mutex::new(state),
             changed_vms: ChangedVms::default(),

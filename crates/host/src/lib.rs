@@ -24,7 +24,7 @@ use axum::Router;
 use futures::FutureExt;
 use futures::future::Shared;
 use sandplane_lifecycle::{Capacity, HostId, VmPlatform};
-use sandplane_protocol::Token;
+use sandplane_protocol::TokenSet;
 use sandplane_protocol::node::Fenced;
 use sandplane_runtime::{ObjectStore, Runtime, Task};
 use sandplane_snapshot::EngineConfig;
@@ -47,8 +47,11 @@ pub struct HostConfig {
     pub url: String,
     /// Base URLs of the coordinators, without trailing slashes.
     pub coordinator_urls: Vec<String>,
-    /// Authenticates messages between nodes.
-    pub node_token: Token,
+    /// The host's own tokens. They authenticate messages to and from the coordinators, and verify
+    /// binding tokens.
+    pub host_tokens: TokenSet,
+    /// Open `/metrics`, as `host_tokens` do.
+    pub metrics_tokens: TokenSet,
     /// Limits on the host's VMs.
     pub capacity: Capacity,
     /// The platform of its VMs, or `None` for stand-in VMs.

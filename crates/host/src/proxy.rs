@@ -12,7 +12,7 @@ use sandplane_lifecycle::{AdmissionError, RequestTicket, SessionId};
 use sandplane_protocol::node::GUEST_PATH_PREFIX;
 use sandplane_protocol::proxy::{rewrite_request, rewrite_response};
 use sandplane_protocol::tunnel::{Tunnel, UpgradeRequest};
-use sandplane_protocol::{ApiError, ErrorCode, get_bearer_token};
+use sandplane_protocol::{ApiError, ErrorCode, get_bearer_token, verify_binding_token};
 use sandplane_runtime::{Body, Request, Response};
 use sandplane_vm::VmError;
 use tokio::sync::OwnedSemaphorePermit;
@@ -29,7 +29,8 @@ struct OpenRequest {
 
 impl OpenRequest {
     fn admit(host: Arc<Host>, session: &SessionId, token: &str) -> Result<Self, ApiError> {
-        let epoch = host.binding_key.verify_token(&host.identity.cluster, session, token)?;
+        let epoch =
+            verify_binding_token(&host.config.host_tokens, &host.identity.cluster, session, token)?;
         let slot = host.state.lock().find_session_vm(session).cloned();
         let slot = slot.ok_or_else(|| to_api_error(AdmissionError::NotServing))?;
         let _permits = [slot.request_limit.admit_request()?, host.request_limit.admit_request()?];

@@ -12,7 +12,7 @@ use sandplane_protocol::node::{GUEST_PATH_PREFIX, HostIdentity, ListVms, PushAss
 use sandplane_protocol::proxy::GuestPath;
 use sandplane_protocol::rpc::{Message, Rpc};
 use sandplane_protocol::server::{encode_metrics, finish_router};
-use sandplane_protocol::{ApiError, ErrorCode, require_token};
+use sandplane_protocol::{ApiError, ErrorCode, require_any_token, require_token};
 use sandplane_runtime::{Request, Response, Runtime};
 
 use crate::host::Host;
@@ -26,11 +26,13 @@ pub(crate) fn create_router(
     runtime: &Runtime,
     registered: Registered,
 ) -> Router {
+    let metrics_tokens = [config.metrics_tokens.clone(), config.host_tokens.clone()];
+    let require_metrics_token = from_fn_with_state(metrics_tokens, require_any_token);
     let router = Router::new()
         .route(PushAssignments::PATH, post(apply_assignments))
         .route(ListVms::PATH, post(list_vms))
-        .route("/metrics", get(get_metrics))
-        .route_layer(from_fn_with_state(config.node_token.clone(), require_token))
+        .route_layer(from_fn_with_state(config.host_tokens.clone(), require_token))
+        .route("/metrics", get(get_metrics).route_layer(require_metrics_token))
         .route("/readyz", get(check_ready))
         .route(&format!("{GUEST_PATH_PREFIX}/{{id}}/"), any(proxy_guest_request))
         .route(&format!("{GUEST_PATH_PREFIX}/{{id}}/{{*path}}"), any(proxy_guest_request))

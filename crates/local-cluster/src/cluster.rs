@@ -100,6 +100,11 @@ impl LocalCluster {
         self.stop_node(id, Signal::TERM).await
     }
 
+    /// Sends SIGHUP to a node, which reloads its tokens and its certificate.
+    pub fn reload_node(&self, id: &str) -> Result<(), ClusterError> {
+        self.signal_node(id, Signal::HUP)
+    }
+
     /// Sends SIGSTOP to a node.
     pub fn pause_node(&self, id: &str) -> Result<(), ClusterError> {
         self.signal_node(id, Signal::STOP)

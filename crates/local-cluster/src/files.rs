@@ -4,12 +4,12 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::Path;
 
-use sandplane_protocol::Token;
+use sandplane_protocol::{Token, TokenSet};
 
 use crate::ClusterError;
 use crate::error::describe_io_error;
 
-const MAX_SECRET_FILE_BYTES: u64 = 4096;
+const MAX_SECRET_FILE_BYTES: u64 = 64 << 10;
 
 /// Reads a secret, without a byte order mark and surrounding whitespace.
 pub fn read_secret_file(path: &Path) -> Result<String, ClusterError> {
@@ -31,7 +31,12 @@ pub fn read_text_file(path: &Path, max_bytes: u64) -> Result<String, ClusterErro
     read().map_err(describe_io_error("read", path.display()))
 }
 
+/// Reads the primary token of a token file.
 pub(crate) fn read_token_file(path: &Path) -> Result<Token, ClusterError> {
+    Ok(read_token_set(path)?.get_primary().expect("a parsed set is not empty"))
+}
+
+pub(crate) fn read_token_set(path: &Path) -> Result<TokenSet, ClusterError> {
     let token = read_secret_file(path)?.parse();
     token.map_err(|error| ClusterError::Invalid(format!("{}: {error}", path.display())))
 }
@@ -41,9 +46,14 @@ pub(crate) fn create_secret_file(path: &Path) -> Result<(), ClusterError> {
     if path.exists() {
         return Ok(());
     }
+    replace_file(path, &format!("{}\n", generate_secret()?))
+}
+
+/// Returns 256 random bits in hexadecimal.
+pub fn generate_secret() -> io::Result<String> {
     let mut secret = [0; 32];
     getrandom::fill(&mut secret).map_err(|error| io::Error::other(error.to_string()))?;
-    replace_file(path, &format!("{}\n", hex::encode(secret)))
+    Ok(hex::encode(secret))
 }
 
 /// Atomically replaces `path` with a file of mode 0600, and creates its directory if needed.

@@ -10,7 +10,7 @@ use toml::{Table, toml};
 
 use crate::description::FORMAT_VERSION;
 use crate::error::describe_io_error;
-use crate::files::{create_secret_file, read_token_file, replace_file};
+use crate::files::{create_secret_file, read_token_file, read_token_set, replace_file};
 use crate::{
     BUCKET, ClusterDescription, ClusterError, ClusterOptions, NodeDescription, REGION,
     STORE_ACCESS_KEY_ID, STORE_ID, StoreAccess,
@@ -80,6 +80,8 @@ pub(crate) fn write_configuration(
         convert_path(&path)
     };
     let api_token_file = create_secret("api-token")?;
+    let client_token_file = create_secret("client-token")?;
+    let metrics_token_file = create_secret("metrics-token")?;
     let node_token_file = create_secret("node-token")?;
     let (coordinator_ports, store_port) = (&ports[..COORDINATOR_COUNT], &ports[COORDINATOR_COUNT]);
 
@@ -141,7 +143,7 @@ pub(crate) fn write_configuration(
         };
         Ok::<_, ClusterError>(toml! {
             coordinators = (coordinator_urls)
-            node_token_file = (node_token_file.as_str())
+            metrics_token_file = (metrics_token_file.as_str())
             s3_endpoint = s3_endpoint
             s3_region = (store_access.region.as_str())
         })
@@ -150,7 +152,9 @@ pub(crate) fn write_configuration(
     let coordinators = (1_i64..).zip(coordinator_ports).map(|(id, port)| {
         let mut settings = toml! {
             id = (id)
-            api_token_file = (api_token_file.as_str())
+            operator_token_file = (api_token_file.as_str())
+            client_token_file = (client_token_file.as_str())
+            node_token_file = (node_token_file.as_str())
             idle_timeout = (format_duration(timeouts.idle_timeout).to_string())
             suspect_timeout = (format_duration(timeouts.suspect_timeout).to_string())
             lease_duration = (format_duration(timeouts.lease_duration).to_string())
@@ -163,8 +167,11 @@ pub(crate) fn write_configuration(
     });
     let hosts = (1..).zip(&ports[COORDINATOR_COUNT + 1..]).map(|(number, port)| {
         let id = format!("host-{number}");
+        let host_token_file = root.join(format!("secrets/{id}-token"));
+        write_host_tokens(node_token_file.as_ref(), &id, &host_token_file)?;
         let mut settings = toml! {
             id = (id.as_str())
+            host_token_file = (convert_path(&host_token_file)?)
             advertise_url = (create_url(None, &id, port)?)
         };
         settings.extend(create_member_settings(&id)?);
@@ -180,6 +187,13 @@ pub(crate) fn write_configuration(
         store,
         store_access,
     })
+}
+
+fn write_host_tokens(node_token_file: &Path, id: &str, path: &Path) -> Result<(), ClusterError> {
+    let id = id.parse().expect("`host-N` is a valid host id");
+    let tokens = read_token_set(node_token_file)?.derive_host_tokens(&id).to_vec();
+    let lines: Vec<_> = tokens.iter().map(|token| token.expose_secret()).collect();
+    replace_file(path, &(lines.join("\n") + "\n"))
 }
 
 /// An external store's secret key is copied to a file, because nodes ignore the environment.

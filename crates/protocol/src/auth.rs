@@ -10,7 +10,7 @@ use sandplane_runtime::{Request, Response};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
-use crate::{ApiError, ErrorCode};
+use crate::{ApiError, ErrorCode, TokenSet};
 
 const MIN_TOKEN_LENGTH: usize = 16;
 
@@ -81,13 +81,23 @@ pub fn get_bearer_token(headers: &HeaderMap) -> Result<&str, ApiError> {
         })
 }
 
-/// Middleware for `axum::middleware::from_fn_with_state` that rejects requests without `token`.
+/// Middleware for `axum::middleware::from_fn_with_state` that accepts only `tokens`.
 pub async fn require_token(
-    State(token): State<Token>,
+    State(tokens): State<TokenSet>,
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    if !token.matches(get_bearer_token(request.headers())?) {
+    require_any_token(State([tokens]), request, next).await
+}
+
+/// Like [`require_token`], for the tokens of several sets.
+pub async fn require_any_token<const N: usize>(
+    State(sets): State<[TokenSet; N]>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let presented = get_bearer_token(request.headers())?;
+    if !sets.iter().any(|tokens| tokens.contains(presented)) {
         return Err(ErrorCode::Unauthenticated.with_message("the bearer token is not valid"));
     }
     Ok(next.run(request).await)

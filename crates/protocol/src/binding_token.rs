@@ -1,44 +1,79 @@
-//! Tokens that open one session's guest for one epoch.
+//! Tokens that open one session's guest on one host for one epoch.
+//!
+//! A binding token is `<epoch>.<session tag>.<key id>.<message authentication code>`. Its key is
+//! derived from the host's token, so a host cannot issue tokens that another host accepts. The tag
+//! and the key id grant nothing: they let a host tell an outdated token from an invalid one without
+//! any state.
 
 use sandplane_lifecycle::{ClusterId, Epoch, SessionId};
 
-use crate::{ApiError, ErrorCode, Token};
+use crate::{ApiError, ErrorCode, Token, TokenSet};
 
-/// Issues and verifies binding tokens. Verification needs no state, so a host can tell an outdated
-/// token from a forged one after the VM is gone.
-#[derive(Clone)]
-pub struct BindingKey([u8; blake3::KEY_LEN]);
+/// Number of hexadecimal digits of a session tag and of a key id.
+const TAG_LENGTH: usize = 12;
+
+struct BindingKey {
+    key: [u8; blake3::KEY_LEN],
+    id: String,
+}
 
 impl BindingKey {
-    /// Derives the key from the secret that all nodes share.
-    pub fn derive(node_token: &Token) -> Self {
-        Self(blake3::derive_key(
-            "sandplane binding token v1",
-            node_token.expose_secret().as_bytes(),
+    fn derive(host_token: &Token) -> Self {
+        let secret = host_token.expose_secret().as_bytes();
+        let key = blake3::derive_key("sandplane binding token v2", secret);
+        Self { key, id: compute_tag(&key) }
+    }
+
+    fn issue_token(&self, scope: &str, epoch: Epoch) -> Token {
+        let code = blake3::keyed_hash(&self.key, format!("{scope}/{epoch}").as_bytes());
+        let token = format!("{epoch}.{}.{}.{code}", compute_tag(scope.as_bytes()), self.id);
+        token.try_into().expect("digits and hexadecimal form a valid token")
+    }
+}
+
+fn compute_tag(input: &[u8]) -> String {
+    blake3::hash(input).to_hex()[..TAG_LENGTH].to_owned()
+}
+
+/// Returns the token that opens `session` at `epoch` on the host that holds `host_token`.
+pub fn issue_binding_token(
+    host_token: &Token,
+    cluster: &ClusterId,
+    session: &SessionId,
+    epoch: Epoch,
+) -> Token {
+    BindingKey::derive(host_token).issue_token(&format!("{cluster}/{session}"), epoch)
+}
+
+/// Returns the epoch for which `presented` was issued to `session`. A token of the session that was
+/// issued for another host, or with a retired key, gets `stale_epoch`.
+pub fn verify_binding_token(
+    host_tokens: &TokenSet,
+    cluster: &ClusterId,
+    session: &SessionId,
+    presented: &str,
+) -> Result<Epoch, ApiError> {
+    let create_invalid_error = || {
+        ErrorCode::Unauthenticated.with_message(format_args!(
+            "the bearer token is not a binding token of session {session}"
         ))
-    }
-
-    /// Returns the token `<epoch>.<message authentication code>`.
-    pub fn issue_token(&self, cluster: &ClusterId, session: &SessionId, epoch: Epoch) -> Token {
-        let code = blake3::keyed_hash(&self.0, format!("{cluster}/{session}/{epoch}").as_bytes());
-        format!("{epoch}.{code}").try_into().expect("digits and hexadecimal form a valid token")
-    }
-
-    /// Returns the epoch for which `presented` was issued to `session`.
-    pub fn verify_token(
-        &self,
-        cluster: &ClusterId,
-        session: &SessionId,
-        presented: &str,
-    ) -> Result<Epoch, ApiError> {
-        presented
-            .split_once('.')
-            .and_then(|(epoch, _)| epoch.parse().ok().map(Epoch))
-            .filter(|&epoch| self.issue_token(cluster, session, epoch).matches(presented))
-            .ok_or_else(|| {
-                ErrorCode::Unauthenticated.with_message(format_args!(
-                    "the bearer token is not a binding token of session {session}"
-                ))
-            })
-    }
+    };
+    let scope = format!("{cluster}/{session}");
+    let mut fields = presented.split('.');
+    let epoch = fields.next().and_then(|it| it.parse().ok().map(Epoch));
+    let is_own_session = fields.next() == Some(&compute_tag(scope.as_bytes()));
+    let (Some(epoch), true, Some(key_id)) = (epoch, is_own_session, fields.next()) else {
+        return Err(create_invalid_error());
+    };
+    let key = host_tokens
+        .find_map(|token| Some(BindingKey::derive(token)).filter(|key| key.id == key_id))
+        .ok_or_else(|| {
+            ErrorCode::StaleEpoch.with_message(
+                "the binding token was issued for another host or with a retired key; call resume",
+            )
+        })?;
+    key.issue_token(&scope, epoch)
+        .matches(presented)
+        .then_some(epoch)
+        .ok_or_else(create_invalid_error)
 }

@@ -15,6 +15,8 @@ pub enum ErrorCode {
     InvalidRequest,
     /// The token is missing or wrong.
     Unauthenticated,
+    /// The token is valid, but not for this route or host.
+    PermissionDenied,
     /// The session, host, template or route does not exist.
     NotFound,
     /// The route does not support the method.
@@ -47,6 +49,7 @@ impl ErrorCode {
         match self {
             Self::InvalidRequest => StatusCode::BAD_REQUEST,
             Self::Unauthenticated => StatusCode::UNAUTHORIZED,
+            Self::PermissionDenied => StatusCode::FORBIDDEN,
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,

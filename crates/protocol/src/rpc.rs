@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::json::read_body;
-use crate::{ApiError, ErrorCode, Token};
+use crate::{ApiError, ErrorCode, TokenSet};
 
 /// Maximum length of a message.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
@@ -42,13 +42,13 @@ pub enum RpcError {
 #[derive(Clone)]
 pub struct RpcClient {
     runtime: Runtime,
-    node_token: Token,
+    tokens: TokenSet,
 }
 
 impl RpcClient {
-    /// Creates a client that authenticates with `node_token`.
-    pub fn new(runtime: Runtime, node_token: Token) -> Self {
-        Self { runtime, node_token }
+    /// Creates a client that authenticates with the primary token of `tokens`.
+    pub fn new(runtime: Runtime, tokens: impl Into<TokenSet>) -> Self {
+        Self { runtime, tokens: tokens.into() }
     }
 
     /// Sends `message` once to the node at `base_url`, which has no trailing slash.
@@ -58,8 +58,12 @@ impl RpcClient {
         message: &M,
         timeout: Duration,
     ) -> Result<M::Reply, RpcError> {
+        let token = self
+            .tokens
+            .get_primary()
+            .ok_or_else(|| TransportError::NotSent("no token is configured".to_owned()))?;
         let request = http::Request::post(format!("{base_url}{}", M::PATH))
-            .header(header::AUTHORIZATION, self.node_token.to_header_value())
+            .header(header::AUTHORIZATION, token.to_header_value())
             .body(Body::from(encode_message(message)))
             .map_err(|error| {
                 TransportError::NotSent(format!("invalid URL {base_url:?}: {error}"))

@@ -12,7 +12,7 @@ use sandplane_lifecycle::Timeouts;
 use sandplane_local_cluster::{
     BUCKET, ClusterDescription, ClusterError, REGION, STORE_ACCESS_KEY_ID, read_secret_file,
 };
-use sandplane_protocol::Token;
+use sandplane_protocol::{Token, TokenSet};
 use sandplane_runtime_tokio::{S3Config, S3Credentials, create_runtime};
 use sandplane_throttle::{Latency, StoreProfile};
 
@@ -21,14 +21,30 @@ pub(crate) const DEFAULT_CLUSTER_DIRECTORY: &str = "sandplane-data";
 
 pub(crate) const API_TOKEN: Secret =
     Secret { flag: "--api-token-file", variable: "SANDPLANE_API_TOKEN" };
+pub(crate) const OPERATOR_TOKEN: Secret =
+    Secret { flag: "--operator-token-file", variable: "SANDPLANE_OPERATOR_TOKEN" };
+pub(crate) const CLIENT_TOKEN: Secret =
+    Secret { flag: "--client-token-file", variable: "SANDPLANE_CLIENT_TOKEN" };
+pub(crate) const METRICS_TOKEN: Secret =
+    Secret { flag: "--metrics-token-file", variable: "SANDPLANE_METRICS_TOKEN" };
+pub(crate) const HOST_TOKEN: Secret =
+    Secret { flag: "--host-token-file", variable: "SANDPLANE_HOST_TOKEN" };
 pub(crate) const NODE_TOKEN: Secret =
     Secret { flag: "--node-token-file", variable: "SANDPLANE_NODE_TOKEN" };
 pub(crate) const STORE_ADMIN_TOKEN: Secret =
     Secret { flag: "--store-admin-token-file", variable: "SANDPLANE_STORE_ADMIN_TOKEN" };
 const S3_SECRET_KEY: Secret =
     Secret { flag: "--s3-secret-key-file", variable: "SANDPLANE_S3_SECRET_KEY" };
-pub(crate) const SECRET_VARIABLES: [&str; 4] =
-    [API_TOKEN.variable, NODE_TOKEN.variable, STORE_ADMIN_TOKEN.variable, S3_SECRET_KEY.variable];
+pub(crate) const SECRET_VARIABLES: [&str; 8] = [
+    API_TOKEN.variable,
+    OPERATOR_TOKEN.variable,
+    CLIENT_TOKEN.variable,
+    METRICS_TOKEN.variable,
+    HOST_TOKEN.variable,
+    NODE_TOKEN.variable,
+    STORE_ADMIN_TOKEN.variable,
+    S3_SECRET_KEY.variable,
+];
 
 /// A secret comes from a file or from the environment, never from the command line.
 pub(crate) struct Secret {
@@ -46,7 +62,21 @@ impl Secret {
         }
     }
 
+    /// Reads the first token.
     pub(crate) fn read_token(&self, file: Option<&Path>) -> anyhow::Result<Token> {
+        Ok(self.read_tokens(file)?.get_primary().expect("a parsed set is not empty"))
+    }
+
+    /// Returns an empty set if neither `file` nor the environment variable is set.
+    pub(crate) fn read_optional_tokens(&self, file: Option<&Path>) -> anyhow::Result<TokenSet> {
+        if file.is_none() && std::env::var_os(self.variable).is_none() {
+            return Ok(TokenSet::default());
+        }
+        self.read_tokens(file)
+    }
+
+    /// Reads one token for each line, and at least one.
+    pub(crate) fn read_tokens(&self, file: Option<&Path>) -> anyhow::Result<TokenSet> {
         let source = file.map_or(self.variable.to_owned(), |path| path.display().to_string());
         self.read_text(file)?.parse().with_context(|| format!("invalid token in {source}"))
     }
@@ -216,7 +246,7 @@ pub(crate) struct ConnectionArguments {
     /// Comma-separated base URLs of the coordinators, instead of --cluster
     #[arg(long, global = true, env = "SANDPLANE_COORDINATORS", value_name = "URLS", value_delimiter = ',', value_parser = parse_base_url)]
     pub(crate) coordinators: Vec<String>,
-    /// File with the API token for --coordinators; or set SANDPLANE_API_TOKEN
+    /// File with an operator or client token for --coordinators; or set SANDPLANE_API_TOKEN
     #[arg(long, global = true, env = "SANDPLANE_API_TOKEN_FILE", value_name = "FILE")]
     api_token_file: Option<PathBuf>,
     /// Limit on each request and wait [default: 30s, or 15m while a snapshot is transferred]

@@ -8,6 +8,7 @@
 
 mod arguments;
 mod commands;
+mod credentials;
 mod node;
 mod output;
 mod settings;
@@ -24,7 +25,7 @@ use sandplane_client::{ClientError, Outcome};
 use tracing_subscriber::EnvFilter;
 
 use crate::commands::{
-    bench, chaos, check, coordinator, demo, dev, fleet, host, session, sim, store, template,
+    bench, chaos, check, coordinator, demo, dev, fleet, host, session, sim, store, template, token,
 };
 
 /// Exit code of a request that may have been applied. 1 is any other failure, and 2 a usage error.
@@ -67,6 +68,8 @@ enum Command {
     Fleet(fleet::FleetArguments),
     /// Build, upload and list base images
     Template(template::TemplateArguments),
+    /// Generate tokens, and derive a host's tokens from the node tokens
+    Token(token::TokenArguments),
     /// Simulate a cluster under faults, deterministically, and check its promises
     Sim(sim::SimArguments),
     /// Run a workload on a real cluster, verify every answer and report latencies
@@ -113,6 +116,9 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
             run(Box::pin(host::run_host(arguments)))
         }
         Command::Store(arguments) => run(Box::pin(store::run_store(arguments))),
+        Command::Token(arguments) => {
+            token::run_token_command(arguments).map(|()| ExitCode::SUCCESS)
+        }
         Command::Sim(arguments) => sim::run_sim(&arguments),
         Command::Bench(arguments) => run(Box::pin(bench::run_bench(arguments))),
         Command::Check(arguments) => check::run_check(&arguments),

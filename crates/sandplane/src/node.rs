@@ -5,13 +5,19 @@ use std::net::SocketAddr;
 use axum::Router;
 use sandplane_runtime_tokio::{bind_listener, serve_with_client_runtime};
 use tokio::net::TcpListener;
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::signals::StopSignals;
+
+/// Reads files again. After an error the previous contents stay in effect.
+type Reload = Box<dyn Fn() -> anyhow::Result<()>>;
 
 /// A node process that has bound its address.
 pub(crate) struct NodeProcess {
     listener: TcpListener,
     signals: StopSignals,
+    hangup: Signal,
+    reloads: Vec<Reload>,
 }
 
 impl NodeProcess {
@@ -23,7 +29,18 @@ impl NodeProcess {
             print_panic(info);
             std::process::abort();
         }));
-        Ok(Self { listener: bind_listener(address)?, signals: StopSignals::install()? })
+        Ok(Self {
+            listener: bind_listener(address)?,
+            signals: StopSignals::install()?,
+            hangup: signal(SignalKind::hangup())?,
+            reloads: Vec::new(),
+        })
+    }
+
+    /// Calls `reload` on each SIGHUP.
+    pub(crate) fn with_reload(mut self, reload: impl Fn() -> anyhow::Result<()> + 'static) -> Self {
+        self.reloads.push(Box::new(reload));
+        self
     }
 
     pub(crate) fn get_address(&self) -> std::io::Result<SocketAddr> {
@@ -39,7 +56,7 @@ impl NodeProcess {
         shut_down: impl Future<Output = ()>,
     ) -> anyhow::Result<()> {
         tracing::info!(address = %self.get_address()?, "listening");
-        let Self { listener, mut signals } = self;
+        let Self { listener, mut signals, hangup, reloads } = self;
         let mut error = None;
         let stop = async {
             error = signals.run_until_signal(failure).await;
@@ -52,8 +69,28 @@ impl NodeProcess {
             .thread_name("client")
             .enable_all()
             .build()?;
-        serve_with_client_runtime(listener, router, Some(clients.handle().clone()), stop).await;
+        tokio::select! {
+            () = serve_with_client_runtime(listener, router, Some(clients.handle().clone()), stop) => {}
+            () = reload_on_hangup(hangup, reloads) => {}
+        }
         clients.shutdown_background();
         error.map_or(Ok(()), Err)
     }
+}
+
+/// Never completes.
+async fn reload_on_hangup(mut hangup: Signal, reloads: Vec<Reload>) {
+    while hangup.recv().await.is_some() {
+        let errors: Vec<_> = reloads.iter().filter_map(|reload| reload().err()).collect();
+        for error in &errors {
+            tracing::error!(
+                error = format!("{error:#}"),
+                "reload failed; the previous values stay"
+            );
+        }
+        if errors.is_empty() {
+            tracing::info!("credentials reloaded");
+        }
+    }
+    std::future::pending().await
 }

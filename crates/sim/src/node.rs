@@ -8,7 +8,7 @@ use futures::channel::oneshot;
 use futures::future;
 use parking_lot::Mutex;
 use sandplane_consensus::ReplicaConfig;
-use sandplane_coordinator::{Coordinator, CoordinatorConfig};
+use sandplane_coordinator::{ApiTokens, Coordinator, CoordinatorConfig};
 use sandplane_host::{Agent, AgentError, HostConfig};
 use sandplane_protocol::node::Fenced;
 use sandplane_runtime_sim::{Machine, Process};
@@ -194,7 +194,7 @@ impl Cluster {
         let backup = self.monitor().state.lock().backup.clone();
         let config = CoordinatorConfig {
             replica: ReplicaConfig { backup, ..self.create_replica_config(node) },
-            api_token: create_token("api"),
+            api_tokens: ApiTokens::new(create_token("api")),
             timeouts: settings.timeouts,
             sweep_interval: settings.sweep_interval,
             accept_empty_store: false,
@@ -217,7 +217,8 @@ impl Cluster {
             id: self.get_host_id(number),
             url: url.clone(),
             coordinator_urls: self.list_replicas().map(Node::to_url).collect(),
-            node_token: create_token("node"),
+            host_tokens: create_token("node").derive_host_token(&self.get_host_id(number)).into(),
+            metrics_tokens: Default::default(),
             capacity: settings.capacity,
             platform: None,
             eviction_grace_period: settings.eviction_grace_period,

@@ -9,7 +9,7 @@ use axum::routing::get;
 use axum::{Json, Router, middleware};
 use http::{Method, header};
 use sandplane_protocol::json::{JsonBody, MAX_JSON_BYTES, parse_json, read_body};
-use sandplane_protocol::{ApiError, ErrorCode, Token, require_token};
+use sandplane_protocol::{ApiError, ErrorCode, Token, TokenSet, require_token};
 use sandplane_runtime::{Body, Runtime};
 use sandplane_throttle::StoreProfile;
 use serde::de::DeserializeOwned;
@@ -46,7 +46,7 @@ pub(crate) fn create_router(state: Arc<StoreState>, admin_token: Token) -> Route
     Router::new()
         .route(PROFILE_PATH, get(get_profile).put(set_profile))
         .route(COUNTERS_PATH, get(get_counters))
-        .route_layer(middleware::from_fn_with_state(admin_token, require_token))
+        .route_layer(middleware::from_fn_with_state(TokenSet::from(admin_token), require_token))
         .with_state(state)
 }
 

@@ -171,7 +171,7 @@ fn a_cluster_with_slow_disks_and_links_makes_progress() {
 #[test]
 fn a_peer_with_the_wrong_token_or_address_does_not_join() {
     let changes: [fn(&mut ReplicaConfig); 2] = [
-        |config| config.node_token = "another-token-for-tests".parse().unwrap(),
+        |config| config.node_tokens = "another-token-for-tests".parse().unwrap(),
         |config| drop(config.peers.insert(1, "http://r2".to_owned())),
     ];
     for change in changes {

@@ -4,7 +4,7 @@ use sandplane_lifecycle::{
     ClusterState, DeadReason, Host, Refusal, Session, SessionId, SessionState,
 };
 use sandplane_protocol::node::GUEST_PATH_PREFIX;
-use sandplane_protocol::{ApiError, ErrorCode, api};
+use sandplane_protocol::{ApiError, ErrorCode, api, issue_binding_token};
 
 use crate::node::Node;
 
@@ -80,7 +80,12 @@ fn create_binding(node: &Node, state: &ClusterState, session: &Session) -> Optio
     Some(api::Binding {
         host: host.id().clone(),
         url: format!("{}{GUEST_PATH_PREFIX}/{}", host.url(), session.id()),
-        token: node.binding_key.issue_token(state.id()?, session.id(), session.epoch()),
+        token: issue_binding_token(
+            &node.derive_host_token(host.id())?,
+            state.id()?,
+            session.id(),
+            session.epoch(),
+        ),
     })
 }
 

@@ -55,9 +55,12 @@ async fn compare_vms_once(node: &Node, id: &HostId) -> Result<api::VmComparison,
     let before = read_recovered_state(node).await?;
     let host = before.require_host(id).map_err(to_api_error)?;
     let request = ListVms { recipient: get_identity(&before, host)? };
-    let keys = node.rpc.call(host.url(), &request, HOST_TIMEOUT).await.map_err(|error| {
-        ErrorCode::Unavailable.with_message(format_args!("host {id} did not list its VMs: {error}"))
-    })?;
+    let keys = node.create_host_client(id).call(host.url(), &request, HOST_TIMEOUT).await.map_err(
+        |error| {
+            ErrorCode::Unavailable
+                .with_message(format_args!("host {id} did not list its VMs: {error}"))
+        },
+    )?;
     let after = read_recovered_state(node).await?;
 
     let to_api_vm = |VmKey { cluster, session, vm }| api::Vm { cluster, session, vm_id: vm };

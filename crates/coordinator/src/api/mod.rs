@@ -1,5 +1,6 @@
 //! The public HTTP API.
 
+pub(crate) mod access;
 mod cluster;
 mod conversions;
 mod fleet;
@@ -15,11 +16,12 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::routing::{any, get, post};
 use axum::{Json, Router};
 use sandplane_lifecycle::{Accepted, Command};
-use sandplane_protocol::{ApiError, RequestLimit, require_token};
+use sandplane_protocol::{ApiError, RequestLimit};
 use sandplane_runtime::{Request, Response};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
+use self::access::{Role, require_role};
 use self::conversions::to_api_error;
 use crate::node::Node;
 
@@ -47,7 +49,9 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
     let request_limit =
         RequestLimit::new(node.config.max_requests.min(queue_share), "API requests");
     let backup_limit = RequestLimit::new(MAX_CONCURRENT_BACKUPS, "backups");
-    Router::new()
+    let limit_requests = from_fn_with_state(request_limit, limit_concurrency);
+    let require = |role| from_fn_with_state((node.config.api_tokens.clone(), role), require_role);
+    let client_routes = Router::new()
         .route("/v1/sessions", post(sessions::create_session).get(sessions::list_sessions))
         .route("/v1/sessions/{id}", get(sessions::get_session).delete(sessions::delete_session))
         .route("/v1/sessions/{id}/resume", post(resume::resume_session))
@@ -56,6 +60,12 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/sessions/{id}/checkpoint", post(sessions::checkpoint_session))
         .route("/v1/sessions/{id}/guest/", any(resume::proxy_guest_request))
         .route("/v1/sessions/{id}/guest/{*path}", any(resume::proxy_guest_request))
+        .route("/v1/templates", get(cluster::list_templates))
+        .route("/v1/cluster", get(cluster::get_cluster))
+        .route_layer(limit_requests.clone())
+        .route("/openapi.json", get(get_api_document))
+        .route_layer(require(Role::Client));
+    let operator_routes = Router::new()
         .route("/v1/hosts", get(hosts::list_hosts))
         .route("/v1/hosts/{id}/drain", post(hosts::drain_host))
         .route("/v1/hosts/{id}/undrain", post(hosts::undrain_host))
@@ -65,12 +75,12 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
             "/v1/backup",
             get(fleet::export_backup).layer(from_fn_with_state(backup_limit, limit_concurrency)),
         )
-        .route("/v1/templates", get(cluster::list_templates).post(cluster::add_template))
-        .route("/v1/cluster", get(cluster::get_cluster))
-        .route_layer(from_fn_with_state(request_limit, limit_concurrency))
-        .route("/metrics", get(cluster::get_metrics))
-        .route("/openapi.json", get(get_api_document))
-        .route_layer(from_fn_with_state(node.config.api_token.clone(), require_token))
+        .route("/v1/templates", post(cluster::add_template))
+        .route_layer(limit_requests)
+        .route_layer(require(Role::Operator));
+    client_routes
+        .merge(operator_routes)
+        .route("/metrics", get(cluster::get_metrics).route_layer(require(Role::Metrics)))
         .route("/readyz", get(cluster::check_ready))
         .with_state(node.clone())
 }

@@ -16,9 +16,8 @@ use sandplane_coordinator::{
 };
 use sandplane_runtime_tokio::{DirectoryDisk, S3Store, create_runtime, get_connection_limit};
 
-use crate::arguments::{
-    API_TOKEN, NODE_TOKEN, S3Arguments, TimeoutArguments, format_duration, parse_positive_duration,
-};
+use crate::arguments::{S3Arguments, TimeoutArguments, format_duration, parse_positive_duration};
+use crate::credentials::CoordinatorTokenArguments;
 use crate::node::NodeProcess;
 
 #[derive(clap::Args)]
@@ -41,12 +40,6 @@ pub(crate) struct CoordinatorArguments {
     /// Directory of the replicated log
     #[arg(long, env = "SANDPLANE_DATA_DIR", value_name = "DIR")]
     data_dir: PathBuf,
-    /// File with the token of API clients; or set SANDPLANE_API_TOKEN
-    #[arg(long, env = "SANDPLANE_API_TOKEN_FILE", value_name = "FILE")]
-    api_token_file: Option<PathBuf>,
-    /// File with the token that all nodes share; or set SANDPLANE_NODE_TOKEN
-    #[arg(long, env = "SANDPLANE_NODE_TOKEN_FILE", value_name = "FILE")]
-    node_token_file: Option<PathBuf>,
     /// Look for unreferenced objects of every session once in this time
     #[arg(long, env = "SANDPLANE_SWEEP_INTERVAL", value_name = "DURATION", value_parser = parse_positive_duration,
         default_value = format_duration(DEFAULT_SWEEP_INTERVAL))]
@@ -70,6 +63,8 @@ pub(crate) struct CoordinatorArguments {
     timeouts: TimeoutArguments,
     #[command(flatten)]
     s3: S3Arguments,
+    #[command(flatten)]
+    tokens: CoordinatorTokenArguments,
 }
 
 pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::Result<()> {
@@ -85,16 +80,17 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
         "--coordinators lists a URL twice"
     );
     let s3_config = arguments.s3.read_config()?;
+    let (api_tokens, node_tokens) = arguments.tokens.read_tokens()?;
     let config = CoordinatorConfig {
         replica: ReplicaConfig {
             id,
             peers,
-            node_token: NODE_TOKEN.read_token(arguments.node_token_file.as_deref())?,
+            node_tokens: node_tokens.clone(),
             lost_peers: arguments.lost_peers.into_iter().collect(),
             backup: arguments.restore.as_deref().map(read_backup).transpose()?,
             tuning: Tuning::default(),
         },
-        api_token: API_TOKEN.read_token(arguments.api_token_file.as_deref())?,
+        api_tokens: api_tokens.clone(),
         timeouts: arguments.timeouts.get_timeouts()?,
         sweep_interval: arguments.sweep_interval,
         accept_empty_store: arguments.accept_empty_store,
@@ -102,7 +98,12 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
     };
     let store = Arc::new(S3Store::new(s3_config)?);
     let disk = Arc::new(DirectoryDisk::open(&arguments.data_dir)?);
-    let process = NodeProcess::bind(arguments.listen)?;
+    let process = NodeProcess::bind(arguments.listen)?.with_reload(move || {
+        let (new_api_tokens, new_node_tokens) = arguments.tokens.read_tokens()?;
+        api_tokens.replace(&new_api_tokens);
+        node_tokens.replace(&new_node_tokens);
+        Ok(())
+    });
     let coordinator = Coordinator::start(config, create_runtime(), disk, store).await?;
     let failure = async { coordinator.wait_for_failure().await.into() };
     process.serve_router(coordinator.router(), failure, coordinator.shut_down()).await

@@ -14,7 +14,8 @@ use sandplane_runtime_tokio::{S3Store, create_runtime, get_connection_limit, loc
 use sandplane_snapshot::EngineConfig;
 use sandplane_vm_process::{ProcessDriver, ProcessDriverConfig};
 
-use crate::arguments::{NODE_TOKEN, S3Arguments, format_duration, parse_duration, parse_size};
+use crate::arguments::{S3Arguments, format_duration, parse_duration, parse_size};
+use crate::credentials::HostTokenArguments;
 use crate::node::NodeProcess;
 
 #[derive(clap::Args)]
@@ -40,9 +41,6 @@ pub(crate) struct HostArguments {
     /// Directory of the VMs' memory and disk files
     #[arg(long, env = "SANDPLANE_DATA_DIR", value_name = "DIR")]
     data_dir: PathBuf,
-    /// File with the token that all nodes share; or set SANDPLANE_NODE_TOKEN
-    #[arg(long, env = "SANDPLANE_NODE_TOKEN_FILE", value_name = "FILE")]
-    node_token_file: Option<PathBuf>,
     /// Maximum number of VMs
     #[arg(long, env = "SANDPLANE_MAX_VMS", value_name = "N", default_value_t = 64,
         value_parser = clap::value_parser!(u32).range(1..))]
@@ -64,6 +62,8 @@ pub(crate) struct HostArguments {
     max_requests: usize,
     #[command(flatten)]
     s3: S3Arguments,
+    #[command(flatten)]
+    tokens: HostTokenArguments,
 }
 
 impl HostArguments {
@@ -101,7 +101,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         arguments.listen
     );
     let capacity = arguments.get_capacity()?;
-    let node_token = NODE_TOKEN.read_token(arguments.node_token_file.as_deref())?;
+    let (host_tokens, metrics_tokens) = arguments.tokens.read_tokens(&arguments.id)?;
     let store = Arc::new(S3Store::new(arguments.s3.read_config()?)?);
     let _lock = lock_directory(&arguments.data_dir)?;
     let process = NodeProcess::bind(arguments.listen)?;
@@ -112,16 +112,23 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
     });
     let driver = Arc::new(driver.await?);
     let config = HostConfig {
-        id: arguments.id,
+        id: arguments.id.clone(),
         url: arguments.advertise_url.unwrap_or(format!("http://{}", process.get_address()?)),
         coordinator_urls: arguments.coordinators,
-        node_token,
+        host_tokens: host_tokens.clone(),
+        metrics_tokens: metrics_tokens.clone(),
         capacity,
         platform: None,
         eviction_grace_period: arguments.eviction_grace_period,
         snapshot: EngineConfig::default(),
         max_requests: arguments.max_requests.min(get_connection_limit()),
     };
+    let process = process.with_reload(move || {
+        let (new_host_tokens, new_metrics_tokens) = arguments.tokens.read_tokens(&arguments.id)?;
+        host_tokens.replace(&new_host_tokens);
+        metrics_tokens.replace(&new_metrics_tokens);
+        Ok(())
+    });
     let agent = Agent::start(config, create_runtime(), driver, store);
     let failure = async { agent.wait_for_failure().await.into() };
     // The VMs keep running, and the next agent adopts them.

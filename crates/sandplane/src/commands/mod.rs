@@ -13,3 +13,4 @@ pub(crate) mod sim;
 mod sim_scenario;
 pub(crate) mod store;
 pub(crate) mod template;
+pub(crate) mod token;

@@ -118,6 +118,8 @@ async fn each_kind_of_route_accepts_only_its_own_token() {
     let description = cluster.get_description();
     let binding = sandbox.session.binding.as_ref().unwrap();
     let node_token = read_secret_file(&cluster.get_directory().join("secrets/node-token")).unwrap();
+    let host_token =
+        read_secret_file(&cluster.get_directory().join("secrets/host-1-token")).unwrap();
     let (api_token, guest_token) =
         (description.api_token.expose_secret(), binding.token.expose_secret());
     let neighbor_token = neighbor.session.binding.as_ref().unwrap().token.expose_secret();
@@ -126,6 +128,7 @@ async fn each_kind_of_route_accepts_only_its_own_token() {
         Some("not-a-valid-token"),
         Some(api_token),
         Some(&node_token),
+        Some(&host_token),
         Some(guest_token),
         Some(neighbor_token),
     ];
@@ -138,11 +141,11 @@ async fn each_kind_of_route_accepts_only_its_own_token() {
         (coordinator, "GET /v1/hosts", api_token),
         (coordinator, "GET /metrics", api_token),
         (coordinator, "GET /openapi.json", api_token),
-        (coordinator, "POST /node/v1/register", &node_token),
-        (coordinator, "POST /node/v1/heartbeat", &node_token),
-        (coordinator, "POST /node/v1/report", &node_token),
-        (host, "POST /node/v1/assignments", &node_token),
-        (host, "GET /metrics", &node_token),
+        (coordinator, "POST /node/v1/register", &host_token),
+        (coordinator, "POST /node/v1/heartbeat", &host_token),
+        (coordinator, "POST /node/v1/report", &host_token),
+        (host, "POST /node/v1/assignments", &host_token),
+        (host, "GET /metrics", &host_token),
         (&binding.url, "PUT /disk?offset=0", guest_token),
         (&description.store_access.endpoint, "GET /_admin/v1/profile", ""),
     ];
@@ -158,7 +161,7 @@ async fn each_kind_of_route_accepts_only_its_own_token() {
             .status(),
         403
     );
-    for (url, token) in [(coordinator, api_token), (host, &node_token)] {
+    for (url, token) in [(coordinator, api_token), (host, &host_token)] {
         assert_eq!(send_request(url, "GET /healthz", None, "").await.status(), 200);
         assert_eq!(send_request(url, "GET /readyz", None, "").await.status(), 200);
         assert_eq!(send_request(url, "GET /metrics", Some(token), "").await.status(), 200);

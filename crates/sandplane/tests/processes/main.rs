@@ -14,6 +14,7 @@ mod bench;
 mod chaos;
 mod commands;
 mod configuration;
+mod credentials;
 mod dev;
 mod eviction;
 mod failures;

@@ -74,6 +74,14 @@ impl TestCluster {
         self.wait_for_node(id).await.unwrap();
     }
 
+    /// Sends SIGHUP to a node, and waits until it logs `message` once more.
+    pub(crate) async fn reload_and_wait(&self, id: &str, message: &str) {
+        let count_messages = || self.read_log(id).matches(message).count();
+        let previous_count = count_messages();
+        self.reload_node(id).unwrap();
+        wait_until(message, async || count_messages() > previous_count).await;
+    }
+
     /// Sets a key of the configuration file that a node reads at its next start.
     pub(crate) fn set_node_setting(&self, id: &str, key: &str, value: impl Into<toml::Value>) {
         let path = self.get_node(id).unwrap().data_dir.with_file_name("config.toml");
