@@ -15,10 +15,24 @@ impl Cluster {
     /// Runs `load` with a recorder for its requests, and fails the run if their history breaks a
     /// promise.
     pub async fn check_history(&self, load: impl AsyncFnOnce(&Recorder)) {
+        self.check_history_with_listener(None::<fn(&Event)>, load).await;
+    }
+
+    /// Like [`Self::check_history`], and calls `listener` with each event of the history.
+    pub(crate) async fn check_history_with_listener(
+        &self,
+        listener: Option<impl Fn(&Event) + Send + Sync + 'static>,
+        load: impl AsyncFnOnce(&Recorder),
+    ) {
         let timeline = self.monitor().timeline.clone();
         let mut recorder = Recorder::new(self.operator_runtime(), None);
-        if timeline.is_enabled() {
-            recorder = recorder.with_listener(move |event| record_client_event(&timeline, event));
+        if timeline.is_enabled() || listener.is_some() {
+            recorder = recorder.with_listener(move |event| {
+                if timeline.is_enabled() {
+                    record_client_event(&timeline, event);
+                }
+                listener.iter().for_each(|listener| listener(event));
+            });
         }
         let watch = Box::pin(self.watch_history(&recorder));
         futures::future::select(Box::pin(load(&recorder)), watch).await;
@@ -28,6 +42,13 @@ impl Cluster {
         if report.verified_answer_count > 0 {
             sandplane_testpoint::record_coverage("client_answers_verified");
         }
+    }
+
+    /// Ends a history whose load is interrupted. A violation so far counts, but an audit in
+    /// progress does not.
+    pub(crate) fn truncate_history(&self, recorder: &Recorder) {
+        recorder.get_first_violation().iter().for_each(|it| self.report_client_violation(it));
+        recorder.finish_sessions(&mut Default::default());
     }
 
     async fn watch_history(&self, recorder: &Recorder) -> Infallible {

@@ -1,5 +1,7 @@
 //! Scenario files: complete runs of a reduced fleet. `.ci/run` adds short runs of the whole one.
 
+use std::time::Duration;
+
 use sandplane_sim::fleet::{BUILT_IN_SCENARIOS, Scenario};
 use sandplane_sim::{RunOptions, RunReport, render_report};
 use toml::{Table, Value};
@@ -99,6 +101,17 @@ fn hosts_that_never_return_are_lost_and_their_sessions_roll_back() {
 fn replica_race_rejects_stale_evictions() {
     let expectations = "rejected_stale_evictions.min = 10\nleader_changes.min = 4";
     assert_eq!(run_reduced(get_text("replica-race"), expectations).violations, []);
+}
+
+#[test]
+fn stop_during_the_watch_the_settling_or_the_audit_is_no_violation() {
+    let text = get_text("heartbeat-partition").replace("audit_share = 0.002", "audit_share = 1.0");
+    let scenario = reduce_scenario(&text, "");
+    for seconds in [20, 111, 125] {
+        let report = scenario.run(1, &RunOptions::default(), Some(Duration::from_secs(seconds)));
+        assert_eq!(report.violations, [], "after {seconds} s");
+        assert!(!report.measurements.contains_key("verified_answers"), "after {seconds} s");
+    }
 }
 
 #[test]

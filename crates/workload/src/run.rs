@@ -8,8 +8,10 @@ use std::time::Duration;
 use futures::future::{join, join_all, try_join_all};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use sandplane_client::{Cause, Client, ClientError, Outcome};
+use sandplane_client::{Cause, Client, ClientError};
 use sandplane_lifecycle::{HostId, HostState, SessionId, VmSize};
+use sandplane_protocol::ErrorCode;
+use sandplane_protocol::api::Host;
 use sandplane_runtime::{Instant, Runtime};
 
 use crate::environment::{Environment, EnvironmentError};
@@ -265,8 +267,19 @@ impl Run<'_> {
         let hosts = client.list_hosts().await?;
         let requests = hosts.iter().filter(|host| ids.contains(&host.id)).map(async |host| {
             match recorder.set_draining(client, &host.id, host.generation, is_draining).await {
-                // A retry finds the generation that its own first attempt raised.
-                Err(error) if !error.is_transient() && error.outcome == Outcome::Unknown => Ok(()),
+                // A retry, or the original of a duplicated request, finds the generation that
+                // another copy of the request has raised.
+                Err(error) if error.code() == Some(ErrorCode::StaleEpoch) => {
+                    let is_applied = |current: &Host| {
+                        (&current.id, current.generation) == (&host.id, host.generation.next())
+                            && match current.state {
+                                HostState::Ready => !is_draining,
+                                HostState::Draining | HostState::Drained => is_draining,
+                                HostState::Suspect | HostState::Expired | HostState::Lost => true,
+                            }
+                    };
+                    client.list_hosts().await?.iter().any(is_applied).then_some(()).ok_or(error)
+                }
                 result => result,
             }
         });

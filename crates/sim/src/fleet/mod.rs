@@ -55,10 +55,13 @@ impl Scenario {
         let simulation = ClusterSimulation::new(seed, config, &recording);
         let observations = RefCell::new(Observations::default());
         let run_script = async |cluster: &Cluster| {
+            let undisturbed = Arc::new(Mutex::default());
+            let listener = (scenario.settings.undisturbed_hosts.is_some())
+                .then(|| undisturbed::create_listener(cluster, undisturbed.clone()));
             let run_phases = async |recorder: &Recorder| {
-                scenario.run_phases(cluster, recorder, limit, &observations).await;
+                scenario.run_phases(cluster, recorder, limit, &undisturbed, &observations).await;
             };
-            cluster.check_history(run_phases).await;
+            cluster.check_history_with_listener(listener, run_phases).await;
         };
         let mut report = simulation.expect("the store profile was validated").run(run_script);
         scenario.evaluate_run(observations.into_inner(), &mut report);
@@ -88,21 +91,20 @@ impl Scenario {
         cluster: &Cluster,
         recorder: &Recorder,
         limit: Option<Duration>,
+        undisturbed: &Mutex<undisturbed::Requests>,
         observations: &RefCell<Observations>,
     ) {
         let (start_sender, start) = oneshot::channel();
         let environment = SimulatedEnvironment::new(self, cluster, start_sender);
-        let undisturbed = Arc::new(Mutex::default());
-        let recorder = undisturbed::watch_requests(cluster, recorder.clone(), undisturbed.clone());
-        let load = self.run_load(cluster, &recorder, &environment);
+        let load = self.run_load(cluster, recorder, &environment);
         let checks = async {
             if start.await.is_err() {
                 return future::pending().await;
             }
             observations.borrow_mut().start = cluster.world().now();
             let checks = join(
-                self.perform_additions(cluster, &recorder, observations),
-                undisturbed::watch_hosts(self, cluster, &undisturbed, observations),
+                self.perform_additions(cluster, recorder, observations),
+                undisturbed::watch_hosts(self, cluster, undisturbed, observations),
             );
             let settling = settling::check_settling(self, cluster);
             let phases = Box::pin(join(checks, settling));
@@ -114,8 +116,12 @@ impl Scenario {
                     future::select(faults, stop).await;
                 }
                 future::Either::Left((future::Either::Right((never, _)), _)) => match never {},
-                future::Either::Right(_) => {}
+                future::Either::Right((_, _interrupted)) => {
+                    // Dropping the races cancels their requests, which the watch must not count.
+                    undisturbed.lock().end_watch();
+                }
             }
+            cluster.truncate_history(recorder);
         };
         let finish = async {
             let report = load.await;

@@ -6,8 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sandplane_lifecycle::SessionId;
-use sandplane_workload::Recorder;
+use sandplane_lifecycle::{Epoch, SessionId};
 use sandplane_workload::history::{Event, Operation, Outcome, Step};
 
 use super::Scenario;
@@ -19,20 +18,35 @@ use crate::{Cluster, Invariant};
 #[derive(Default)]
 pub(super) struct Requests {
     is_watched: bool,
+    /// The bindings for which a client sent an evict before the watch. It can commit at any time.
+    evicted_bindings: BTreeSet<(SessionId, Epoch)>,
     in_flight: BTreeSet<(SessionId, u64)>,
     success_count: u64,
 }
 
-/// Returns `recorder` with a listener that updates `requests`.
-pub(super) fn watch_requests(
+impl Requests {
+    /// Ends the watch, and returns the number of requests that succeeded.
+    pub(super) fn end_watch(&mut self) -> u64 {
+        self.is_watched = false;
+        self.success_count
+    }
+}
+
+/// Returns a listener of the clients' history that updates `requests`.
+pub(super) fn create_listener(
     cluster: &Cluster,
-    recorder: Recorder,
     requests: Arc<Mutex<Requests>>,
-) -> Recorder {
+) -> impl Fn(&Event) + Send + Sync + use<> {
     let monitor = cluster.monitor().clone();
-    recorder.with_listener(move |event| {
+    move |event| {
         let requests = &mut *requests.lock();
-        let (true, Event::Session { id, step, .. }) = (requests.is_watched, event) else { return };
+        let Event::Session { id, step, .. } = event else { return };
+        if !requests.is_watched {
+            if let Step::Invoke { operation: Operation::Evict { epoch }, .. } = step {
+                requests.evicted_bindings.insert((id.clone(), *epoch));
+            }
+            return;
+        }
         match step {
             // Only a race repeats a create, and it evicts the session next.
             Step::Invoke {
@@ -65,7 +79,7 @@ pub(super) fn watch_requests(
             }
             _ => {}
         }
-    })
+    }
 }
 
 /// Watches the scenario's `undisturbed_hosts` during their interval of the timeline that starts now.
@@ -79,10 +93,13 @@ pub(super) async fn watch_hosts(
     let (world, monitor) = (cluster.world(), cluster.monitor());
     world.sleep(hosts.at.0).await;
     monitor.watch_serving_vms(&select_hosts(cluster, hosts.first_index, hosts.count.get()));
+    let evicted_bindings = std::mem::take(&mut requests.lock().evicted_bindings);
+    (monitor.state.lock().undisturbed)
+        .retain(|id, (_, epoch)| !evicted_bindings.contains(&(id.clone(), *epoch)));
     requests.lock().is_watched = true;
     world.sleep(hosts.duration.0).await;
 
     let vm_count = std::mem::take(&mut monitor.state.lock().undisturbed).len();
-    let request_count = std::mem::take(&mut *requests.lock()).success_count;
+    let request_count = requests.lock().end_watch();
     observations.borrow_mut().undisturbed_counts = Some((vm_count, request_count));
 }
