@@ -6,6 +6,7 @@
     reason = "this crate never runs under the simulator"
 )]
 
+mod allocator;
 mod arguments;
 mod commands;
 mod credentials;

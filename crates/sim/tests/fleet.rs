@@ -73,13 +73,32 @@ fn fleet_roll_saves_every_vm_of_the_drained_hosts() {
     assert_eq!(run_reduced(get_text("fleet-roll"), expectations).violations, []);
 }
 
+/// A VM that times out before its host's first heartbeat fails cannot be resumed during the
+/// partition. Here the only idle timeouts occur 12 s into it, and their users return 15 s later.
 #[test]
 fn one_way_partition_disturbs_no_vm() {
+    let mut document = get_text("heartbeat-partition-one-way").parse::<Table>().unwrap();
+    document["class"][0]["activity"]["work_duration"] = "100d".into();
+    document["timeline"].as_array_mut().unwrap().remove(0);
+    let text = toml::to_string(&document)
+        .unwrap()
+        .replace("at = \"5s\"", "at = \"20s\"")
+        .replace("host_count = 800", "host_count = 800\nidle_timeout = \"30s\"")
+        + r#"
+        [[class]]
+        name = "returning"
+        session_count = 4000
+        activity = { work_duration = "1s", wait_duration = "45s" }
+
+        [[timeline]]
+        at = "0s"
+        action.return_burst = { count = 4000, spread = "1s", class = "returning" }"#;
     let expectations = "peak_suspect_hosts.min = 4
         undisturbed_vms.min = 140
         undisturbed_requests.min = 500
-        missed_requests.max = 0";
-    assert_eq!(run_reduced(get_text("heartbeat-partition-one-way"), expectations).violations, []);
+        missed_requests.max = 0
+        missed_resumes.max = 0";
+    assert_eq!(run_reduced(&text, expectations).violations, []);
 }
 
 #[test]

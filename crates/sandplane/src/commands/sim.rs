@@ -74,6 +74,7 @@ fn parse_planted_bug(name: &str) -> anyhow::Result<String> {
 }
 
 pub(crate) fn run_sim(arguments: &SimArguments) -> anyhow::Result<ExitCode> {
+    crate::allocator::enable_mimalloc();
     let scenario = SimScenario::load(&arguments.scenario, arguments.stop_after)?;
     if arguments.print {
         let SimScenario::File { text, .. } = &scenario else {
