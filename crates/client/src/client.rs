@@ -186,7 +186,7 @@ impl Client {
         self.get_json("/v1/cluster".into(), &()).await
     }
 
-    async fn get_json<T: DeserializeOwned>(
+    pub(crate) async fn get_json<T: DeserializeOwned>(
         &self,
         path: String,
         query: &impl Serialize,

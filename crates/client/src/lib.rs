@@ -33,6 +33,7 @@ mod failover;
 mod fleet;
 mod guest;
 mod guest_route;
+mod inspection;
 mod wait;
 
 pub use client::Client;

@@ -8,6 +8,8 @@ use sandplane_consensus::{Applied, ReplicaConfig};
 use sandplane_lifecycle::{Effect, HostId, SessionId};
 use tokio::sync::Notify;
 
+use crate::history::History;
+
 /// Length at which a [`WorkSet`] drops new items. Heartbeats and sweeps cover what is dropped.
 const MAX_WORK_SET_LENGTH: usize = 100_000;
 
@@ -18,6 +20,7 @@ pub(crate) struct Changes {
     pub(crate) outdated_hosts: WorkSet<HostId>,
     /// This replica's share of the sessions that may have unreachable objects.
     pub(crate) collectable_sessions: WorkSet<SessionId>,
+    pub(crate) history: Mutex<History>,
     replica_index: usize,
     replica_count: usize,
 }
@@ -28,13 +31,17 @@ impl Changes {
             session_signals: Mutex::default(),
             outdated_hosts: WorkSet::new(),
             collectable_sessions: WorkSet::new(),
+            history: Mutex::default(),
             replica_index: config.peers.range(..config.id).count(),
             replica_count: config.peers.len(),
         }
     }
 
-    pub(crate) fn record(&self, applied: Applied<Effect>) {
+    pub(crate) fn record(&self, applied: Applied<Effect>, unix_millis: i64) {
         let Applied::Entry(effect) = applied else { return self.notify_all_sessions() };
+        for (session, event) in effect.events {
+            self.history.lock().record(session, event, unix_millis);
+        }
         let signals = self.session_signals.lock();
         effect
             .sessions

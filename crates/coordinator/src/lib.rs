@@ -7,13 +7,16 @@
 mod api;
 mod changes;
 mod collector;
+mod history;
 mod host_rpc;
 mod initialization;
 mod leases;
 mod metrics;
 mod node;
+mod peers;
 mod push;
 mod recovery;
+mod resume_times;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -101,7 +104,9 @@ impl Coordinator {
     /// Returns the API, the hosts' endpoints and the replicas' endpoints.
     pub fn router(&self) -> Router {
         let node = &self.node;
-        let router = api::create_router(node).merge(host_rpc::create_router(node));
+        let router = api::create_router(node)
+            .merge(host_rpc::create_router(node))
+            .merge(peers::create_router(node));
         finish_router(router.merge(node.replica.router()), node.runtime.clone())
     }
 

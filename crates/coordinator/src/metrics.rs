@@ -6,6 +6,7 @@ use prometheus_client::registry::Registry;
 use sandplane_lifecycle::{HostState, SessionState};
 
 use crate::node::Node;
+use crate::resume_times::ResumeTimes;
 
 type StateGauges = Family<[(&'static str, &'static str); 1], Gauge>;
 
@@ -24,6 +25,17 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
     let mut registry = Registry::with_prefix("sandplane");
     registry.register("sessions", "Sessions by state", sessions);
     registry.register("hosts", "Hosts by state", hosts);
+    let ResumeTimes { histogram, failure_count, .. } = &node.resume_times;
+    registry.register(
+        "resume_seconds",
+        "Time from the resume of an idle session to its binding",
+        histogram.clone(),
+    );
+    registry.register(
+        "resume_failures",
+        "Resumes that were answered with 429 or 503",
+        failure_count.clone(),
+    );
     let status = node.replica.get_status();
     for (name, help, value) in [
         (

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::CoordinatorConfig;
 use crate::changes::Changes;
 use crate::recovery::mark_backup_restored;
+use crate::resume_times::ResumeTimes;
 
 /// The event that a replica publishes to the simulator before it applies a committed command.
 #[derive(Debug)]
@@ -48,6 +49,7 @@ pub(crate) struct Node {
     pub(crate) runtime: Runtime,
     pub(crate) replica: Replica<ReplicatedState>,
     pub(crate) changes: Arc<Changes>,
+    pub(crate) resume_times: ResumeTimes,
     /// The timers of the latest term that this replica led. Lock order: this, then the state.
     pub(crate) lease_timers: Mutex<LeaseTimers>,
 }
@@ -59,8 +61,9 @@ impl Node {
         disk: Arc<dyn Disk>,
     ) -> Result<Self, StartError> {
         let changes = Arc::new(Changes::new(&config.replica));
-        let recorder = changes.clone();
-        let on_apply = Box::new(move |applied| recorder.record(applied));
+        let (recorder, clock) = (changes.clone(), runtime.clone());
+        let on_apply =
+            Box::new(move |applied| recorder.record(applied, clock.wall_time().as_millisecond()));
         let backup = config.replica.backup.take().map(mark_backup_restored).transpose();
         let replica_config =
             ReplicaConfig { backup: backup.map_err(StartError::Backup)?, ..config.replica.clone() };
@@ -70,6 +73,7 @@ impl Node {
             config,
             runtime,
             changes,
+            resume_times: ResumeTimes::default(),
         })
     }
 

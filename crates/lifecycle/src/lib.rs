@@ -26,7 +26,7 @@ pub use assignment::{Assignment, AssignmentUpdate, Intent};
 pub use cluster::{
     Accepted, ClusterState, Command, Effect, FoundSnapshot, Host, Lease, LeaseId, LeaseState,
     NewSession, Outcome, RecoveryPhase, RecoveryStep, Refusal, Registration, ResumeOptions,
-    Retention, SavedSnapshot, Session, SessionSpec, StartFailure, Template,
+    Retention, SavedSnapshot, Session, SessionEvent, SessionSpec, StartFailure, Template,
 };
 pub use counters::{Attempt, Epoch, Generation, Incarnation, LeasePeriod, LogIndex, Term, VmId};
 pub use event::{RestoreFailure, SnapshotPurpose, StoredSnapshot, VmContents, VmEvent, VmReport};
@@ -35,7 +35,7 @@ pub use lease_timers::{GrantDecision, LeaseTimers};
 pub use names::{ClusterId, HostId, InvalidName, SessionId, TemplateName, VmKey, VmPlatform};
 pub use snapshot::{ManifestDigest, PackLocation, SnapshotId, SnapshotOrigin, SnapshotRef};
 pub use spec::{Capacity, VmSize};
-pub use states::{DeadReason, HostState, SessionState};
+pub use states::{DeadReason, EventCause, HostState, SessionState};
 pub use time::Instant;
 pub use timeouts::{BASE_SETTLING_TIME, InvalidTimeout, MAX_CLOCK_DRIFT_PPM, Timeouts};
 pub use vm::{

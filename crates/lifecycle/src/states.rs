@@ -77,3 +77,57 @@ define_states! {
         Lost = "lost",
     }
 }
+
+define_states! {
+    /// The request or report behind an event in a session's history.
+    EventCause {
+        /// A client created the session.
+        Create = "create",
+        /// A client resumed it, or sent a guest request through a coordinator.
+        Resume = "resume",
+        /// A client resumed it with `allow_rollback`.
+        Rollback = "rollback",
+        /// A client evicted it.
+        Evict = "evict",
+        /// A client requested a checkpoint.
+        Checkpoint = "checkpoint",
+        /// A client deleted it.
+        Delete = "delete",
+        /// A replica proposed to delete its unreachable objects.
+        Collection = "collection",
+        /// An operator drained its host.
+        Drain = "drain",
+        /// Its host's agent started.
+        AgentStarted = "agent_started",
+        /// Its host was silent for `suspect_timeout`.
+        HostSuspect = "host_suspect",
+        /// Its host was silent for `lease_duration`.
+        LeaseExpired = "lease_expired",
+        /// Its host was silent for `host_lost_timeout`, or was confirmed lost.
+        HostLost = "host_lost",
+        /// Its host was heard again.
+        HostReturned = "host_returned",
+        /// The cluster was restored from a backup.
+        BackupRestored = "backup_restored",
+        /// Its host restored the VM.
+        VmRestored = "vm_restored",
+        /// Its host could not restore the VM.
+        RestoreFailed = "restore_failed",
+        /// Its host applied the binding.
+        VmServing = "vm_serving",
+        /// The VM had no activity for the idle timeout.
+        IdleTimeout = "idle_timeout",
+        /// The VM was used after it was reported idle.
+        EvictionRefused = "eviction_refused",
+        /// Its host stored a snapshot.
+        SnapshotSaved = "snapshot_saved",
+        /// An agent found the VM.
+        VmFound = "vm_found",
+        /// The VM's process ended.
+        VmExited = "vm_exited",
+        /// Its host destroyed a retired VM.
+        VmDestroyed = "vm_destroyed",
+        /// Any other command.
+        Other = "other",
+    }
+}

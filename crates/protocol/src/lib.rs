@@ -6,6 +6,7 @@ mod binding_token;
 mod error;
 pub mod guest;
 mod host_token;
+pub mod inspection;
 pub mod json;
 mod limit;
 pub mod node;

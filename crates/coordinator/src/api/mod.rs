@@ -5,6 +5,7 @@ mod cluster;
 mod conversions;
 mod fleet;
 mod hosts;
+mod inspection;
 mod resume;
 mod sessions;
 pub(crate) mod wait;
@@ -39,6 +40,7 @@ const MAX_CONCURRENT_BACKUPS: usize = 2;
         hosts::list_hosts, hosts::drain_host, hosts::undrain_host,
         hosts::confirm_host_lost, cluster::list_templates, cluster::add_template,
         cluster::get_cluster, fleet::export_backup, fleet::compare_vms,
+        inspection::get_session_history, inspection::get_overview,
     )
 )]
 struct ApiDocument;
@@ -55,6 +57,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/sessions", post(sessions::create_session).get(sessions::list_sessions))
         .route("/v1/sessions/{id}", get(sessions::get_session).delete(sessions::delete_session))
         .route("/v1/sessions/{id}/resume", post(resume::resume_session))
+        .route("/v1/sessions/{id}/history", get(inspection::get_session_history))
         .route("/v1/sessions/{id}/evict", post(sessions::evict_session))
         .route("/v1/sessions/{id}/idle-timeout", post(sessions::set_idle_timeout))
         .route("/v1/sessions/{id}/checkpoint", post(sessions::checkpoint_session))
@@ -66,6 +69,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/openapi.json", get(get_api_document))
         .route_layer(require(Role::Client));
     let operator_routes = Router::new()
+        .route("/v1/overview", get(inspection::get_overview))
         .route("/v1/hosts", get(hosts::list_hosts))
         .route("/v1/hosts/{id}/drain", post(hosts::drain_host))
         .route("/v1/hosts/{id}/undrain", post(hosts::undrain_host))

@@ -89,6 +89,30 @@ async fn wait_for_end_of_service(node: &Node, id: &SessionId) {
 async fn resume(
     node: &Node,
     id: &SessionId,
+    options: ResumeOptions,
+) -> Result<api::Session, ApiError> {
+    let start_time = node.runtime.now();
+    let was_idle =
+        node.read(|state| state.get_session(id).map(Session::state)) == Some(SessionState::Idle);
+    let result = make_active(node, id, options).await;
+    match &result {
+        Ok(_) if was_idle => node.resume_times.record_success(start_time, node.runtime.now()),
+        Err(error)
+            if matches!(
+                error.code,
+                ErrorCode::Unavailable | ErrorCode::NoCapacity | ErrorCode::Overloaded
+            ) =>
+        {
+            node.resume_times.failure_count.inc();
+        }
+        _ => {}
+    }
+    result
+}
+
+async fn make_active(
+    node: &Node,
+    id: &SessionId,
     mut options: ResumeOptions,
 ) -> Result<api::Session, ApiError> {
     let mut was_applied = false;

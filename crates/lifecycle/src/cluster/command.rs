@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Capacity, ClusterId, DeadReason, Epoch, Generation, HostId, Incarnation, LeaseId, LeaseState,
-    LogIndex, RecoveryPhase, RecoveryStep, SessionId, SessionState, SnapshotId, Template,
+    LogIndex, RecoveryPhase, RecoveryStep, SessionEvent, SessionId, SessionState, SnapshotId, Template,
     TemplateName, Term, VmPlatform, VmReport,
 };
 
@@ -248,4 +248,6 @@ pub struct Effect {
     pub outdated_hosts: Vec<HostId>,
     /// The sessions whose epoch alarm was raised, each with the epoch that was never issued.
     pub epoch_alarms: Vec<(SessionId, Epoch)>,
+    /// The transitions and rejected actions.
+    pub events: Vec<(SessionId, SessionEvent)>,
 }

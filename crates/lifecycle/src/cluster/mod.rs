@@ -1,6 +1,7 @@
 //! The coordinators' replicated state machine.
 
 mod command;
+mod history;
 mod host;
 mod host_commands;
 mod limits;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use self::command::{
     Accepted, Command, Effect, NewSession, Outcome, Refusal, Registration, ResumeOptions,
 };
+pub use self::history::SessionEvent;
 pub use self::host::{Host, Lease, LeaseId, LeaseState};
 pub use self::recovery::{FoundSnapshot, RecoveryPhase, RecoveryStep};
 pub use self::retention::Retention;
@@ -51,7 +53,8 @@ impl ClusterState {
         if let Err(refusal) = command.validate() {
             return (Err(refusal), Effect::default());
         }
-        let mut transaction = Transaction::new(self, index);
+        let mut transaction = Transaction::new(self, index, command.get_cause());
+        let session_id = command.get_session_id().cloned();
         let result = match command {
             Command::Recover(step) => transaction.apply_recovery_step(step),
             _ if !command.is_allowed_in(transaction.state.recovery_phase) => {
@@ -85,6 +88,9 @@ impl ClusterState {
             Command::DegradeLease { lease, state, .. } => transaction.degrade_lease(&lease, state),
             Command::RenewLease(lease) => transaction.renew_lease(&lease),
         };
+        if let (Some(id), Err(refusal)) = (session_id, &result) {
+            transaction.record_rejection(&id, refusal.to_string());
+        }
         (result.map(|()| transaction.accepted), transaction.effect)
     }
 

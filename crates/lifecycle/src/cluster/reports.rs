@@ -26,12 +26,23 @@ impl Transaction<'_> {
         for report in reports {
             let Some(mut session) = self.find_reported_session(&report) else { continue };
             let reporter = Placement { vm: report.vm, host: host.clone(), incarnation };
+            let (id, epoch, attempt) =
+                (session.id.clone(), report.epoch, report.event.get_attempt());
+            let is_stale = epoch < session.epoch || attempt.is_some_and(|it| it != session.attempt);
+            let change_count = self.effect.sessions.len();
+            self.cause = report.event.get_cause();
             if report.epoch > session.epoch {
                 self.raise_epoch_alarm(&mut session, report.epoch);
             } else {
                 self.apply_event(&mut session, reporter, report, unix_millis);
             }
             self.store_session(session);
+            if is_stale && self.effect.sessions.len() == change_count {
+                let eviction = attempt.map(|it| format!(", eviction {it}")).unwrap_or_default();
+                let reason =
+                    format!("host {host} reported for the outdated epoch {epoch}{eviction}");
+                self.record_rejection(&id, reason);
+            }
         }
         self.effect.outdated_hosts.retain(|outdated| outdated != host);
         Ok(())

@@ -4,20 +4,23 @@
 use std::sync::Arc;
 
 use super::{Accepted, ClusterState, Effect, Host, Refusal, Session};
-use crate::{HostId, LogIndex, SessionId};
+use crate::{EventCause, HostId, LogIndex, SessionId};
 
 pub(super) struct Transaction<'a> {
     pub(super) state: &'a mut ClusterState,
     pub(super) accepted: Accepted,
     pub(super) effect: Effect,
+    /// The cause of the transitions that are stored from now on.
+    pub(super) cause: EventCause,
 }
 
 impl<'a> Transaction<'a> {
-    pub(super) fn new(state: &'a mut ClusterState, index: LogIndex) -> Self {
+    pub(super) fn new(state: &'a mut ClusterState, index: LogIndex, cause: EventCause) -> Self {
         Self {
             state,
             accepted: Accepted { index, is_new: true, rollback_count: 0 },
             effect: Effect::default(),
+            cause,
         }
     }
 
@@ -57,6 +60,7 @@ impl<'a> Transaction<'a> {
             return;
         }
         self.update_indexes(previous.as_deref(), &session);
+        self.record_transition(previous.as_deref(), &session);
         let index = self.index();
         for (host, assignment) in session.assignments() {
             if self.update_host(host, |host| host.set_assignment(assignment, index))

@@ -1,0 +1,92 @@
+//! Reading what each replica keeps only in its own memory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::State;
+use axum::middleware::from_fn_with_state;
+use axum::routing::post;
+use futures::future::join_all;
+use sandplane_lifecycle::SessionId;
+use sandplane_protocol::inspection::ReplicaStatus;
+use sandplane_protocol::require_token;
+use sandplane_protocol::rpc::{Message, Rpc, RpcClient, RpcError};
+use serde::{Deserialize, Serialize};
+
+use crate::history::TimedEvent;
+use crate::node::Node;
+
+const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A request that a replica answers from its memory.
+pub(crate) trait PeerQuery: Rpc + 'static {
+    fn answer(&self, node: &Node) -> Self::Reply;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListEvents(pub(crate) SessionId);
+
+impl Rpc for ListEvents {
+    const PATH: &'static str = "/node/v1/events";
+    type Reply = Vec<TimedEvent>;
+}
+
+impl PeerQuery for ListEvents {
+    fn answer(&self, node: &Node) -> Self::Reply {
+        node.changes.history.lock().list_events(&self.0)
+    }
+}
+
+/// Asks for a replica's status and the durations of its recent resumes.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetStatus;
+
+impl Rpc for GetStatus {
+    const PATH: &'static str = "/node/v1/status";
+    type Reply = (ReplicaStatus, Vec<Duration>);
+}
+
+impl PeerQuery for GetStatus {
+    fn answer(&self, node: &Node) -> Self::Reply {
+        let progress = node.replica.get_status();
+        let status = ReplicaStatus {
+            is_leader: node.replica.leader_term().is_some(),
+            is_ready: node.is_ready(),
+            term: progress.term.0,
+            applied_index: progress.applied_index.0,
+        };
+        (status, node.resume_times.list_recent(node.runtime.now()))
+    }
+}
+
+pub(crate) fn create_router(node: &Arc<Node>) -> Router {
+    Router::new()
+        .route(ListEvents::PATH, post(answer_query::<ListEvents>))
+        .route(GetStatus::PATH, post(answer_query::<GetStatus>))
+        .route_layer(from_fn_with_state(node.config.replica.node_tokens.clone(), require_token))
+        .with_state(node.clone())
+}
+
+async fn answer_query<Q: PeerQuery>(
+    State(node): State<Arc<Node>>,
+    Message(query): Message<Q>,
+) -> Message<Q::Reply> {
+    Message(query.answer(&node))
+}
+
+/// Returns each replica's id and reply, this one's included.
+pub(crate) async fn query_replicas<Q: PeerQuery>(
+    node: &Node,
+    query: &Q,
+) -> Vec<(u64, Result<Q::Reply, RpcError>)> {
+    let config = &node.config.replica;
+    let client = &RpcClient::new(node.runtime.clone(), config.node_tokens.clone());
+    join_all(config.peers.iter().map(|(&id, url)| async move {
+        if id == config.id {
+            return (id, Ok(query.answer(node)));
+        }
+        (id, client.call(url, query, PEER_TIMEOUT).await)
+    }))
+    .await
+}

@@ -1,0 +1,124 @@
+//! What a command did to a session, for its history. None of it is part of the replicated state.
+
+use serde::{Deserialize, Serialize};
+
+use super::transaction::Transaction;
+use super::{Command, LeaseState, Session};
+use crate::{
+    Attempt, Epoch, EventCause, HostId, LogIndex, SessionId, SessionState, SnapshotPurpose, VmEvent,
+};
+
+/// A transition of a session, or a rejected action.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionEvent {
+    /// The log index of the command.
+    pub index: LogIndex,
+    /// The command or report.
+    pub cause: EventCause,
+    /// The session's state afterwards.
+    pub state: SessionState,
+    /// Its epoch afterwards.
+    pub epoch: Epoch,
+    /// Whether a resume needs `allow_rollback` afterwards.
+    pub is_rollback_required: bool,
+    /// The host that has the session's VM, or had it until this event.
+    pub host: Option<HostId>,
+    /// Why the action was rejected. `None` for a transition.
+    pub rejection: Option<Box<str>>,
+}
+
+impl Command {
+    /// Returns the cause of the transitions that the command makes. A report has one per event.
+    pub(super) fn get_cause(&self) -> EventCause {
+        match self {
+            Self::CreateSession(_) => EventCause::Create,
+            Self::Resume(_, options) if options.allow_rollback => EventCause::Rollback,
+            Self::Resume(..) => EventCause::Resume,
+            Self::Evict(..) => EventCause::Evict,
+            Self::Checkpoint(..) => EventCause::Checkpoint,
+            Self::Delete(..) => EventCause::Delete,
+            Self::ApproveCollection { .. } => EventCause::Collection,
+            Self::RegisterHost(_) => EventCause::AgentStarted,
+            Self::SetDraining { .. } => EventCause::Drain,
+            Self::ConfirmLost(..) => EventCause::HostLost,
+            Self::DegradeLease { state: LeaseState::Lost, .. } => EventCause::HostLost,
+            Self::DegradeLease { state: LeaseState::Expired, .. } => EventCause::LeaseExpired,
+            Self::DegradeLease { .. } => EventCause::HostSuspect,
+            Self::RenewLease(_) => EventCause::HostReturned,
+            Self::Recover(_) => EventCause::BackupRestored,
+            _ => EventCause::Other,
+        }
+    }
+
+    /// Returns the existing session that the command acts on.
+    pub(super) fn get_session_id(&self) -> Option<&SessionId> {
+        match self {
+            Self::Resume(id, _)
+            | Self::Evict(id, _)
+            | Self::Checkpoint(id, _)
+            | Self::Delete(id, _)
+            | Self::ApproveCollection { session: id, .. } => Some(id),
+            _ => None,
+        }
+    }
+}
+
+impl VmEvent {
+    pub(super) fn get_cause(&self) -> EventCause {
+        match self {
+            Self::Restored => EventCause::VmRestored,
+            Self::RestoreFailed(_) => EventCause::RestoreFailed,
+            Self::Serving => EventCause::VmServing,
+            Self::Idle { .. } => EventCause::IdleTimeout,
+            Self::EvictionRefused(_) => EventCause::EvictionRefused,
+            Self::SnapshotStored(_) => EventCause::SnapshotSaved,
+            Self::Present | Self::Located | Self::Unassigned(_) => EventCause::VmFound,
+            Self::Exited => EventCause::VmExited,
+            Self::Destroyed { .. } => EventCause::VmDestroyed,
+        }
+    }
+
+    /// Returns the eviction that the event belongs to.
+    pub(super) fn get_attempt(&self) -> Option<Attempt> {
+        match self {
+            Self::EvictionRefused(attempt) => Some(*attempt),
+            Self::SnapshotStored(stored) => match stored.purpose {
+                SnapshotPurpose::Eviction(attempt) => Some(attempt),
+                SnapshotPurpose::Checkpoint | SnapshotPurpose::Exit => None,
+            },
+            _ => None,
+        }
+    }
+}
+
+impl Transaction<'_> {
+    /// Adds an event if `session` differs from `previous` in a way that clients can see.
+    pub(super) fn record_transition(&mut self, previous: Option<&Session>, session: &Session) {
+        let summarize = |it: &Session| (it.state(), it.epoch, it.attempt, it.saved_id());
+        if previous.map(summarize) != Some(summarize(session)) {
+            let mut event = self.create_event(session);
+            event.host = event.host.or_else(|| previous?.host().cloned());
+            self.effect.events.push((session.id.clone(), event));
+        }
+    }
+
+    pub(super) fn record_rejection(&mut self, id: &SessionId, reason: String) {
+        if let Some(session) = self.state.get_session(id) {
+            let event =
+                SessionEvent { rejection: Some(reason.into()), ..self.create_event(session) };
+            self.effect.events.push((id.clone(), event));
+        }
+    }
+
+    fn create_event(&self, session: &Session) -> SessionEvent {
+        SessionEvent {
+            index: self.index(),
+            cause: self.cause,
+            state: session.state(),
+            epoch: session.epoch,
+            is_rollback_required: session.is_rollback_required(),
+            host: session.host().cloned(),
+            rejection: None,
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Responses of the routes that explain a session's past and the cluster's present.
+
+use std::collections::BTreeMap;
+
+use sandplane_lifecycle::{Epoch, EventCause, HostId, SessionState};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::api::Host;
+
+/// Response of `GET /v1/sessions/{id}/history`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SessionHistory {
+    /// The retained events, oldest first.
+    pub events: Vec<HistoryEvent>,
+}
+
+/// A transition of a session, or a rejected action.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HistoryEvent {
+    /// When a replica first applied it, in RFC 3339 format.
+    #[schema(value_type = String, format = DateTime)]
+    pub time: jiff::Timestamp,
+    /// Its index in the replicated log.
+    pub log_index: u64,
+    /// The request or report, such as `resume` or `idle_timeout`.
+    #[schema(value_type = String)]
+    pub cause: EventCause,
+    /// The session's state afterwards.
+    #[schema(value_type = String)]
+    pub state: SessionState,
+    /// Its epoch afterwards.
+    #[schema(value_type = u64)]
+    pub epoch: Epoch,
+    /// Whether a resume needs `allow_rollback` afterwards.
+    pub rollback_required: bool,
+    /// The host that has the session's VM, or had it until this event.
+    #[schema(value_type = Option<String>)]
+    pub host: Option<HostId>,
+    /// Why the action was rejected. Null for a transition.
+    pub rejection: Option<String>,
+}
+
+/// Response of `GET /v1/overview`: the answering replica's view, which needs no quorum.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Overview {
+    /// The number of sessions in each state.
+    #[schema(value_type = BTreeMap<String, u64>)]
+    pub sessions: BTreeMap<SessionState, u64>,
+    /// All hosts, in ascending order of id.
+    pub hosts: Vec<Host>,
+    /// All replicas, in ascending order of id.
+    pub replicas: Vec<Replica>,
+    /// Resumes of idle sessions in the last 5 minutes. Null if there was none.
+    pub resumes: Option<ResumePercentiles>,
+}
+
+impl Overview {
+    /// Returns whether a majority of the replicas is ready.
+    pub fn has_quorum(&self) -> bool {
+        let is_ready = |replica: &&Replica| replica.status.is_some_and(|status| status.is_ready);
+        self.replicas.iter().filter(is_ready).count() > self.replicas.len() / 2
+    }
+}
+
+/// A coordinator replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Replica {
+    /// The replica's id.
+    pub id: u64,
+    /// Null if it did not answer.
+    pub status: Option<ReplicaStatus>,
+    /// Why it did not answer.
+    pub error: Option<String>,
+}
+
+/// What a replica says of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReplicaStatus {
+    /// Whether it believes that it is the leader.
+    pub is_leader: bool,
+    /// Whether it has caught up and reaches a quorum.
+    pub is_ready: bool,
+    /// The highest Raft term that it has seen.
+    pub term: u64,
+    /// The last log index that it has applied.
+    pub applied_index: u64,
+}
+
+/// Time from a resume request to the binding.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ResumePercentiles {
+    /// Number of samples.
+    pub count: u64,
+    /// The median, in seconds.
+    pub p50_seconds: f64,
+    /// The 99th percentile, in seconds.
+    pub p99_seconds: f64,
+    /// The maximum, in seconds.
+    pub max_seconds: f64,
+}
