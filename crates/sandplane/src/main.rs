@@ -20,7 +20,7 @@ use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sandplane_client::{ClientError, Outcome};
 use tracing_subscriber::EnvFilter;
@@ -85,6 +85,11 @@ enum Command {
     Host(host::HostArguments),
     /// Run the local S3 service with throttled bandwidth
     Store(store::StoreArguments),
+    /// Print the completion script for a shell
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
     /// Run one stand-in VM. Only host agents call this.
     #[command(hide = true)]
     Vm {
@@ -123,6 +128,11 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
         Command::Sim(arguments) => sim::run_sim(&arguments),
         Command::Bench(arguments) => run(Box::pin(bench::run_bench(arguments))),
         Command::Check(arguments) => check::run_check(&arguments),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "sandplane", &mut script);
+            output::write_stdout(&script).map(|()| ExitCode::SUCCESS)
+        }
         Command::Vm { .. } => {
             sandplane_vm_process::run_vm_process()?;
             Ok(ExitCode::SUCCESS)

@@ -4,6 +4,7 @@ use std::fmt::{self, Display};
 use std::io::{self, Write};
 
 use comfy_table::{Table, presets};
+use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 
 /// The reader of standard output has gone, as in `sandplane ... | head`.
@@ -48,6 +49,12 @@ pub(crate) fn format_table<const N: usize>(
         column.set_padding((0, 2));
     });
     table.trim_fmt()
+}
+
+/// Returns a bar that is drawn while standard error is a terminal. `counter` is a template.
+pub(crate) fn create_progress_bar(length: u64, counter: &'static str) -> ProgressBar {
+    let style = ProgressStyle::with_template(&format!("{{wide_bar}} {counter} {{eta}} {{msg}}"));
+    ProgressBar::new(length).with_style(style.expect("the template is valid"))
 }
 
 /// Formats a table cell that may be empty.

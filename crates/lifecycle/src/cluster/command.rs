@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Capacity, ClusterId, DeadReason, Epoch, Generation, HostId, Incarnation, LeaseId, LeaseState,
-    LogIndex, RecoveryPhase, RecoveryStep, SessionEvent, SessionId, SessionState, SnapshotId, Template,
-    TemplateName, Term, VmPlatform, VmReport,
+    LogIndex, RecoveryPhase, RecoveryStep, SessionEvent, SessionId, SessionState, SnapshotId,
+    Template, TemplateName, Term, VmPlatform, VmReport,
 };
 
 /// A request to change the cluster's state. Each names the version that it expects and is checked

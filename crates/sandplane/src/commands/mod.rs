@@ -7,6 +7,7 @@ pub(crate) mod coordinator;
 pub(crate) mod demo;
 pub(crate) mod dev;
 pub(crate) mod fleet;
+mod history;
 pub(crate) mod host;
 pub(crate) mod session;
 pub(crate) mod sim;

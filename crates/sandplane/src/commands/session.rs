@@ -15,6 +15,7 @@ use sandplane_protocol::api::{CreateSession, ListSessions, ResumeSession, Sessio
 use sandplane_protocol::guest::MAX_TRANSFER_BYTES;
 use serde::de::{DeserializeOwned, IntoDeserializer};
 
+use super::history::show_history;
 use crate::arguments::{ConnectionArguments, parse_size};
 use crate::output::{OutputFormat, format_optional, format_table, write_stdout};
 
@@ -49,6 +50,11 @@ enum SessionCommand {
     },
     /// Show a session
     Get {
+        /// The session
+        id: SessionId,
+    },
+    /// Show a session's transitions and rejected actions
+    History {
         /// The session
         id: SessionId,
     },
@@ -160,6 +166,7 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
             result.with_context(|| format!("cannot create session {}", request.id))?
         }
         SessionCommand::Get { id } => client.get_session(&id).await?,
+        SessionCommand::History { id } => return show_history(&client, &id, format).await,
         SessionCommand::List { state, host } => {
             let query = ListSessions { state, host, limit: Some(1000), cursor: None };
             let list = SessionList {

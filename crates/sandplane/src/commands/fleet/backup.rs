@@ -28,7 +28,7 @@ pub(super) async fn write_backup(
 }
 
 /// Leaves either the previous file or the complete new one, with mode 0600.
-fn replace_file_durably(path: &Path, content: &[u8]) -> io::Result<()> {
+pub(super) fn replace_file_durably(path: &Path, content: &[u8]) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
     let mut file = tempfile::NamedTempFile::new_in(directory)?;

@@ -1,6 +1,8 @@
 //! `sandplane fleet`.
 
 mod backup;
+mod roll;
+mod status;
 mod verify;
 
 use std::path::PathBuf;
@@ -18,7 +20,7 @@ use crate::arguments::{
     Bandwidth, ConnectionArguments, ThrottleArguments, format_duration, parse_bandwidth,
     parse_duration,
 };
-use crate::output::{OutputFormat, format_table};
+use crate::output::{OutputFormat, create_progress_bar, format_table};
 
 #[derive(Args)]
 pub(crate) struct FleetArguments {
@@ -32,6 +34,8 @@ pub(crate) struct FleetArguments {
 
 #[derive(Subcommand)]
 enum FleetCommand {
+    /// Show session and host counts, replicas and resume times. Exits with 1 without a quorum
+    Status,
     /// List all hosts
     Hosts,
     /// Evict every VM of a host, and place no more on it
@@ -44,6 +48,8 @@ enum FleetCommand {
     },
     /// Let a host accept VMs again
     Undrain(Target),
+    /// Drain hosts a few at a time, run a command for each, and wait for it to return
+    Roll(roll::RollArguments),
     /// Attest that a silent host's machine is powered off, so that its sessions settle at once
     ConfirmLost {
         /// The host
@@ -99,6 +105,10 @@ pub(crate) async fn run_fleet_command(arguments: FleetArguments) -> anyhow::Resu
     let FleetArguments { command, format, connection } = arguments;
     let client = connection.create_client()?;
     let host = match command {
+        FleetCommand::Status => return status::show_status(&client, format).await,
+        FleetCommand::Roll(arguments) => {
+            return roll::roll_fleet(&client, &arguments, format).await;
+        }
         FleetCommand::Hosts => {
             let list = HostList { hosts: client.list_hosts().await? };
             return format.print_result(&list, format_hosts(&list.hosts));
@@ -138,7 +148,9 @@ pub(crate) async fn run_fleet_command(arguments: FleetArguments) -> anyhow::Resu
 }
 
 async fn wait_for_drain(client: &Client, draining: &Host) -> anyhow::Result<Host> {
+    let progress = create_progress_bar(draining.vm_count, "{pos}/{len} VMs saved");
     let has_ended = |host: &Host| {
+        progress.set_position(draining.vm_count.saturating_sub(host.vm_count));
         matches!(host.state, HostState::Drained | HostState::Lost)
             || host.generation != draining.generation
     };

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use futures::{StreamExt, stream};
-use indicatif::{ProgressBar, ProgressStyle};
 use sandplane_client::Client;
 use sandplane_coordinator::decode_backup;
 use sandplane_lifecycle::{ClusterState, Host, HostState, SessionId, SnapshotOrigin, SnapshotRef};
@@ -19,7 +18,7 @@ use tracing::subscriber::NoSubscriber;
 
 use crate::arguments::{ConnectionArguments, S3Arguments};
 use crate::commands::template::wait_for_cluster_marker;
-use crate::output::OutputFormat;
+use crate::output::{OutputFormat, create_progress_bar};
 
 /// Limit on the successive snapshots of one session that are replaced while they are read.
 const MAX_ROUND_COUNT: usize = 16;
@@ -180,8 +179,7 @@ impl Report {
         snapshots: Vec<SnapshotRef>,
         concurrency: usize,
     ) -> anyhow::Result<Vec<(SnapshotRef, RestoreError)>> {
-        let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} snapshots {msg} {eta}")?;
-        let bar = ProgressBar::new(snapshots.len() as u64).with_style(style);
+        let bar = create_progress_bar(snapshots.len() as u64, "{pos}/{len} snapshots");
         let mut results = stream::iter(snapshots)
             .map(async |snapshot| {
                 // The engine logs a collected snapshot as corrupt, which only a recheck can decide.

@@ -1,0 +1,214 @@
+//! `sandplane fleet roll`: drains hosts a few at a time, and runs a command for each.
+
+mod state;
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use clap::Args;
+use futures::{StreamExt, stream};
+use indicatif::ProgressBar;
+use sandplane_client::Client;
+use sandplane_lifecycle::{HostId, HostState};
+use sandplane_protocol::ErrorCode;
+use sandplane_protocol::api::Host;
+use serde_json::json;
+
+use self::state::{Drain, RollState, Step};
+use crate::arguments::{format_duration, parse_duration};
+use crate::output::{OutputFormat, create_progress_bar, print_diagnostic};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Args)]
+pub(super) struct RollArguments {
+    /// The hosts to roll [default: all]
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
+    only: Vec<HostId>,
+    /// Number of hosts that are out of service at once
+    #[arg(long, value_name = "N", default_value = "1")]
+    batch_size: NonZeroUsize,
+    /// Records the progress, so that the same command continues an interrupted roll
+    #[arg(long, value_name = "FILE", default_value = "sandplane-roll.json")]
+    state_file: PathBuf,
+    /// Limit of each wait, for a drain or for a host's return
+    #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = parse_duration)]
+    step_timeout: Duration,
+    /// Do not wait for a restart of the host agent after the command
+    #[arg(long)]
+    no_restart: bool,
+    /// The program and its arguments. The environment variable ROLL_HOST names the host
+    #[arg(last = true, required = true, value_name = "COMMAND")]
+    program: Vec<String>,
+}
+
+struct Roll<'a> {
+    client: &'a Client,
+    arguments: &'a RollArguments,
+    state: RefCell<RollState>,
+    progress: ProgressBar,
+}
+
+pub(super) async fn roll_fleet(
+    client: &Client,
+    arguments: &RollArguments,
+    format: OutputFormat,
+) -> anyhow::Result<()> {
+    let mut hosts: Vec<_> = client.list_hosts().await?.into_iter().map(|host| host.id).collect();
+    if let Some(unknown) = arguments.only.iter().find(|id| !hosts.contains(id)) {
+        bail!("host {unknown} does not exist; see `sandplane fleet hosts`");
+    }
+    hosts.retain(|id| arguments.only.is_empty() || arguments.only.contains(id));
+    ensure!(!hosts.is_empty(), "the cluster has no host");
+    let cluster = client.get_cluster().await?.id;
+    let state = RollState::open(&arguments.state_file, cluster, &arguments.program, hosts)?;
+
+    // Hosts that are already out of service go first, so that they count toward the batch.
+    let mut steps: Vec<_> = state.hosts.clone().into_iter().collect();
+    steps.sort_by_key(|(_, step)| matches!(step, Step::Start));
+    let host_count = steps.len();
+    let progress = create_progress_bar(host_count as u64, "{pos}/{len} hosts");
+    let roll = Roll { client, arguments, state: state.into(), progress };
+    let failure_count = Cell::new(0);
+    stream::iter(steps)
+        .for_each_concurrent(arguments.batch_size.get(), async |(id, step)| {
+            if failure_count.get() == 0
+                && let Err(error) = roll.roll_host(&id, step).await
+            {
+                roll.report(&id, &format!("{error:#}"));
+                failure_count.set(failure_count.get() + 1);
+            }
+        })
+        .await;
+    roll.progress.finish_and_clear();
+    let path = &arguments.state_file;
+    ensure!(
+        failure_count.get() == 0,
+        "the roll stopped, and the failed hosts are left as they are; fix the cause and repeat \
+         the command to continue from {}",
+        path.display()
+    );
+    std::fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))?;
+    format.print_result(&json!({"host_count": host_count}), format!("rolled {host_count} hosts"))
+}
+
+impl Roll<'_> {
+    async fn roll_host(&self, id: &HostId, mut step: Step) -> anyhow::Result<()> {
+        while !matches!(step, Step::Done) {
+            step = self.run_step(id, step).await?;
+            self.state.borrow_mut().set_step(id, step)?;
+        }
+        self.progress.inc(1);
+        Ok(())
+    }
+
+    /// Returns the next step.
+    async fn run_step(&self, id: &HostId, step: Step) -> anyhow::Result<Step> {
+        Ok(match step {
+            Step::Start => {
+                let Host { state, generation, .. } = self.client.get_host(id).await?;
+                let drain = match state {
+                    HostState::Ready => Drain { generation: generation.next(), is_owned: true },
+                    HostState::Draining | HostState::Drained => {
+                        Drain { generation, is_owned: false }
+                    }
+                    _ => bail!("the host is {state}; wait for it, or remove it from the roll"),
+                };
+                Step::Drain { drain }
+            }
+            Step::Drain { drain } => {
+                self.report(id, "draining");
+                let generation = self.client.get_host(id).await?.generation;
+                if generation.next() == drain.generation {
+                    self.client.drain_host(id, generation).await?;
+                }
+                self.wait_until_drained(id, drain, "the drain", |_| true).await?;
+                Step::RunCommand { drain }
+            }
+            Step::RunCommand { drain } => {
+                // An interrupted command may have left the host down.
+                let host = self.get_host_under(id, drain).await?;
+                self.report(id, "running the command");
+                self.run_command(id).await?;
+                Step::AwaitReturn { drain, previous_incarnation: host.incarnation }
+            }
+            Step::AwaitReturn { drain, previous_incarnation } => {
+                self.report(id, "waiting for its agent");
+                let has_returned = |host: &Host| {
+                    self.arguments.no_restart || host.incarnation > previous_incarnation
+                };
+                self.wait_until_drained(id, drain, "the agent's restart", has_returned).await?;
+                Step::Undrain { drain }
+            }
+            Step::Undrain { drain } => {
+                // A stale generation means that this undrain, or another client's setting, holds.
+                if drain.is_owned
+                    && let Err(error) = self.client.undrain_host(id, drain.generation).await
+                    && error.code() != Some(ErrorCode::StaleEpoch)
+                {
+                    return Err(error.into());
+                }
+                self.report(id, "done");
+                Step::Done
+            }
+            Step::Done => Step::Done,
+        })
+    }
+
+    /// Returns the host, unless another client has ended `drain`.
+    async fn get_host_under(&self, id: &HostId, drain: Drain) -> anyhow::Result<Host> {
+        let host = self.client.get_host(id).await?;
+        ensure!(
+            host.generation == drain.generation,
+            "another client drained or undrained the host; to start it anew, set its step to \
+             \"start\" in the state file"
+        );
+        Ok(host)
+    }
+
+    async fn wait_until_drained(
+        &self,
+        id: &HostId,
+        drain: Drain,
+        description: &str,
+        condition: impl Fn(&Host) -> bool,
+    ) -> anyhow::Result<()> {
+        let polling = async {
+            loop {
+                let host = self.get_host_under(id, drain).await?;
+                if host.state == HostState::Drained && condition(&host) {
+                    return Ok(());
+                }
+                self.progress.set_message(format!("{id}: {}, {} VMs", host.state, host.vm_count));
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        let timeout = self.arguments.step_timeout;
+        tokio::time::timeout(timeout, polling)
+            .await
+            .with_context(|| format!("{description} took over {}", format_duration(timeout)))?
+    }
+
+    async fn run_command(&self, id: &HostId) -> anyhow::Result<()> {
+        let (program, arguments) = self.arguments.program.split_first().context("no command")?;
+        let status = tokio::process::Command::new(program)
+            .args(arguments)
+            .env("ROLL_HOST", id.as_str())
+            .stdin(Stdio::null())
+            .stdout(io::stderr())
+            .status()
+            .await
+            .with_context(|| format!("cannot run {program}"))?;
+        ensure!(status.success(), "the command ended with {status}");
+        Ok(())
+    }
+
+    fn report(&self, id: &HostId, message: &str) {
+        self.progress.suspend(|| print_diagnostic(format_args!("{id}: {message}")));
+    }
+}

@@ -1,0 +1,53 @@
+//! `sandplane fleet status`.
+
+use anyhow::ensure;
+use sandplane_client::Client;
+use sandplane_lifecycle::HostState;
+use sandplane_protocol::inspection::{Overview, Replica};
+
+use crate::output::{OutputFormat, format_optional, format_table};
+
+pub(super) async fn show_status(client: &Client, format: OutputFormat) -> anyhow::Result<()> {
+    let overview = client.get_overview().await?;
+    format.print_result(&overview, format_overview(&overview))?;
+    ensure!(
+        overview.has_quorum(),
+        "the coordinators have no quorum, and VMs freeze when their leases end; start the missing replicas"
+    );
+    Ok(())
+}
+
+fn format_overview(overview: &Overview) -> String {
+    let sessions = overview.sessions.iter().map(|(state, count)| format!("{count} {state}"));
+    let hosts = HostState::ALL.iter().map(|&state| {
+        format!("{} {state}", overview.hosts.iter().filter(|host| host.state == state).count())
+    });
+    let resumes = overview.resumes.map_or("none".to_owned(), |it| {
+        let [p50, p99, max] = [it.p50_seconds, it.p99_seconds, it.max_seconds].map(|it| it * 1e3);
+        format!("{}, p50 {p50:.0} ms, p99 {p99:.0} ms, max {max:.0} ms", it.count)
+    });
+    format!(
+        "Sessions: {}\nHosts: {}\nResumes in the last 5 minutes: {resumes}\n\n{}",
+        sessions.collect::<Vec<_>>().join(", "),
+        hosts.collect::<Vec<_>>().join(", "),
+        format_table(
+            ["REPLICA", "TERM", "APPLIED", "STATE"],
+            overview.replicas.iter().map(format_replica)
+        ),
+    )
+}
+
+fn format_replica(Replica { id, status, error }: &Replica) -> [String; 4] {
+    let state = match status {
+        Some(status) if !status.is_ready => "not ready".to_owned(),
+        Some(status) if status.is_leader => "leader".to_owned(),
+        Some(_) => "follower".to_owned(),
+        None => format!("unreachable: {}", format_optional(error.as_ref())),
+    };
+    [
+        id.to_string(),
+        format_optional(status.map(|status| status.term)),
+        format_optional(status.map(|status| status.applied_index)),
+        state,
+    ]
+}

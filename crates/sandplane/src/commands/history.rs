@@ -1,0 +1,32 @@
+//! `sandplane session history`.
+
+use sandplane_client::Client;
+use sandplane_lifecycle::SessionId;
+use sandplane_protocol::inspection::HistoryEvent;
+
+use crate::output::{OutputFormat, format_optional, format_table};
+
+pub(super) async fn show_history(
+    client: &Client,
+    id: &SessionId,
+    format: OutputFormat,
+) -> anyhow::Result<()> {
+    let history = client.get_session_history(id).await?;
+    let header = ["TIME", "EPOCH", "CAUSE", "HOST", "RESULT"];
+    format.print_result(&history, format_table(header, history.events.iter().map(format_event)))
+}
+
+fn format_event(event: &HistoryEvent) -> [String; 5] {
+    let result = match &event.rejection {
+        Some(reason) => format!("rejected: {reason}"),
+        None if event.rollback_required => format!("{} (rollback required)", event.state),
+        None => event.state.to_string(),
+    };
+    [
+        format!("{:.3}", event.time),
+        event.epoch.to_string(),
+        event.cause.to_string(),
+        format_optional(event.host.as_ref()),
+        result,
+    ]
+}

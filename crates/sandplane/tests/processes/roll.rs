@@ -1,0 +1,83 @@
+//! `sandplane fleet roll`.
+
+use std::fs;
+use std::process::{Child, Stdio};
+
+use sandplane_lifecycle::{HostId, HostState};
+
+use crate::support::{Sandbox, TestCluster, create_command, wait_until};
+
+/// Logs the host, and fails while a file `HOST.fail` exists.
+const SCRIPT: &str = "echo \"$ROLL_HOST\" >> rolled; test ! -e \"$ROLL_HOST.fail\"";
+
+fn start_roll(cluster: &TestCluster, options: &str) -> Child {
+    let directory = cluster.get_directory();
+    let mut command = create_command(&format!("fleet roll {options} -- /bin/sh -c"));
+    command.arg(SCRIPT).current_dir(directory).env("SANDPLANE_CLUSTER", directory);
+    command.stdout(Stdio::null()).spawn().unwrap()
+}
+
+fn read_file(cluster: &TestCluster, name: &str) -> String {
+    fs::read_to_string(cluster.get_directory().join(name)).unwrap_or_default()
+}
+
+async fn list_states(cluster: &TestCluster) -> Vec<HostState> {
+    cluster.client.list_hosts().await.unwrap().iter().map(|host| host.state).collect()
+}
+
+async fn wait_for_exit_code(roll: &mut Child) -> Option<i32> {
+    wait_until("the roll has ended", async || roll.try_wait().unwrap().is_some()).await;
+    roll.wait().unwrap().code()
+}
+
+#[tokio::test]
+async fn interrupted_roll_continues_and_waits_for_each_restart() {
+    let cluster = TestCluster::start().await;
+    let mut sandboxes = Vec::new();
+    for id in ["s1", "s2"] {
+        sandboxes.push(Sandbox::create(&cluster.client, id).await);
+    }
+    for (host, expected_log) in [("host-1", "host-1\n"), ("host-2", "host-1\nhost-2\n")] {
+        let mut roll = start_roll(&cluster, "");
+        wait_until("the roll waits for the host", async || {
+            let text = read_file(&cluster, "sandplane-roll.json");
+            serde_json::from_str::<serde_json::Value>(&text)
+                .is_ok_and(|state| state["hosts"][host]["step"] == "await_return")
+        })
+        .await;
+        assert_eq!(read_file(&cluster, "rolled"), expected_log);
+        assert!(cluster.list_vm_pids(&host.parse().unwrap()).is_empty());
+        let states = list_states(&cluster).await;
+        assert_eq!(states.iter().filter(|state| **state == HostState::Ready).count(), 1);
+        roll.kill().unwrap();
+        roll.wait().unwrap();
+        cluster.kill_node(host).await.unwrap();
+        cluster.restart_and_wait(host).await;
+    }
+    assert_eq!(wait_for_exit_code(&mut start_roll(&cluster, "")).await, Some(0));
+    assert_eq!(read_file(&cluster, "rolled"), "host-1\nhost-2\n");
+    assert_eq!(read_file(&cluster, "sandplane-roll.json"), "");
+    assert_eq!(list_states(&cluster).await, [HostState::Ready; 2]);
+    for sandbox in &mut sandboxes {
+        sandbox.resume(None).await;
+        sandbox.verify().await;
+    }
+}
+
+#[tokio::test]
+async fn failed_command_stops_the_roll_and_earlier_drains_are_kept() {
+    let cluster = TestCluster::start().await;
+    cluster.run_cli("fleet roll --only host-9 -- true").expect_failure(1, &["host-9 does not"]);
+    let failure_marker = cluster.get_directory().join("host-1.fail");
+    fs::write(&failure_marker, "").unwrap();
+    assert_eq!(wait_for_exit_code(&mut start_roll(&cluster, "--no-restart")).await, Some(1));
+    assert_eq!(list_states(&cluster).await, [HostState::Drained, HostState::Ready]);
+    cluster.run_cli("fleet roll -- true").expect_failure(1, &["its command is"]);
+
+    fs::remove_file(failure_marker).unwrap();
+    let second_host: HostId = "host-2".parse().unwrap();
+    cluster.run_cli(&format!("fleet drain {second_host} --wait")).expect_text();
+    assert_eq!(wait_for_exit_code(&mut start_roll(&cluster, "--no-restart")).await, Some(0));
+    assert_eq!(read_file(&cluster, "rolled"), "host-1\nhost-1\nhost-2\n");
+    assert_eq!(list_states(&cluster).await, [HostState::Ready, HostState::Drained]);
+}
