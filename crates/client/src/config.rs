@@ -28,7 +28,8 @@ pub struct ClientConfig {
     /// and the `wait_for_*` methods. Default: 15 min.
     pub transfer_timeout: Duration,
     /// Time without a response after which a request is also sent to the next coordinator. The
-    /// earlier attempts stay open. Default: 1 s.
+    /// earlier attempts stay open. Default: 400 ms, so that a request to a failed leader has reached
+    /// another replica when the election ends.
     pub hedge_delay: Duration,
     /// Time without a response after which a request is sent to the same coordinator again. It
     /// doubles with each repeat. Default: 5 s.
@@ -45,7 +46,7 @@ impl ClientConfig {
             api_token,
             timeout: Duration::from_secs(30),
             transfer_timeout: Duration::from_secs(15 * 60),
-            hedge_delay: Duration::from_secs(1),
+            hedge_delay: Duration::from_millis(400),
             attempt_timeout: Duration::from_secs(5),
             guest_timeout: Duration::from_secs(60),
         }

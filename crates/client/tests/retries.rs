@@ -111,7 +111,8 @@ fn silent_replica_costs_one_hedge_delay_and_is_then_avoided() {
     let fixture = Fixture::new(&[Reply::Silence, Reply::Success("h1")]);
     fixture.resume_session().unwrap();
     fixture.resume_session().unwrap();
-    assert!((SECOND..2 * SECOND).contains(&fixture.simulation.now()));
+    let hedge_delay = Duration::from_millis(400);
+    assert!((hedge_delay..2 * hedge_delay).contains(&fixture.simulation.now()));
     let [silent, second, third] = fixture.list_servers_called()[..] else { panic!() };
     assert!(silent != second && second == third);
 }

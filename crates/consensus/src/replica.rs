@@ -111,6 +111,14 @@ impl<M: StateMachine> Replica<M> {
         self.node.get_leader_term().filter(|_| self.node.stop_reason.get().is_none()).map(Term)
     }
 
+    /// Waits until this replica believes that it leads in a term above `term`, and returns that.
+    pub async fn wait_for_leadership_after(&self, term: Term) -> Term {
+        let id = self.node.config.id;
+        let leader =
+            self.node.log.leader.wait_for(|it| it.filter(|it| it.id == id && it.term > term.0));
+        Term(leader.await.term)
+    }
+
     /// Returns the replica's term and log indexes.
     pub fn get_status(&self) -> ReplicaStatus {
         let node = &self.node;

@@ -66,10 +66,7 @@ pub(crate) async fn sweep_sessions(node: &Node) {
         })
     };
     let first_index = node.runtime.create_rng().random_range(0..=count_sessions());
-    let state = node.read(Clone::clone);
-    let mut cursor =
-        state.list_sessions(None, None, None).nth(first_index).map(|session| session.id().clone());
-    drop(state);
+    let mut cursor = node.read(Clone::clone).get_session_id_at(first_index).cloned();
     loop {
         let step = node.config.sweep_interval.div_f64(count_sessions() as f64 + 1.0);
         node.runtime.sleep(step.clamp(MIN_SWEEP_STEP, MAX_SWEEP_STEP)).await;

@@ -22,10 +22,6 @@ fn with_timers<T>(
     let mut timers = node.lease_timers.lock();
     if timers.term() < term {
         *timers = LeaseTimers::new(term);
-        // The previous leader may have stopped before it pushed its last changes.
-        node.read(|state| {
-            state.hosts().for_each(|host| node.changes.outdated_hosts.insert(host.id().clone()))
-        });
     }
     (timers.term() == term).then(|| node.read(|state| access(&mut timers, state)))
 }

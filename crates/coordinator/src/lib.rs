@@ -96,6 +96,7 @@ impl Coordinator {
             runtime.spawn(leases::expire_leases(node.clone())),
             runtime.spawn(api::wait::watch_quorum(node.clone())),
             runtime.spawn(push::push_assignments(node.clone())),
+            runtime.spawn(push::push_after_elections(node.clone())),
             runtime.spawn(run_store_tasks(node.clone(), store)),
         ];
         Ok(Self { node, tasks: Arc::new(Mutex::new(tasks)) })

@@ -1,13 +1,13 @@
 //! The leader's side of the hosts' leases. Heartbeats stay out of the log, so these timers exist
 //! only in the leader's memory, and each term starts them anew.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sandplane_testpoint::is_bug_planted;
 
 use crate::{
     ClusterState, Command, Generation, Host, HostId, Incarnation, Instant, Lease, LeaseId,
-    LeaseState, Term, Timeouts,
+    LeaseState, LogIndex, Term, Timeouts,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -38,13 +38,35 @@ pub enum GrantDecision {
 #[derive(Debug)]
 pub struct LeaseTimers {
     term: Term,
-    timers: BTreeMap<(HostId, Incarnation), Timer>,
+    hosts: BTreeMap<HostId, HostTimers>,
+    /// The `check_at` of each host that has one. A grant leaves it unchanged.
+    checks: BTreeSet<(Instant, HostId)>,
+    /// Every lease generation that began up to this index has been examined.
+    examined_index: LogIndex,
+}
+
+#[derive(Debug, Default)]
+struct HostTimers {
+    timers: BTreeMap<Incarnation, Timer>,
+    /// None of the host's leases changes its state before this. `None`: all are lost.
+    check_at: Option<Instant>,
+}
+
+impl HostTimers {
+    fn get_timer(&mut self, incarnation: Incarnation, lease: &Lease, now: Instant) -> &mut Timer {
+        let timer = self.timers.entry(incarnation).or_insert(Timer::start(lease, now));
+        if timer.generation != lease.generation {
+            *timer = Timer::start(lease, now);
+        }
+        timer
+    }
 }
 
 impl LeaseTimers {
     /// Creates the timers of `term`. Each starts when its lease is first examined.
     pub fn new(term: Term) -> Self {
-        Self { term, timers: BTreeMap::new() }
+        let (hosts, checks, examined_index) = Default::default();
+        Self { term, hosts, checks, examined_index }
     }
 
     /// Returns the term of these timers.
@@ -56,7 +78,8 @@ impl LeaseTimers {
     /// leadership in this term with a quorum after the heartbeat arrived.
     pub fn request_grant(&mut self, host: &Host, now: Instant) -> GrantDecision {
         let lease = host.lease();
-        let timer = self.get_timer(host, host.incarnation(), lease, now);
+        let timers = self.hosts.entry(host.id().clone()).or_default();
+        let timer = timers.get_timer(host.incarnation(), lease, now);
         let may_expire = timer.is_expiry_proposed && !is_bug_planted("r10_grant_during_expiry");
         if lease.state != LeaseState::Live || may_expire {
             let lease = LeaseId::new(host, host.incarnation(), lease);
@@ -67,51 +90,57 @@ impl LeaseTimers {
     }
 
     /// Returns a command for each lease that has been silent for long enough to change its state.
+    /// It examines only the hosts with a new lease generation or a due check.
     pub fn collect_due_commands(
         &mut self,
         state: &ClusterState,
         timeouts: &Timeouts,
         now: Instant,
     ) -> Vec<Command> {
-        let term = self.term;
-        let mut commands = Vec::new();
-        let mut lease_count = 0;
-        for host in state.hosts() {
-            for (incarnation, lease) in host.leases() {
-                lease_count += 1;
-                let timer = self.get_timer(host, incarnation, lease, now);
-                let timeouts = timeouts.with_lease_duration(lease.duration);
-                let due_state = [LeaseState::Suspect, LeaseState::Expired, LeaseState::Lost]
-                    .into_iter()
-                    .take_while(|&state| now - timer.started_at >= timeouts.silence_before(state))
-                    .last();
-                if let Some(state) = due_state.filter(|&state| state > lease.state) {
-                    timer.is_expiry_proposed |= state >= LeaseState::Expired;
-                    let lease = LeaseId::new(host, incarnation, lease);
-                    commands.push(Command::DegradeLease { lease, term, state });
-                }
-            }
+        let mut ids = BTreeSet::new();
+        for (index, id) in state.list_lease_starts(self.examined_index) {
+            self.examined_index = self.examined_index.max(*index);
+            ids.insert(id.clone());
         }
-        if self.timers.len() > lease_count {
-            self.timers.retain(|(host, incarnation), _| {
-                state.get_host(host).is_some_and(|host| host.get_lease(*incarnation).is_some())
-            });
+        let due_checks = self.checks.iter().take_while(|(time, _)| *time <= now);
+        ids.extend(due_checks.map(|(_, id)| id.clone()));
+        let mut commands = Vec::new();
+        for host in ids.iter().filter_map(|id| state.get_host(id)) {
+            self.examine_host(host, timeouts, now, &mut commands);
         }
         commands
     }
 
-    fn get_timer(
+    /// Appends `host`'s due commands, and schedules its next check. That check stays due until the
+    /// commands have taken effect.
+    fn examine_host(
         &mut self,
         host: &Host,
-        incarnation: Incarnation,
-        lease: &Lease,
+        timeouts: &Timeouts,
         now: Instant,
-    ) -> &mut Timer {
-        let timer =
-            self.timers.entry((host.id().clone(), incarnation)).or_insert(Timer::start(lease, now));
-        if timer.generation != lease.generation {
-            *timer = Timer::start(lease, now);
+        commands: &mut Vec<Command>,
+    ) {
+        let timers = self.hosts.entry(host.id().clone()).or_default();
+        timers.timers.retain(|incarnation, _| host.get_lease(*incarnation).is_some());
+        if let Some(time) = timers.check_at.take() {
+            self.checks.remove(&(time, host.id().clone()));
         }
-        timer
+        for (incarnation, lease) in host.leases() {
+            let timer = timers.get_timer(incarnation, lease, now);
+            let timeouts = timeouts.with_lease_duration(lease.duration);
+            let started_at = timer.started_at;
+            let mut transitions = [LeaseState::Suspect, LeaseState::Expired, LeaseState::Lost]
+                .into_iter()
+                .filter(|&state| state > lease.state)
+                .map(|state| (state, started_at + timeouts.silence_before(state)));
+            let next_time = transitions.clone().map(|(_, time)| time).min();
+            if let Some((state, _)) = transitions.rfind(|&(_, time)| time <= now) {
+                timer.is_expiry_proposed |= state >= LeaseState::Expired;
+                let lease = LeaseId::new(host, incarnation, lease);
+                commands.push(Command::DegradeLease { lease, term: self.term, state });
+            }
+            timers.check_at = timers.check_at.into_iter().chain(next_time).min();
+        }
+        self.checks.extend(timers.check_at.map(|time| (time, host.id().clone())));
     }
 }

@@ -77,12 +77,13 @@ async fn wait_for_end_of_service(node: &Node, id: &SessionId) {
     let is_serving = |session: &Session| {
         matches!(session.state(), SessionState::Active | SessionState::Evicting)
     };
+    let watch = node.changes.watch_session(id);
     loop {
-        let was_serving = node.read(|state| state.get_session(id).is_some_and(is_serving));
-        node.runtime.sleep(HOST_TIMEOUT).await;
-        if !was_serving {
-            return;
+        let change = watch.wait_for_change();
+        if !node.read(|state| state.get_session(id).is_some_and(is_serving)) {
+            return node.runtime.sleep(HOST_TIMEOUT).await;
         }
+        change.await;
     }
 }
 

@@ -5,9 +5,10 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
+use super::placement::HostLoad;
 use crate::{
     Assignment, AssignmentUpdate, Capacity, Generation, HostId, HostState, Incarnation, LogIndex,
     Refusal, SessionId, VmId, VmPlatform, VmSize,
@@ -70,7 +71,11 @@ pub struct Host {
     pub(super) leases: BTreeMap<Incarnation, Lease>,
     /// Each VM's assignment, with the log index of its latest change.
     pub(super) assignments: OrdMap<(SessionId, VmId), (LogIndex, Arc<Assignment>)>,
+    /// The keys of `assignments`, by the log index of their latest change.
+    pub(super) change_order: OrdSet<(LogIndex, SessionId, VmId)>,
     pub(super) assignment_index: LogIndex,
+    /// Log index at which the current lease generation began.
+    pub(super) lease_index: LogIndex,
     pub(super) used: VmSize,
 }
 
@@ -137,12 +142,20 @@ impl Host {
         }
     }
 
-    /// Returns the assignments that changed after `since_index`.
+    /// Returns the log index of its latest assignment change.
+    pub fn assignment_index(&self) -> LogIndex {
+        self.assignment_index
+    }
+
+    /// Returns the assignments that changed after `since_index`, in the order of their changes.
     pub fn get_assignment_update(&self, since_index: LogIndex) -> AssignmentUpdate {
         let mut assignments = Vec::new();
         if since_index < self.assignment_index {
-            let changed = self.assignments.values().filter(|(index, _)| *index > since_index);
-            assignments.extend(changed.map(|(_, assignment)| assignment.clone()));
+            let changes = self.change_order.iter().rev();
+            for (_, session, vm) in changes.take_while(|(index, ..)| *index > since_index) {
+                assignments.push(self.assignments[&(session.clone(), *vm)].1.clone());
+            }
+            assignments.reverse();
         }
         AssignmentUpdate { since_index, index: self.assignment_index, assignments }
     }
@@ -191,39 +204,45 @@ impl Host {
         (vm_count, used)
     }
 
-    /// Returns its key in the placement order, or `None` if it accepts no VM. Hosts with the
-    /// smallest share of their VM slots in use come first.
-    pub(super) fn placement_key(&self) -> Option<(u64, HostId)> {
+    /// Returns what it has in use and free, or `None` if it accepts no VM.
+    pub(super) fn compute_load(&self) -> Option<HostLoad> {
         self.has_capacity_for(VmSize { memory_bytes: 1, disk_bytes: 1 }).then(|| {
-            ((self.compute_usage().0 << 32) / u64::from(self.capacity.max_vms), self.id.clone())
+            let (vm_count, used) = self.compute_usage();
+            HostLoad {
+                slot_share: vm_count * HostLoad::ALL_SLOTS / u64::from(self.capacity.max_vms),
+                free_memory_bytes: self.capacity.memory_bytes - used.memory_bytes,
+            }
         })
     }
 
     /// Inserts or replaces an assignment. Returns whether it changed.
     pub(super) fn set_assignment(&mut self, assignment: Assignment, index: LogIndex) -> bool {
-        let key = (assignment.session.clone(), assignment.vm);
+        let (session, vm) = (assignment.session.clone(), assignment.vm);
+        let key = (session.clone(), vm);
         if self.assignments.get(&key).is_some_and(|(_, previous)| **previous == assignment) {
             return false;
         }
         self.used.memory_bytes += assignment.size.memory_bytes;
         self.used.disk_bytes += assignment.size.disk_bytes;
         // The size can change: a failed create may be repeated with another.
-        if let Some((_, previous)) = self.assignments.insert(key, (index, Arc::new(assignment))) {
-            self.release_capacity(previous.size);
+        if let Some(previous) = self.assignments.insert(key, (index, Arc::new(assignment))) {
+            self.release_assignment(previous);
         }
+        self.change_order.insert((index, session, vm));
         self.assignment_index = index;
         true
     }
 
     pub(super) fn remove_assignment(&mut self, session: &SessionId, vm: VmId) {
-        if let Some((_, assignment)) = self.assignments.remove(&(session.clone(), vm)) {
-            self.release_capacity(assignment.size);
+        if let Some(removed) = self.assignments.remove(&(session.clone(), vm)) {
+            self.release_assignment(removed);
         }
     }
 
-    fn release_capacity(&mut self, size: VmSize) {
-        self.used.memory_bytes -= size.memory_bytes;
-        self.used.disk_bytes -= size.disk_bytes;
+    fn release_assignment(&mut self, (index, assignment): (LogIndex, Arc<Assignment>)) {
+        self.change_order.remove(&(index, assignment.session.clone(), assignment.vm));
+        self.used.memory_bytes -= assignment.size.memory_bytes;
+        self.used.disk_bytes -= assignment.size.disk_bytes;
     }
 
     pub(super) fn remove_unused_leases(&mut self) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 
 use sandplane_testpoint::is_bug_planted;
 
@@ -50,18 +50,22 @@ impl Transaction<'_> {
             is_draining: false,
             leases: BTreeMap::from([(incarnation, lease)]),
             assignments: OrdMap::new(),
+            change_order: OrdSet::new(),
             assignment_index: self.index(),
+            lease_index: self.index(),
             used: VmSize { memory_bytes: 0, disk_bytes: 0 },
         };
         let Some(previous) = previous else {
-            self.state.placement_order.extend(host.placement_key());
+            self.state.available_hosts.update(&id, None, host.compute_load());
+            self.state.lease_order.insert((host.lease_index, id.clone()));
             self.state.hosts.insert(id, Arc::new(host));
             return Ok(());
         };
         host.leases.extend(&previous.leases);
-        let Host { generation, is_draining, used, assignments, .. } = previous.clone();
+        let Host { generation, is_draining, used, assignments, change_order, .. } =
+            previous.clone();
         self.update_host(&id, |stored| {
-            *stored = Host { generation, is_draining, used, assignments, ..host }
+            *stored = Host { generation, is_draining, used, assignments, change_order, ..host }
         });
         self.update_sessions_on_host(&id, |transaction, session| {
             transaction.move_starting_vm(session, &id, "the host agent restarted");

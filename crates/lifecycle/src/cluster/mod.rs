@@ -24,6 +24,7 @@ pub use self::command::{
 };
 pub use self::history::SessionEvent;
 pub use self::host::{Host, Lease, LeaseId, LeaseState};
+use self::placement::AvailableHosts;
 pub use self::recovery::{FoundSnapshot, RecoveryPhase, RecoveryStep};
 pub use self::retention::Retention;
 pub use self::session::{SavedSnapshot, Session, SessionSpec, StartFailure, Template};
@@ -39,8 +40,9 @@ pub struct ClusterState {
     templates: OrdMap<TemplateName, Arc<Template>>,
     /// The existing sessions, indexed by `SessionState as usize`.
     sessions_by_state: [OrdSet<SessionId>; SessionState::ALL.len()],
-    /// The hosts that accept VMs, by [`Host::placement_key`].
-    placement_order: OrdSet<(u64, HostId)>,
+    available_hosts: AvailableHosts,
+    /// Every host, by the log index at which its current lease generation began.
+    lease_order: OrdSet<(LogIndex, HostId)>,
     epoch_alarm_count: u64,
     recovery_phase: Option<RecoveryPhase>,
     /// Above every epoch and incarnation that was issued before the latest restore, or 0.
@@ -138,6 +140,11 @@ impl ClusterState {
         })
     }
 
+    /// Returns the id at `position` in ascending order. Failed creates count.
+    pub fn get_session_id_at(&self, position: usize) -> Option<&SessionId> {
+        self.sessions.keys().nth(position)
+    }
+
     /// Returns the number of sessions in `state`.
     pub fn count_sessions(&self, state: SessionState) -> usize {
         self.sessions_by_state[state as usize].len()
@@ -166,6 +173,15 @@ impl ClusterState {
     /// Returns all hosts in ascending order.
     pub fn hosts(&self) -> impl Iterator<Item = &Host> {
         self.hosts.values().map(Arc::as_ref)
+    }
+
+    /// Returns the hosts that registered or renewed their lease after `since_index`, newest first,
+    /// each with the log index at which it last did.
+    pub(crate) fn list_lease_starts(
+        &self,
+        since_index: LogIndex,
+    ) -> impl Iterator<Item = &(LogIndex, HostId)> {
+        self.lease_order.iter().rev().take_while(move |(index, _)| *index > since_index)
     }
 
     /// Returns all templates in ascending order.

@@ -166,6 +166,8 @@ pub struct Session {
     pub(super) starting: Option<Box<StartingVm>>,
     pub(super) activated: Option<Box<ActivatedVm>>,
     pub(super) retired: Vec<RetiredVm>,
+    /// The host of the latest activated VM, whose cache can hold the session's data.
+    pub(super) last_host: Option<HostId>,
     /// Whether any VM was activated. A failed create leaves a record only to keep its epoch.
     pub(super) was_activated: bool,
     /// Whether the last activated VM exited with writes that may be unsaved.
@@ -194,6 +196,7 @@ impl Session {
             starting: None,
             activated: None,
             retired: Vec::new(),
+            last_host: None,
             was_activated: false,
             has_lost_vm: false,
             deleted_at_epoch: None,
@@ -393,6 +396,7 @@ impl Session {
         index: LogIndex,
         rollback_epoch: Option<Epoch>,
     ) {
+        self.last_host = Some(placement.host.clone());
         self.activated = Some(Box::new(ActivatedVm {
             placement,
             base: self.saved().map(|saved| saved.snapshot.clone()),

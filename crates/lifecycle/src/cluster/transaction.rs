@@ -103,18 +103,20 @@ impl<'a> Transaction<'a> {
 
     /// Runs `change` on a host that exists. Hosts are never removed.
     pub(super) fn update_host<T>(&mut self, id: &HostId, change: impl FnOnce(&mut Host) -> T) -> T {
+        let index = self.index();
         let host = Arc::make_mut(self.state.hosts.get_mut(id).expect("the host is registered"));
-        let previous_key = host.placement_key();
+        let get_lease_version = |host: &Host| (host.incarnation, host.lease().generation);
+        let (load, lease_version, lease_index) =
+            (host.compute_load(), get_lease_version(host), host.lease_index);
         let output = change(host);
         if host.leases.len() > 1 {
             host.remove_unused_leases();
         }
-        let key = host.placement_key();
-        if key != previous_key {
-            if let Some(previous_key) = previous_key {
-                self.state.placement_order.remove(&previous_key);
-            }
-            self.state.placement_order.extend(key);
+        self.state.available_hosts.update(id, load, host.compute_load());
+        if get_lease_version(host) != lease_version {
+            host.lease_index = index;
+            self.state.lease_order.remove(&(lease_index, id.clone()));
+            self.state.lease_order.insert((index, id.clone()));
         }
         output
     }

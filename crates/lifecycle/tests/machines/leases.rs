@@ -82,3 +82,21 @@ fn out_of_range_timeout_is_named() {
     assert!(timeouts.validate().unwrap_err().to_string().starts_with("lease_duration is 0ns"));
     assert_eq!(Timeouts::default().validate(), Ok(()));
 }
+
+#[test]
+fn lease_that_begins_without_a_grant_is_timed() {
+    let (mut fixture, mut timers) = (Fixture::new(), LeaseTimers::new(TERM));
+    collect_commands(&mut timers, &fixture, 0);
+    let loss = collect_commands(&mut timers, &fixture, 600).pop().unwrap();
+    fixture.commit(loss);
+    assert_eq!(collect_commands(&mut timers, &fixture, 601), []);
+    fixture.commit(Command::RenewLease(fixture.get_lease_id("a")));
+    assert_eq!(collect_commands(&mut timers, &fixture, 700), []);
+    assert_eq!(collect_commands(&mut timers, &fixture, 710).len(), 1);
+    fixture.register_host("a");
+    assert_eq!(collect_commands(&mut timers, &fixture, 800), []);
+    // A command that has not taken effect is due again.
+    for second in [810, 811] {
+        assert_eq!(collect_commands(&mut timers, &fixture, second).len(), 1);
+    }
+}

@@ -5,6 +5,7 @@ mod fixture;
 mod hosts;
 mod leases;
 mod names;
+mod placement;
 mod recovery;
 mod retention;
 mod sessions;
