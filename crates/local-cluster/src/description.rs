@@ -23,6 +23,8 @@ pub struct ClusterDescription {
     pub version: u32,
     /// Bearer token of the API.
     pub api_token: Token,
+    /// Bearer token of the session routes only.
+    pub client_token: Token,
     /// The coordinator replicas, with ids `1` to `3`.
     pub coordinators: Vec<NodeDescription>,
     /// The hosts, with ids `host-1` and up.

@@ -182,6 +182,7 @@ pub(crate) fn write_configuration(
     Ok(ClusterDescription {
         version: FORMAT_VERSION,
         api_token: read_token_file(api_token_file.as_ref())?,
+        client_token: read_token_file(client_token_file.as_ref())?,
         coordinators: coordinators.collect::<Result<_, _>>()?,
         hosts: hosts.collect::<Result<_, _>>()?,
         store,

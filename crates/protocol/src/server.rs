@@ -21,11 +21,7 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Adds `/healthz`, JSON errors for unknown routes and methods, and [`DiscardOnDrop`] bodies.
 pub fn finish_router(router: Router, runtime: Runtime) -> Router {
-    let wrap_body = move |request: Request| {
-        let runtime = runtime.clone();
-        async { request.map(|body| Body::new(DiscardOnDrop { body, runtime })) }
-    };
-    router
+    let router = router
         .route("/healthz", get(async || "ok\n"))
         .fallback(async |uri: Uri| {
             ErrorCode::NotFound.with_message(format_args!("no route {}", uri.path()))
@@ -33,8 +29,16 @@ pub fn finish_router(router: Router, runtime: Runtime) -> Router {
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {
             ErrorCode::MethodNotAllowed
                 .with_message(format_args!("{} does not support {method}", uri.path()))
-        })
-        .layer(axum::middleware::map_request(wrap_body))
+        });
+    discard_unread_bodies(router, runtime)
+}
+
+/// Makes every request body a [`DiscardOnDrop`].
+pub fn discard_unread_bodies(router: Router, runtime: Runtime) -> Router {
+    router.layer(axum::middleware::map_request(move |request: Request| {
+        let runtime = runtime.clone();
+        async { request.map(|body| Body::new(DiscardOnDrop { body, runtime })) }
+    }))
 }
 
 /// Returns the response of `/metrics`.

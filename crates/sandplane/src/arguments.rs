@@ -274,6 +274,15 @@ impl ConnectionArguments {
         })
     }
 
+    /// Like `create_client_config`, but takes the client token of `--cluster`.
+    pub(crate) fn create_unprivileged_config(&self) -> anyhow::Result<ClientConfig> {
+        let mut config = self.create_client_config()?;
+        if self.coordinators.is_empty() {
+            config.api_token = self.read_description()?.client_token;
+        }
+        Ok(config)
+    }
+
     /// Creates a client with `config`, whose timeouts --timeout replaces.
     pub(crate) fn connect(&self, mut config: ClientConfig) -> anyhow::Result<Client> {
         if let Some(timeout) = self.timeout {

@@ -26,7 +26,8 @@ use sandplane_client::{ClientError, Outcome};
 use tracing_subscriber::EnvFilter;
 
 use crate::commands::{
-    bench, chaos, check, coordinator, demo, dev, fleet, host, session, sim, store, template, token,
+    bench, chaos, check, coordinator, demo, dev, e2b, fleet, host, session, sim, store, template,
+    token,
 };
 
 /// Exit code of a request that may have been applied. 1 is any other failure, and 2 a usage error.
@@ -83,6 +84,8 @@ enum Command {
     Coordinator(coordinator::CoordinatorArguments),
     /// Run one host agent
     Host(host::HostArguments),
+    /// Serve E2B's API for its SDKs, on top of a cluster
+    E2b(e2b::E2bArguments),
     /// Run the local S3 service with throttled bandwidth
     Store(store::StoreArguments),
     /// Print the completion script for a shell
@@ -121,6 +124,7 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
             host::limit_malloc_arenas();
             run(Box::pin(host::run_host(arguments)))
         }
+        Command::E2b(arguments) => run(Box::pin(e2b::run_adapter(arguments))),
         Command::Store(arguments) => run(Box::pin(store::run_store(arguments))),
         Command::Token(arguments) => {
             token::run_token_command(arguments).map(|()| ExitCode::SUCCESS)

@@ -16,6 +16,7 @@ mod commands;
 mod configuration;
 mod credentials;
 mod dev;
+mod e2b;
 mod eviction;
 mod failures;
 mod host_faults;

@@ -1,0 +1,96 @@
+//! The API key, and the tokens that open one sandbox. Tokens are derived from the key, so every
+//! adapter with that key accepts them.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::middleware::Next;
+use http::{HeaderMap, HeaderName};
+use sandplane_lifecycle::SessionId;
+use sandplane_protocol::{ApiError, ErrorCode, Token};
+use sandplane_runtime::{Request, Response};
+
+use crate::Adapter;
+use crate::error::E2bError;
+
+pub(crate) const API_KEY_HEADER: HeaderName = HeaderName::from_static("x-api-key");
+
+/// What a sandbox's token opens.
+#[derive(Clone, Copy)]
+pub(crate) enum Scope {
+    /// Commands and files.
+    Agent,
+    /// All other ports.
+    Traffic,
+}
+
+impl Scope {
+    pub(crate) fn get_header(self) -> &'static str {
+        match self {
+            Self::Agent => "x-access-token",
+            Self::Traffic => "e2b-traffic-access-token",
+        }
+    }
+}
+
+pub(crate) struct Credentials {
+    api_key: Token,
+    signing_key: [u8; blake3::KEY_LEN],
+}
+
+impl Credentials {
+    pub(crate) fn new(api_key: Token) -> Self {
+        let signing_key =
+            blake3::derive_key("sandplane e2b token v1", api_key.expose_secret().as_bytes());
+        Self { api_key, signing_key }
+    }
+
+    /// Returns a keyed hash in hexadecimal, which is unrelated to those for any other `purpose`.
+    pub(crate) fn sign_message(&self, purpose: &str, message: &[u8]) -> String {
+        blake3::keyed_hash(&self.signing_key, &[purpose.as_bytes(), b"/", message].concat())
+            .to_string()
+    }
+
+    pub(crate) fn issue_token(&self, id: &SessionId, scope: Scope) -> Token {
+        self.sign_message(scope.get_header(), id.as_str().as_bytes())
+            .try_into()
+            .expect("hexadecimal digits form a valid token")
+    }
+
+    pub(crate) fn verify_token(
+        &self,
+        headers: &HeaderMap,
+        id: &SessionId,
+        scope: Scope,
+    ) -> Result<(), ApiError> {
+        let header = scope.get_header();
+        if self.issue_token(id, scope).matches(get_header_text(headers, header).unwrap_or_default())
+        {
+            return Ok(());
+        }
+        Err(ErrorCode::Unauthenticated.with_message(format_args!(
+            "the header {header} is missing, or is not a token of sandbox {id}"
+        )))
+    }
+}
+
+pub(crate) fn get_header_text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
+    headers.get(name)?.to_str().ok()
+}
+
+/// Accepts the key with or without the prefix `e2b_`, which some SDK versions require.
+pub(crate) async fn require_api_key(
+    State(adapter): State<Arc<Adapter>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, E2bError> {
+    let presented = get_header_text(request.headers(), API_KEY_HEADER.as_str()).unwrap_or_default();
+    let key = &adapter.credentials.api_key;
+    if !key.matches(presented)
+        && !presented.strip_prefix("e2b_").is_some_and(|rest| key.matches(rest))
+    {
+        let message = "the header X-API-Key is missing, or is not the adapter's client token";
+        return Err(ErrorCode::Unauthenticated.with_message(message).into());
+    }
+    Ok(next.run(request).await)
+}

@@ -1,0 +1,69 @@
+//! Errors, with statuses that the SDKs turn into exceptions.
+//!
+//! The SDKs turn some statuses into results: a 409 makes `pause` return `false`, and a 404 does the
+//! same to `files.exists`. No failure may use them.
+
+use axum::Json;
+use axum::response::IntoResponse;
+use http::StatusCode;
+use sandplane_client::{Cause, ClientError};
+use sandplane_lifecycle::SessionId;
+use sandplane_protocol::{ApiError, ErrorCode};
+use sandplane_runtime::Response;
+use serde_json::json;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum E2bError {
+    #[error(transparent)]
+    Native(#[from] ApiError),
+    #[error("Sandplane does not support {0}")]
+    Unsupported(String),
+    #[error("sandbox {0} is already paused")]
+    AlreadyPaused(SessionId),
+    /// The SDKs recognize the words "was not found".
+    #[error("sandbox {0} was not found")]
+    SandboxNotFound(SessionId),
+    #[error("{0}")]
+    GuestUnavailable(String),
+}
+
+impl From<ClientError> for E2bError {
+    fn from(error: ClientError) -> Self {
+        let code = match &error.cause {
+            Cause::Api(error) => error.code,
+            _ => ErrorCode::Unavailable,
+        };
+        code.with_message(error).into()
+    }
+}
+
+impl E2bError {
+    /// Converts the error for a request to a guest, where 404 means a missing file or process.
+    pub(crate) fn into_guest_error(self) -> Self {
+        match self {
+            Self::SandboxNotFound(_) | Self::Native(ApiError { code: ErrorCode::NotFound, .. }) => {
+                Self::GuestUnavailable(self.to_string())
+            }
+            _ => self,
+        }
+    }
+}
+
+impl IntoResponse for E2bError {
+    fn into_response(self) -> Response {
+        let (status, error_code) = match &self {
+            Self::Native(error) if error.code.status() == StatusCode::CONFLICT => {
+                (StatusCode::PRECONDITION_FAILED, json!(error.code))
+            }
+            Self::Native(error) => (error.code.status(), json!(error.code)),
+            Self::Unsupported(_) => (StatusCode::NOT_IMPLEMENTED, json!("unsupported")),
+            Self::AlreadyPaused(_) => (StatusCode::CONFLICT, json!("already_paused")),
+            Self::SandboxNotFound(_) => (StatusCode::NOT_FOUND, json!(ErrorCode::NotFound)),
+            Self::GuestUnavailable(_) => (StatusCode::BAD_GATEWAY, json!(ErrorCode::Unavailable)),
+        };
+        let body = json!({ "code": status.as_u16(), "message": self.to_string(), "error_code": error_code });
+        // The adapter has already retried, and the SDK's repeat of a create could make two sandboxes.
+        let no_retry = status.is_server_error().then_some([("should-retry", "false")]);
+        (status, no_retry, Json(body)).into_response()
+    }
+}

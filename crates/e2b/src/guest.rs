@@ -1,0 +1,176 @@
+//! Forwarding requests to a sandbox's guest agent, and through it to the guest's other ports.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::middleware::Next;
+use axum::response::IntoResponse;
+use futures::future::{self, Either};
+use http::{HeaderMap, StatusCode, header};
+use sandplane_guest_agent::{
+    AGENT_PORT, FORWARDED_AUTHORIZATION, FORWARDED_HOST, InitRequest, VERSION_HEADER,
+};
+use sandplane_lifecycle::SessionId;
+use sandplane_protocol::ErrorCode;
+use sandplane_protocol::json::{MAX_JSON_BYTES, read_body};
+use sandplane_protocol::proxy::{rewrite_request, rewrite_response};
+use sandplane_protocol::tunnel::UpgradeRequest;
+use sandplane_runtime::{Request, Response};
+
+use crate::Adapter;
+use crate::credentials::{API_KEY_HEADER, Scope, get_header_text};
+use crate::error::E2bError;
+use crate::lifecycle::parse_id;
+use crate::sandbox::{PUBLIC_PORTS_KEY, SandboxState, get_state};
+
+/// How often a request without a response checks that its sandbox still runs.
+const STATE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Answers the requests that name a sandbox, and passes on the others.
+pub(crate) async fn intercept_guest_request(
+    State(adapter): State<Arc<Adapter>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, E2bError> {
+    let Some((port, id)) = find_target(request.headers(), &adapter.domain) else {
+        return Ok(next.run(request).await);
+    };
+    let port = port.map_or(Ok(AGENT_PORT), |text| {
+        text.parse().map_err(|_| {
+            ErrorCode::InvalidRequest.with_message(format_args!("invalid port {text:?}"))
+        })
+    })?;
+    let id = parse_id(id)?;
+    adapter.serve_guest_request(&id, port, request).await.map_err(E2bError::into_guest_error)
+}
+
+/// Returns the port and the sandbox id.
+fn find_target<'a>(headers: &'a HeaderMap, domain: &str) -> Option<(Option<&'a str>, &'a str)> {
+    if let Some(id) = get_header_text(headers, "e2b-sandbox-id") {
+        return Some((get_header_text(headers, "e2b-sandbox-port"), id));
+    }
+    let label = get_header_text(headers, "host")?.strip_suffix(domain)?.strip_suffix('.')?;
+    label.split_once('-').map(|(port, id)| (Some(port), id))
+}
+
+impl Adapter {
+    async fn serve_guest_request(
+        &self,
+        id: &SessionId,
+        port: u16,
+        mut request: Request,
+    ) -> Result<Response, E2bError> {
+        let scope = if port == AGENT_PORT { Scope::Agent } else { Scope::Traffic };
+        if let Err(error) = self.credentials.verify_token(request.headers(), id, scope)
+            && (port == AGENT_PORT || !self.has_public_ports(id).await)
+        {
+            return Err(error.into());
+        }
+        if port == AGENT_PORT && request.uri().path() == "/health" {
+            return self.check_health(id).await;
+        }
+        let headers = request.headers_mut();
+        for name in
+            [API_KEY_HEADER.as_str(), Scope::Agent.get_header(), Scope::Traffic.get_header()]
+        {
+            headers.remove(name);
+        }
+        for (from, to) in
+            [(header::AUTHORIZATION, FORWARDED_AUTHORIZATION), (header::HOST, FORWARDED_HOST)]
+        {
+            if let Some(value) = headers.remove(from) {
+                headers.insert(to, value);
+            }
+        }
+        let path_prefix = if port == AGENT_PORT { String::new() } else { format!("/ports/{port}") };
+        self.forward_request(id, &path_prefix, request).await
+    }
+
+    async fn has_public_ports(&self, id: &SessionId) -> bool {
+        self.find_session(id)
+            .await
+            .is_ok_and(|session| session.metadata.contains_key(PUBLIC_PORTS_KEY))
+    }
+
+    /// Answers without the guest, so that polling neither resumes a sandbox nor keeps it running.
+    async fn check_health(&self, id: &SessionId) -> Result<Response, E2bError> {
+        match get_state(&self.find_session(id).await?) {
+            Some(SandboxState::Running) => Ok(StatusCode::NO_CONTENT.into_response()),
+            _ => Err(E2bError::GuestUnavailable(format!("sandbox {id} is not running"))),
+        }
+    }
+
+    /// Sends `request` once. The preceding resume counts as activity, so the binding is current
+    /// unless a pause or a failure intervenes.
+    async fn forward_request(
+        &self,
+        id: &SessionId,
+        path_prefix: &str,
+        request: Request,
+    ) -> Result<Response, E2bError> {
+        let describe_failure = |cause: &dyn std::fmt::Display| {
+            E2bError::GuestUnavailable(format!(
+                "the guest agent of sandbox {id} did not answer: {cause}"
+            ))
+        };
+        let session = self.resume_session(id).await?;
+        let binding = session.binding.ok_or_else(|| describe_failure(&"it has no binding"))?;
+        let upgrade = UpgradeRequest::from_request(&request);
+        let mut request = rewrite_request(request, 0, &format!("{}{path_prefix}", binding.url))?;
+        request.headers_mut().insert(header::AUTHORIZATION, binding.token.to_header_value());
+        let exchange = Box::pin(self.runtime.send(request));
+        let mut response =
+            match future::select(exchange, Box::pin(self.wait_until_stopped(id))).await {
+                Either::Left((result, _)) => result.map_err(|error| describe_failure(&error))?,
+                Either::Right(((), _)) => return Err(describe_failure(&"the VM stopped serving")),
+            };
+        if response.headers_mut().remove(VERSION_HEADER).is_none() {
+            return Err(describe_failure(&describe_response(response).await));
+        }
+        if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
+            self.runtime.spawn_detached(tunnel.relay(|| true));
+        }
+        Ok(rewrite_response(response))
+    }
+
+    /// Bounds a request to a host that is cut off. A guest request has no timeout of its own.
+    async fn wait_until_stopped(&self, id: &SessionId) {
+        loop {
+            self.runtime.sleep(STATE_CHECK_INTERVAL).await;
+            if self
+                .client
+                .get_session(id)
+                .await
+                .is_ok_and(|it| get_state(&it) != Some(SandboxState::Running))
+            {
+                return;
+            }
+        }
+    }
+
+    pub(crate) async fn set_environment(
+        &self,
+        id: &SessionId,
+        env_vars: BTreeMap<String, String>,
+    ) -> Result<(), E2bError> {
+        if env_vars.is_empty() {
+            return Ok(());
+        }
+        let body = serde_json::to_vec(&InitRequest { env_vars }).expect("strings are valid JSON");
+        let request = http::Request::post("/init").body(body.into()).expect("the URI is valid");
+        let response = self.forward_request(id, "", request).await?;
+        if response.status().is_success() {
+            return Ok(());
+        }
+        let message = format!("the guest refused envVars: {}", describe_response(response).await);
+        Err(ErrorCode::InvalidRequest.with_message(message).into())
+    }
+}
+
+async fn describe_response(response: Response) -> String {
+    let status = response.status();
+    let body = read_body(response.into_body(), MAX_JSON_BYTES).await.unwrap_or_default();
+    format!("{status} {}", String::from_utf8_lossy(&body))
+}

@@ -1,0 +1,68 @@
+//! E2B's HTTP API as a stateless client of Sandplane's. A sandbox is a session with the same id.
+//!
+//! One router serves both of the SDKs' base URLs: a request that names a sandbox in its headers or
+//! its host name goes to that guest, and any other is a lifecycle call. `docs/e2b.md` lists the
+//! differences from E2B.
+
+mod credentials;
+mod error;
+mod guest;
+mod lifecycle;
+mod listing;
+mod options;
+mod sandbox;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::middleware::from_fn_with_state;
+use axum::routing::{get, post};
+use http::{Method, Uri};
+use sandplane_client::{Client, ClientConfig, InvalidConfig};
+use sandplane_protocol::server::discard_unread_bodies;
+use sandplane_runtime::Runtime;
+
+use crate::credentials::Credentials;
+use crate::error::E2bError;
+
+struct Adapter {
+    runtime: Runtime,
+    client: Client,
+    credentials: Credentials,
+    domain: String,
+}
+
+/// Creates the adapter's routes. `config.api_token` is also the API key that callers present.
+/// Guest ports are served under the host names `{port}-{sandbox id}.{domain}`.
+pub fn create_router(
+    runtime: Runtime,
+    config: ClientConfig,
+    domain: String,
+) -> Result<Router, InvalidConfig> {
+    let adapter = Arc::new(Adapter {
+        credentials: Credentials::new(config.api_token.clone()),
+        client: Client::new(runtime.clone(), config)?,
+        runtime: runtime.clone(),
+        domain,
+    });
+    let router = Router::new()
+        .route("/sandboxes", post(lifecycle::create_sandbox))
+        .route("/v2/sandboxes", post(lifecycle::create_sandbox).get(listing::list_sandboxes))
+        .route("/sandboxes/{id}", get(lifecycle::get_sandbox).delete(lifecycle::kill_sandbox))
+        .route("/sandboxes/{id}/connect", post(lifecycle::connect_sandbox))
+        .route("/v2/sandboxes/{id}/connect", post(lifecycle::connect_sandbox))
+        .route("/sandboxes/{id}/pause", post(lifecycle::pause_sandbox))
+        .route("/sandboxes/{id}/timeout", post(lifecycle::set_timeout))
+        .route_layer(from_fn_with_state(adapter.clone(), credentials::require_api_key))
+        .route("/healthz", get("ok\n"))
+        .fallback(refuse_route)
+        .method_not_allowed_fallback(refuse_route)
+        .layer(from_fn_with_state(adapter.clone(), guest::intercept_guest_request))
+        .with_state(adapter);
+    Ok(discard_unread_bodies(router, runtime))
+}
+
+/// A 404 would make the SDKs report that the sandbox does not exist.
+async fn refuse_route(method: Method, uri: Uri) -> E2bError {
+    E2bError::Unsupported(format!("{method} {}", uri.path()))
+}

@@ -1,0 +1,184 @@
+//! Create, connect, get, set timeout, pause and kill.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use http::{HeaderMap, StatusCode};
+use sandplane_lifecycle::{SessionId, SessionState};
+use sandplane_protocol::ErrorCode;
+use sandplane_protocol::api::{CreateSession, ResumeSession, Session};
+use sandplane_protocol::json::{MAX_JSON_BYTES, parse_json, read_body};
+use sandplane_runtime::Body;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+use crate::Adapter;
+use crate::error::E2bError;
+use crate::options::{CreateOptions, Timeout, TimeoutOptions, TransitionOptions};
+use crate::sandbox::{OPTIONS_HASH_KEY, PUBLIC_PORTS_KEY, STARTED_AT_KEY, SandboxState, get_state};
+
+async fn read_options<T: DeserializeOwned>(body: Body) -> Result<T, E2bError> {
+    Ok(parse_json(&read_body(body, MAX_JSON_BYTES).await?)?)
+}
+
+pub(crate) fn parse_id(text: &str) -> Result<SessionId, E2bError> {
+    text.parse().map_err(|error| ErrorCode::InvalidRequest.with_message(error).into())
+}
+
+pub(crate) async fn create_sandbox(
+    State(adapter): State<Arc<Adapter>>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<(StatusCode, Json<Value>), E2bError> {
+    let options: CreateOptions = read_options(body).await?;
+    options.validate()?;
+    let idempotency_key = headers.get("idempotency-key");
+    let id = match idempotency_key {
+        Some(key) => {
+            parse_id(&format!("s-{:.32}", adapter.credentials.sign_message("id", key.as_bytes())))?
+        }
+        None => adapter.client.generate_session_id(),
+    };
+    let session = adapter.create_session(&id, &options).await?;
+    let configure = async {
+        adapter.set_environment(&id, options.env_vars).await?;
+        adapter.set_idle_timeout(&id, options.timeout.unwrap_or(Timeout::DEFAULT)).await
+    };
+    if let Err(error) = configure.await {
+        // Without a key the caller cannot reach this sandbox again.
+        if idempotency_key.is_none() {
+            adapter.client.delete_session(&id, None).await?;
+        }
+        return Err(error);
+    }
+    Ok((StatusCode::CREATED, Json(adapter.describe_connection(&session))))
+}
+
+pub(crate) async fn connect_sandbox(
+    State(adapter): State<Arc<Adapter>>,
+    Path(id): Path<String>,
+    body: Body,
+) -> Result<(StatusCode, Json<Value>), E2bError> {
+    let (id, options): (_, TransitionOptions) = (parse_id(&id)?, read_options(body).await?);
+    options.validate()?;
+    let was_running = get_state(&adapter.find_session(&id).await?) == Some(SandboxState::Running);
+    if let Some(timeout) = options.timeout {
+        adapter.set_idle_timeout(&id, timeout).await?;
+    }
+    let session = adapter.resume_session(&id).await?;
+    let status = if was_running { StatusCode::OK } else { StatusCode::CREATED };
+    Ok((status, Json(adapter.describe_connection(&session))))
+}
+
+pub(crate) async fn get_sandbox(
+    State(adapter): State<Arc<Adapter>>,
+    Path(id): Path<String>,
+) -> Result<Json<Value>, E2bError> {
+    Ok(Json(adapter.describe_sandbox(&adapter.find_live_session(&parse_id(&id)?).await?)))
+}
+
+pub(crate) async fn set_timeout(
+    State(adapter): State<Arc<Adapter>>,
+    Path(id): Path<String>,
+    body: Body,
+) -> Result<StatusCode, E2bError> {
+    let options: TimeoutOptions = read_options(body).await?;
+    adapter.set_idle_timeout(&parse_id(&id)?, options.timeout).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Succeeds only once the sandbox is saved.
+pub(crate) async fn pause_sandbox(
+    State(adapter): State<Arc<Adapter>>,
+    Path(id): Path<String>,
+    body: Body,
+) -> Result<StatusCode, E2bError> {
+    read_options::<TransitionOptions>(body).await?.validate()?;
+    let (id, client) = (parse_id(&id)?, &adapter.client);
+    let mut session = adapter.find_live_session(&id).await?;
+    if session.state == SessionState::Resuming {
+        session = client.wait_for_session(&id, |it| it.state != SessionState::Resuming).await?;
+    }
+    let was_running = get_state(&session) == Some(SandboxState::Running);
+    let rollback_count = session.rollback_count;
+    if was_running {
+        client.evict_session(&id, session.epoch).await?;
+        session = client.wait_for_eviction(&id, session.epoch).await?;
+    }
+    if session.rollback_required || session.rollback_count != rollback_count {
+        let message =
+            format!("sandbox {id} lost its host before it was saved; a resume needs a rollback");
+        return Err(ErrorCode::RollbackRequired.with_message(message).into());
+    }
+    match session.state {
+        SessionState::Idle if was_running => Ok(StatusCode::NO_CONTENT),
+        SessionState::Idle => Err(E2bError::AlreadyPaused(id)),
+        state => {
+            let message = format!("sandbox {id} became {state} during the pause");
+            Err(ErrorCode::InvalidState.with_message(message).into())
+        }
+    }
+}
+
+pub(crate) async fn kill_sandbox(
+    State(adapter): State<Arc<Adapter>>,
+    Path(id): Path<String>,
+) -> Result<StatusCode, E2bError> {
+    let session = adapter.find_session(&parse_id(&id)?).await?;
+    adapter.client.delete_session(&session.id, None).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+impl Adapter {
+    /// Creates session `id`, or returns the one that a request with the same options created.
+    async fn create_session(
+        &self,
+        id: &SessionId,
+        options: &CreateOptions,
+    ) -> Result<Session, E2bError> {
+        let options_hash =
+            self.credentials.sign_message("options", format!("{options:?}").as_bytes());
+        let mut metadata = options.metadata.clone();
+        metadata.insert(STARTED_AT_KEY.into(), self.get_time().to_string());
+        metadata.insert(OPTIONS_HASH_KEY.into(), options_hash.clone());
+        if options.has_public_ports() {
+            metadata.insert(PUBLIC_PORTS_KEY.into(), true.to_string());
+        }
+        let request = CreateSession {
+            template: Some(options.template.clone()),
+            memory_bytes: options.memory_mebibytes.map(|mebibytes| u64::from(mebibytes) << 20),
+            metadata: Some(metadata),
+            ..CreateSession::new(id.clone())
+        };
+        match self.client.create_session(&request).await {
+            Err(error) if error.code() == Some(ErrorCode::AlreadyExists) => {}
+            result => return Ok(result?),
+        }
+        let session = self.find_live_session(id).await?;
+        if session.metadata.get(OPTIONS_HASH_KEY) != Some(&options_hash) {
+            let message = format!("the Idempotency-Key created sandbox {id} with other options");
+            return Err(ErrorCode::AlreadyExists.with_message(message).into());
+        }
+        Ok(session)
+    }
+
+    /// Never allows a rollback.
+    pub(crate) async fn resume_session(&self, id: &SessionId) -> Result<Session, E2bError> {
+        match self.client.resume_session(id, &ResumeSession::default()).await {
+            Ok(session) => Ok(session),
+            Err(error) => Err(self.explain_failure(id, error).await),
+        }
+    }
+
+    async fn set_idle_timeout(
+        &self,
+        id: &SessionId,
+        Timeout(seconds): Timeout,
+    ) -> Result<(), E2bError> {
+        match self.client.set_idle_timeout(id, Some(seconds)).await {
+            Ok(_) => Ok(()),
+            Err(error) => Err(self.explain_failure(id, error).await),
+        }
+    }
+}

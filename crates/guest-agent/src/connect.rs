@@ -1,0 +1,110 @@
+//! The Connect protocol with the JSON codec. A unary body is one message. A streaming body is a
+//! sequence of frames: a flag byte, a big-endian 32-bit length and a message.
+
+use std::convert::Infallible;
+
+use axum::body::{Body, BodyDataStream};
+use axum::extract::{FromRequest, Request};
+use axum::response::{IntoResponse, Response};
+use bytes::{Buf, Bytes, BytesMut};
+use futures::{Stream, StreamExt, stream};
+use http::header;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use crate::error::{AgentError, reject_argument};
+
+pub(crate) const MAX_MESSAGE_BYTES: usize = 16 << 20;
+const FRAME_HEADER_BYTES: usize = 5;
+const END_OF_STREAM_FLAG: u8 = 2;
+
+/// Extracts the message of a unary call.
+pub(crate) struct Message<T>(pub(crate) T);
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Message<T> {
+    type Rejection = AgentError;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, AgentError> {
+        decode_message(&Bytes::from_request(request, state).await.map_err(reject_argument)?)
+            .map(Self)
+    }
+}
+
+fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, AgentError> {
+    serde_json::from_slice(bytes)
+        .map_err(|error| reject_argument(format_args!("invalid JSON message: {error}")))
+}
+
+/// Decodes the request body of a streaming call.
+pub(crate) struct FrameReader {
+    chunks: BodyDataStream,
+    buffer: BytesMut,
+}
+
+impl FrameReader {
+    pub(crate) fn new(body: Body) -> Self {
+        Self { chunks: body.into_data_stream(), buffer: BytesMut::new() }
+    }
+
+    /// Returns the next message, or `None` at the end of the body.
+    pub(crate) async fn read_message<T: DeserializeOwned>(
+        &mut self,
+    ) -> Result<Option<T>, AgentError> {
+        loop {
+            if let Some(frame) = self.take_frame()? {
+                return decode_message(&frame).map(Some);
+            }
+            match self.chunks.next().await {
+                Some(chunk) => self.buffer.extend_from_slice(&chunk.map_err(reject_argument)?),
+                None if self.buffer.is_empty() => return Ok(None),
+                None => return Err(reject_argument("the request body ends inside a frame")),
+            }
+        }
+    }
+
+    pub(crate) async fn require_message<T: DeserializeOwned>(&mut self) -> Result<T, AgentError> {
+        self.read_message().await?.ok_or_else(|| reject_argument("the request has no message"))
+    }
+
+    fn take_frame(&mut self) -> Result<Option<BytesMut>, AgentError> {
+        let Some(mut header) = self.buffer.get(..FRAME_HEADER_BYTES) else { return Ok(None) };
+        let (flags, length) = (header.get_u8(), header.get_u32() as usize);
+        if flags != 0 || length > MAX_MESSAGE_BYTES {
+            return Err(reject_argument(format_args!(
+                "a frame has flags {flags} and length {length}; expected an uncompressed message \
+                 of at most {MAX_MESSAGE_BYTES} bytes"
+            )));
+        }
+        let frame_length = FRAME_HEADER_BYTES + length;
+        Ok((self.buffer.len() >= frame_length)
+            .then(|| self.buffer.split_to(frame_length).split_off(FRAME_HEADER_BYTES)))
+    }
+}
+
+/// Returns the response of a streaming call, whose status is 200 even after an error. The first
+/// error ends the stream.
+pub(crate) fn encode_stream(
+    messages: Result<impl Stream<Item = Result<Value, AgentError>> + Send + 'static, AgentError>,
+) -> Response {
+    let messages = match messages {
+        Ok(messages) => messages.boxed(),
+        Err(error) => stream::iter([Err(error)]).boxed(),
+    };
+    let frames = stream::unfold(Some(messages), async |messages| {
+        let mut messages = messages?;
+        Some(match messages.next().await {
+            Some(Ok(message)) => (encode_frame(0, &message), Some(messages)),
+            Some(Err(error)) => {
+                (encode_frame(END_OF_STREAM_FLAG, &json!({ "error": error })), None)
+            }
+            None => (encode_frame(END_OF_STREAM_FLAG, &json!({})), None),
+        })
+    });
+    let body = Body::from_stream(frames.map(Ok::<_, Infallible>));
+    ([(header::CONTENT_TYPE, "application/connect+json")], body).into_response()
+}
+
+fn encode_frame(flags: u8, message: &Value) -> Vec<u8> {
+    let text = message.to_string();
+    [&[flags][..], &(text.len() as u32).to_be_bytes(), text.as_bytes()].concat()
+}

@@ -1,0 +1,50 @@
+//! The message `filesystem.EntryInfo`.
+
+use std::borrow::Cow;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use serde_json::{Value, json};
+
+use crate::account::Accounts;
+
+/// Describes `path` itself. The type of a symbolic link is that of its target, if it has one.
+pub(super) fn describe_entry(accounts: &Accounts, path: &Path) -> io::Result<Value> {
+    let metadata = path.symlink_metadata()?;
+    let link_target = metadata.is_symlink().then(|| path.read_link()).transpose()?;
+    let file_type = match path.metadata() {
+        Ok(target) if target.is_dir() => "FILE_TYPE_DIRECTORY",
+        Err(_) if metadata.is_symlink() => "FILE_TYPE_SYMLINK",
+        _ => "FILE_TYPE_FILE",
+    };
+    let type_letter = if metadata.is_symlink() {
+        'L'
+    } else if metadata.is_dir() {
+        'd'
+    } else {
+        '-'
+    };
+    Ok(json!({
+        "name": get_file_name(path),
+        "type": file_type,
+        "path": path.to_string_lossy(),
+        "size": metadata.len().to_string(),
+        "mode": metadata.mode() & 0o777,
+        "permissions": format!("{type_letter}{}", format_permissions(metadata.mode())),
+        "owner": accounts.get_user_name(metadata.uid()),
+        "group": accounts.get_group_name(metadata.gid()),
+        "modifiedTime": jiff::Timestamp::try_from(metadata.modified()?).ok(),
+        "isSymlink": metadata.is_symlink(),
+        "symlinkTarget": link_target.as_deref().map(Path::to_string_lossy),
+    }))
+}
+
+pub(super) fn get_file_name(path: &Path) -> Cow<'_, str> {
+    path.file_name().unwrap_or(path.as_os_str()).to_string_lossy()
+}
+
+fn format_permissions(mode: u32) -> String {
+    let letters = "rwxrwxrwx".char_indices();
+    letters.map(|(index, letter)| if mode & (0o400 >> index) == 0 { '-' } else { letter }).collect()
+}

@@ -1,0 +1,191 @@
+//! The service `filesystem.Filesystem`, and `/files`.
+//!
+//! As in E2B, the agent accesses files with its own privileges. The request's user selects the
+//! home directory, and owns what the request creates.
+
+mod contents;
+mod entry;
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::chown;
+use std::path::Path;
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::routing::{MethodRouter, get, post};
+use axum::{Json, Router};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use walkdir::WalkDir;
+
+use self::entry::describe_entry;
+use crate::Agent;
+use crate::account::{Account, Accounts};
+use crate::connect::Message;
+use crate::error::{AgentError, Code, IoContext, reject_argument};
+
+/// Bounds the memory of one listing.
+const MAX_ENTRY_COUNT: usize = 100_000;
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct PathRequest {
+    path: String,
+    /// The number of levels to list. 0 means 1.
+    depth: usize,
+}
+
+#[derive(Deserialize)]
+struct MoveRequest {
+    source: String,
+    destination: String,
+}
+
+pub(crate) fn create_router() -> Router<Arc<Agent>> {
+    Router::new()
+        .route("/files", get(contents::read_file).post(contents::write_files))
+        .route("/filesystem.Filesystem/Stat", create_route(stat_entry))
+        .route("/filesystem.Filesystem/ListDir", create_route(list_directory))
+        .route("/filesystem.Filesystem/MakeDir", create_route(make_directory))
+        .route("/filesystem.Filesystem/Move", create_route(move_entry))
+        .route("/filesystem.Filesystem/Remove", create_route(remove_entry))
+}
+
+/// Serves a unary call with a blocking `operation`.
+fn create_route<T: DeserializeOwned + Send + 'static>(
+    operation: fn(&Accounts, &Account, T) -> Result<Value, AgentError>,
+) -> MethodRouter<Arc<Agent>> {
+    post(
+        async move |State(agent): State<Arc<Agent>>,
+                    account: Account,
+                    Message(request): Message<T>| {
+            run_blocking(move || {
+                operation(&Accounts::read(&agent.accounts_directory)?, &account, request)
+            })
+            .await
+            .map(Json)
+        },
+    )
+}
+
+async fn run_blocking<T: Send + 'static>(
+    operation: impl FnOnce() -> Result<T, AgentError> + Send + 'static,
+) -> Result<T, AgentError> {
+    tokio::task::spawn_blocking(operation)
+        .await
+        .map_err(|error| Code::Internal.with_message(error))?
+}
+
+fn stat_entry(
+    accounts: &Accounts,
+    account: &Account,
+    request: PathRequest,
+) -> Result<Value, AgentError> {
+    create_entry_response(accounts, &account.resolve_path(&request.path))
+}
+
+fn create_entry_response(accounts: &Accounts, path: &Path) -> Result<Value, AgentError> {
+    Ok(json!({ "entry": describe_entry(accounts, path).with_path("stat", path)? }))
+}
+
+fn list_directory(
+    accounts: &Accounts,
+    account: &Account,
+    request: PathRequest,
+) -> Result<Value, AgentError> {
+    let path = account.resolve_path(&request.path);
+    if !path.metadata().with_path("list", &path)?.is_dir() {
+        return Err(reject_argument(format_args!("{} is not a directory", path.display())));
+    }
+    let mut entries = Vec::new();
+    for entry in
+        WalkDir::new(&path).min_depth(1).max_depth(request.depth.max(1)).sort_by_file_name()
+    {
+        match entry.map_err(io::Error::from).and_then(|it| describe_entry(accounts, it.path())) {
+            // It was removed during the listing.
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            result => entries.push(result.with_path("list", &path)?),
+        }
+        if entries.len() > MAX_ENTRY_COUNT {
+            return Err(reject_argument(format_args!(
+                "{} has more than {MAX_ENTRY_COUNT} entries at depth {}",
+                path.display(),
+                request.depth
+            )));
+        }
+    }
+    Ok(json!({ "entries": entries }))
+}
+
+fn make_directory(
+    accounts: &Accounts,
+    account: &Account,
+    request: PathRequest,
+) -> Result<Value, AgentError> {
+    let path = account.resolve_path(&request.path);
+    if path.is_dir() {
+        return Err(Code::AlreadyExists.with_message(format_args!("{} exists", path.display())));
+    }
+    create_directories(account, &path)?;
+    create_entry_response(accounts, &path)
+}
+
+fn move_entry(
+    accounts: &Accounts,
+    account: &Account,
+    request: MoveRequest,
+) -> Result<Value, AgentError> {
+    let (source, destination) =
+        (account.resolve_path(&request.source), account.resolve_path(&request.destination));
+    source.symlink_metadata().with_path("move", &source)?;
+    create_parent_directories(account, &destination)?;
+    fs::rename(&source, &destination)
+        .with_path(&format!("move {} to", source.display()), &destination)?;
+    create_entry_response(accounts, &destination)
+}
+
+/// Removes a file or a whole directory. A missing one is not an error.
+fn remove_entry(
+    _: &Accounts,
+    account: &Account,
+    request: PathRequest,
+) -> Result<Value, AgentError> {
+    if request.path.is_empty() {
+        return Err(reject_argument("the path to remove is empty"));
+    }
+    let path = account.resolve_path(&request.path);
+    let result = path.symlink_metadata().and_then(|metadata| {
+        if metadata.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) }
+    });
+    match result {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error).with_path("remove", &path),
+        _ => Ok(json!({})),
+    }
+}
+
+fn create_parent_directories(account: &Account, path: &Path) -> Result<(), AgentError> {
+    path.parent().map_or(Ok(()), |parent| create_directories(account, parent))
+}
+
+/// Creates the missing components of `path`, which `account` then owns.
+fn create_directories(account: &Account, path: &Path) -> Result<(), AgentError> {
+    let missing: Vec<_> = path.ancestors().take_while(|ancestor| !ancestor.is_dir()).collect();
+    for directory in missing.into_iter().rev() {
+        match fs::create_dir(directory) {
+            // A concurrent request created it.
+            Err(_) if directory.is_dir() => {}
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                return Err(reject_argument(format_args!(
+                    "{} is not a directory",
+                    directory.display()
+                )));
+            }
+            result => result
+                .and_then(|()| chown(directory, Some(account.user_id), Some(account.group_id)))
+                .with_path("create", directory)?,
+        }
+    }
+    Ok(())
+}

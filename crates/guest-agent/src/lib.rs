@@ -1,0 +1,105 @@
+//! The HTTP server inside a Linux guest. It speaks E2B's guest protocol: Connect RPC with the JSON
+//! codec for processes and directories, and plain HTTP for file contents.
+//!
+//! It authenticates nobody, because only the host's proxy and the guest itself can reach it. All of
+//! its state is guest memory, so a snapshot saves it together with the processes that it started.
+
+#![allow(
+    clippy::disallowed_methods,
+    clippy::disallowed_macros,
+    reason = "this crate runs inside a guest, never under the simulator"
+)]
+
+mod account;
+mod connect;
+mod error;
+mod files;
+mod ports;
+mod process;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::middleware::{Next, from_fn};
+use axum::response::Response;
+use axum::routing::{any, get, post};
+use http::{HeaderName, HeaderValue, StatusCode, Uri, header};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::connect::{MAX_MESSAGE_BYTES, Message};
+use crate::error::{AgentError, Code};
+
+/// The loopback port of the agent, which E2B's SDKs also name in their requests.
+pub const AGENT_PORT: u16 = 49983;
+/// The version of E2B's guest protocol. The SDKs choose features by it.
+pub const PROTOCOL_VERSION: &str = "0.5.7";
+/// Set on every response, which distinguishes it from the error of a proxy.
+pub const VERSION_HEADER: HeaderName = HeaderName::from_static("sandplane-guest-agent");
+/// Carries `Authorization` past the proxies, which use that header for their own tokens.
+pub const FORWARDED_AUTHORIZATION: HeaderName =
+    HeaderName::from_static("x-forwarded-authorization");
+/// Carries `Host` past the proxies.
+pub const FORWARDED_HOST: HeaderName = HeaderName::from_static("x-forwarded-host");
+
+/// Body of `POST /init`.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct InitRequest {
+    /// Added to the environment of every later command.
+    pub env_vars: BTreeMap<String, String>,
+}
+
+struct Agent {
+    accounts_directory: PathBuf,
+    environment: Mutex<BTreeMap<String, String>>,
+    processes: process::ProcessTable,
+}
+
+/// Creates the agent's routes. `accounts_directory` contains the files `passwd` and `group`.
+pub fn create_router(accounts_directory: PathBuf) -> Router {
+    let agent =
+        Agent { accounts_directory, environment: Mutex::default(), processes: Default::default() };
+    Router::new()
+        .route("/health", get(StatusCode::NO_CONTENT))
+        .route("/init", post(extend_environment))
+        .route("/ports/{port}/", any(ports::forward_request))
+        .route("/ports/{port}/{*path}", any(ports::forward_request))
+        .merge(process::create_router())
+        .merge(files::create_router())
+        .fallback(async |uri: Uri| {
+            Code::Unimplemented.with_message(format_args!(
+                "Sandplane's guest agent does not support {}",
+                uri.path()
+            ))
+        })
+        .layer(DefaultBodyLimit::max(MAX_MESSAGE_BYTES))
+        .layer(from_fn(translate_headers))
+        .with_state(Arc::new(agent))
+}
+
+async fn translate_headers(mut request: Request, next: Next) -> Response {
+    let headers = request.headers_mut();
+    for (from, to) in
+        [(FORWARDED_AUTHORIZATION, header::AUTHORIZATION), (FORWARDED_HOST, header::HOST)]
+    {
+        if let Some(value) = headers.remove(from) {
+            headers.insert(to, value);
+        }
+    }
+    let mut response = next.run(request).await;
+    response.headers_mut().insert(VERSION_HEADER, HeaderValue::from_static(PROTOCOL_VERSION));
+    response
+}
+
+async fn extend_environment(
+    State(agent): State<Arc<Agent>>,
+    Message(request): Message<InitRequest>,
+) -> Result<StatusCode, AgentError> {
+    process::validate_environment(&request.env_vars)?;
+    agent.environment.lock().extend(request.env_vars);
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,126 @@
+//! The service `process.Process`.
+
+mod messages;
+mod spawn;
+mod table;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::response::Response;
+use axum::routing::post;
+use axum::{Json, Router};
+use futures::stream;
+use http::HeaderMap;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use self::messages::{
+    InputEvent, InputRequest, ProcessRequest, SignalName, SignalRequest, UpdateRequest,
+};
+pub(crate) use self::spawn::validate_environment;
+pub(crate) use self::table::ProcessTable;
+use crate::Agent;
+use crate::account::Account;
+use crate::connect::{FrameReader, Message, encode_stream};
+use crate::error::{AgentError, reject_argument};
+
+pub(crate) fn create_router() -> Router<Arc<Agent>> {
+    Router::new()
+        .route("/process.Process/Start", post(start_process))
+        .route("/process.Process/Connect", post(connect_process))
+        .route("/process.Process/List", post(list_processes))
+        .route("/process.Process/SendInput", post(send_input))
+        .route("/process.Process/StreamInput", post(stream_input))
+        .route("/process.Process/CloseStdin", post(close_input))
+        .route("/process.Process/SendSignal", post(send_signal))
+        .route("/process.Process/Update", post(resize_terminal))
+}
+
+async fn start_process(
+    State(agent): State<Arc<Agent>>,
+    account: Result<Account, AgentError>,
+    headers: HeaderMap,
+    body: Body,
+) -> Response {
+    let start = async {
+        let request = FrameReader::new(body).require_message().await?;
+        let timeout = parse_timeout(&headers)?;
+        let child = spawn::spawn_command(&request, account?, &agent.environment.lock())?;
+        Ok(agent.processes.add_process(request, child, timeout))
+    };
+    encode_stream(start.await)
+}
+
+fn parse_timeout(headers: &HeaderMap) -> Result<Option<Duration>, AgentError> {
+    let Some(value) = headers.get("connect-timeout-ms") else { return Ok(None) };
+    match value.to_str().ok().and_then(|text| text.parse().ok()) {
+        Some(0) => Ok(None),
+        Some(milliseconds) => Ok(Some(Duration::from_millis(milliseconds))),
+        None => Err(reject_argument(format_args!("Connect-Timeout-Ms is {value:?}, not a number"))),
+    }
+}
+
+async fn connect_process(State(agent): State<Arc<Agent>>, body: Body) -> Response {
+    let request = FrameReader::new(body).require_message::<ProcessRequest>().await;
+    encode_stream(request.and_then(|it| Ok(agent.processes.find_process(&it.process)?.subscribe())))
+}
+
+async fn list_processes(State(agent): State<Arc<Agent>>, _: Message<Value>) -> Json<Value> {
+    Json(json!({ "processes": agent.processes.list_processes() }))
+}
+
+async fn send_input(
+    State(agent): State<Arc<Agent>>,
+    Message(request): Message<InputRequest>,
+) -> Result<Json<Value>, AgentError> {
+    agent.processes.find_process(&request.process)?.write_input(&request.input).await?;
+    Ok(Json(json!({})))
+}
+
+async fn stream_input(State(agent): State<Arc<Agent>>, body: Body) -> Response {
+    let copy = async {
+        let mut reader = FrameReader::new(body);
+        let mut selected = Err(reject_argument("the input stream has data before its start event"));
+        while let Some(event) = reader.read_message().await? {
+            match event {
+                InputEvent::Start { process } => {
+                    selected = Ok(agent.processes.find_process(&process)?)
+                }
+                InputEvent::Data { input } => selected.clone()?.write_input(&input).await?,
+                InputEvent::Keepalive {} => {}
+            }
+        }
+        Ok(stream::iter([Ok(json!({}))]))
+    };
+    encode_stream(copy.await)
+}
+
+async fn close_input(
+    State(agent): State<Arc<Agent>>,
+    Message(request): Message<ProcessRequest>,
+) -> Result<Json<Value>, AgentError> {
+    agent.processes.find_process(&request.process)?.close_input().await?;
+    Ok(Json(json!({})))
+}
+
+async fn send_signal(
+    State(agent): State<Arc<Agent>>,
+    Message(request): Message<SignalRequest>,
+) -> Result<Json<Value>, AgentError> {
+    agent.processes.find_process(&request.process)?.send_signal(match request.signal {
+        SignalName::Terminate => Signal::TERM,
+        SignalName::Kill => Signal::KILL,
+    })?;
+    Ok(Json(json!({})))
+}
+
+async fn resize_terminal(
+    State(agent): State<Arc<Agent>>,
+    Message(request): Message<UpdateRequest>,
+) -> Result<Json<Value>, AgentError> {
+    agent.processes.find_process(&request.process)?.resize_terminal(request.pty.size)?;
+    Ok(Json(json!({})))
+}

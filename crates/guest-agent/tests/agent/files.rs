@@ -1,0 +1,76 @@
+use http::{Request, StatusCode};
+use serde_json::{Value, json};
+
+use crate::fixture::TestAgent;
+
+async fn call_with_path(agent: &TestAgent, method: &str, path: &str) -> Value {
+    agent.call_method(&format!("filesystem.Filesystem/{method}"), json!({ "path": path })).await
+}
+
+#[tokio::test]
+async fn file_is_written_overwritten_moved_and_removed() {
+    let agent = TestAgent::new();
+    let data: Vec<u8> = (0..1_000_000_u32).map(|index| (index % 251) as u8).collect();
+    for contents in [vec![0; 2_000_000], data.clone()] {
+        let (status, _) = agent.send_request(Request::post("/files?path=a/b/data"), contents).await;
+        assert_eq!(status, StatusCode::OK);
+    }
+    let request = json!({ "source": "~/a/b/data", "destination": "c/moved" });
+    let entry = &agent.call_method("filesystem.Filesystem/Move", request).await["entry"];
+    assert_eq!((&entry["size"], &entry["owner"]), (&json!("1000000"), &json!("user")));
+    assert_eq!(agent.send_request(Request::get("/files?path=c/moved"), ()).await.1, data);
+
+    for _ in 0..2 {
+        assert_eq!(call_with_path(&agent, "Remove", "c").await, json!({}));
+    }
+    assert_eq!(call_with_path(&agent, "Stat", "c/moved").await["code"], "not_found");
+}
+
+#[tokio::test]
+async fn multipart_upload_is_listed_to_the_requested_depth_without_following_links() {
+    let agent = TestAgent::new();
+    let encode_part = |name| {
+        format!(
+            "--X\r\nContent-Disposition: form-data; name=\"file\"; filename=\"{name}\"\r\n\r\n{name}\r\n"
+        )
+    };
+    let request = Request::post("/files").header("content-type", "multipart/form-data; boundary=X");
+    agent.send_request(request, encode_part("a/b/deep") + &encode_part("top") + "--X--\r\n").await;
+    assert_eq!(std::fs::read_to_string(agent.home.join("a/b/deep")).unwrap(), "a/b/deep");
+    std::os::unix::fs::symlink("a", agent.home.join("link")).unwrap();
+
+    let listing = agent.call_method("filesystem.Filesystem/ListDir", json!({ "depth": 2 })).await;
+    let entries = listing["entries"].as_array().unwrap();
+    assert_eq!(
+        entries.iter().map(|entry| &entry["name"]).collect::<Vec<_>>(),
+        ["a", "b", "link", "top"]
+    );
+    assert_eq!(entries[2]["symlinkTarget"], "a");
+    call_with_path(&agent, "Remove", "link/").await;
+    assert!(agent.home.join("a/b/deep").exists() && !agent.home.join("link").exists());
+}
+
+#[tokio::test]
+async fn wrong_file_types_and_missing_paths_are_refused() {
+    let agent = TestAgent::new();
+    agent.send_request(Request::post("/files?path=directory/file"), "text").await;
+    for (method, path, expected) in [
+        ("MakeDir", "directory", "already_exists"),
+        ("MakeDir", "directory/file", "invalid_argument"),
+        ("ListDir", "directory/file", "invalid_argument"),
+        ("ListDir", "missing", "not_found"),
+        ("Remove", "", "invalid_argument"),
+    ] {
+        assert_eq!(call_with_path(&agent, method, path).await["code"], expected, "{method} {path}");
+    }
+    for (request, expected) in [
+        (Request::get("/files"), 400),
+        (Request::get("/files?path=missing"), 404),
+        (Request::get("/files?path=directory"), 400),
+        (Request::post("/files?path=directory"), 400),
+        (Request::post("/files?path=directory/file").header("content-encoding", "gzip"), 501),
+    ] {
+        assert_eq!(agent.send_request(request, ()).await.0, expected);
+    }
+    assert_eq!(std::fs::read_to_string(agent.home.join("directory/file")).unwrap(), "text");
+}

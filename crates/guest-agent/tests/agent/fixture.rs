@@ -1,0 +1,131 @@
+use std::path::PathBuf;
+
+use axum::Router;
+use axum::body::{Body, BodyDataStream, to_bytes};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::{Buf, Bytes, BytesMut};
+use futures::StreamExt;
+use http::request::Builder;
+use http::{Request, StatusCode};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tower::ServiceExt;
+
+pub(crate) struct TestAgent {
+    pub(crate) router: Router,
+    pub(crate) home: PathBuf,
+    _directory: TempDir,
+}
+
+impl TestAgent {
+    pub(crate) fn new() -> Self {
+        let directory = TempDir::new().unwrap();
+        let home = directory.path().canonicalize().unwrap().join("home");
+        std::fs::create_dir(&home).unwrap();
+        let user_id = rustix::process::geteuid().as_raw();
+        let group_id = rustix::process::getegid().as_raw();
+        let passwd = format!("user:x:{user_id}:{group_id}::{}:/bin/sh\n", home.display());
+        std::fs::write(directory.path().join("passwd"), passwd).unwrap();
+        let router = sandplane_guest_agent::create_router(directory.path().to_owned());
+        Self { router, home, _directory: directory }
+    }
+
+    async fn open_response(&self, request: Builder, body: impl Into<Body>) -> (StatusCode, Body) {
+        let response =
+            self.router.clone().oneshot(request.body(body.into()).unwrap()).await.unwrap();
+        (response.status(), response.into_body())
+    }
+
+    pub(crate) async fn send_request(
+        &self,
+        request: Builder,
+        body: impl Into<Body>,
+    ) -> (StatusCode, Bytes) {
+        let (status, body) = self.open_response(request, body).await;
+        (status, to_bytes(body, usize::MAX).await.unwrap())
+    }
+
+    /// Returns the response message or the error of a unary call.
+    pub(crate) async fn call_method(&self, method: &str, message: Value) -> Value {
+        let (_, body) =
+            self.send_request(Request::post(format!("/{method}")), message.to_string()).await;
+        serde_json::from_slice(&body).unwrap()
+    }
+
+    pub(crate) async fn open_stream(&self, request: Builder, body: Vec<u8>) -> Events {
+        let (status, body) = self.open_response(request, body).await;
+        assert_eq!(status, StatusCode::OK);
+        Events { chunks: body.into_data_stream(), buffer: BytesMut::new() }
+    }
+
+    /// Runs `script` with the fields of `options` added to the request.
+    pub(crate) async fn start_script(&self, script: &str, mut options: Value) -> Events {
+        options["process"]["cmd"] = json!("/bin/sh");
+        options["process"]["args"] = json!(["-c", script]);
+        self.open_stream(Request::post("/process.Process/Start"), encode_frames(&[options])).await
+    }
+}
+
+pub(crate) fn encode_frames(messages: &[Value]) -> Vec<u8> {
+    let encode =
+        |text: String| [&[0][..], &(text.len() as u32).to_be_bytes(), text.as_bytes()].concat();
+    messages.iter().map(Value::to_string).flat_map(encode).collect()
+}
+
+pub(crate) struct Events {
+    chunks: BodyDataStream,
+    buffer: BytesMut,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Output {
+    /// Includes the output of a terminal.
+    pub(crate) stdout: String,
+    pub(crate) stderr: String,
+    pub(crate) end: Value,
+    pub(crate) error: Value,
+}
+
+impl Events {
+    async fn read_bytes(&mut self, length: usize) -> BytesMut {
+        while self.buffer.len() < length {
+            self.buffer.extend_from_slice(&self.chunks.next().await.unwrap().unwrap());
+        }
+        self.buffer.split_to(length)
+    }
+
+    /// Returns whether the frame ends the stream, and its message.
+    async fn read_frame(&mut self) -> (bool, Value) {
+        let mut header = self.read_bytes(5).await;
+        let (flags, length) = (header.get_u8(), header.get_u32());
+        (flags == 2, serde_json::from_slice(&self.read_bytes(length as usize).await).unwrap())
+    }
+
+    /// Reads the start event, and returns a selector of the process.
+    pub(crate) async fn read_selector(&mut self) -> Value {
+        json!({ "pid": self.read_frame().await.1["event"]["start"]["pid"].as_u64().unwrap() })
+    }
+
+    /// Reads until the stream ends or `is_complete` holds.
+    pub(crate) async fn read_until(&mut self, is_complete: impl Fn(&Output) -> bool) -> Output {
+        let mut output = Output::default();
+        while !is_complete(&output) {
+            let (is_last, mut message) = self.read_frame().await;
+            if is_last {
+                return Output { error: message["error"].take(), ..output };
+            }
+            let decode = |source: &str| {
+                let text = message["event"]["data"][source].as_str().unwrap_or_default();
+                String::from_utf8(BASE64_STANDARD.decode(text).unwrap()).unwrap()
+            };
+            output.stdout += &(decode("stdout") + &decode("pty"));
+            output.stderr += &decode("stderr");
+            output.end = message["event"]["end"].take();
+        }
+        output
+    }
+
+    pub(crate) async fn read_to_end(mut self) -> Output {
+        self.read_until(|_| false).await
+    }
+}

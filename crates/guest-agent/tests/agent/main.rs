@@ -1,0 +1,8 @@
+//! Tests of the agent's routes, with a temporary home directory and the current user's ids.
+
+#![allow(clippy::unwrap_used, clippy::disallowed_methods, reason = "tests on a real machine")]
+
+mod files;
+mod fixture;
+mod ports;
+mod processes;

@@ -1,0 +1,40 @@
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::fixture::TestAgent;
+
+async fn read_head(stream: &mut TcpStream) -> String {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        head.push(stream.read_u8().await.unwrap().into());
+    }
+    head
+}
+
+#[tokio::test]
+async fn upgraded_connection_is_relayed_to_a_guest_port() {
+    let agent = TestAgent::new();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    tokio::spawn(axum::serve(listener, agent.router.clone()).into_future());
+    let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let port = server.local_addr().unwrap().port();
+
+    let upgrade = "connection: upgrade\r\nupgrade: websocket\r\n\r\n";
+    let request =
+        format!("GET /ports/{port}/a%20b?c HTTP/1.1\r\nx-forwarded-host: app\r\n{upgrade}");
+    caller.write_all(request.as_bytes()).await.unwrap();
+    let (mut connection, _) = server.accept().await.unwrap();
+    let head = read_head(&mut connection).await;
+    assert!(
+        head.starts_with("GET /a%20b?c HTTP/1.1\r\n") && head.contains("\nhost: app\r"),
+        "{head}"
+    );
+    connection.write_all(format!("HTTP/1.1 101 OK\r\n{upgrade}A").as_bytes()).await.unwrap();
+    assert!(read_head(&mut caller).await.starts_with("HTTP/1.1 101"));
+    assert_eq!(caller.read_u8().await.unwrap(), b'A');
+    caller.write_u8(b'B').await.unwrap();
+    assert_eq!(connection.read_u8().await.unwrap(), b'B');
+    drop(caller);
+    assert_eq!(connection.read(&mut [0]).await.unwrap(), 0);
+}

@@ -1,0 +1,113 @@
+use base64::prelude::{BASE64_STANDARD, Engine};
+use http::Request;
+use serde_json::{Value, json};
+
+use crate::fixture::{TestAgent, encode_frames};
+
+fn create_input(process: &Value, text: &str) -> Value {
+    json!({ "process": process, "input": { "stdin": BASE64_STANDARD.encode(text) } })
+}
+
+#[tokio::test]
+async fn command_gets_its_environment_and_reports_both_outputs_and_its_exit_code() {
+    let agent = TestAgent::new();
+    let init = json!({ "envVars": { "A": "sandbox", "B": "sandbox" } });
+    agent.send_request(Request::post("/init"), init.to_string()).await;
+    let options = json!({ "process": { "envs": { "B": "command" } }, "stdin": false });
+    let script = "cat; echo $A $B $USER; pwd >&2; exit 3";
+    let output = agent.start_script(script, options).await.read_to_end().await;
+    assert_eq!(output.stdout, "sandbox command user\n");
+    assert_eq!(output.stderr, format!("{}\n", agent.home.display()));
+    assert_eq!((&output.end["exitCode"], &output.error), (&json!(3), &Value::Null));
+}
+
+#[tokio::test]
+async fn output_larger_than_the_queue_arrives_complete_and_in_order() {
+    let output = TestAgent::new().start_script("seq 500000", json!({})).await.read_to_end().await;
+    assert!(output.stdout.lines().map(|line| line.parse::<u32>().unwrap()).eq(1..=500_000));
+}
+
+#[tokio::test]
+async fn command_outlives_its_connection_and_accepts_input_from_later_ones() {
+    let agent = TestAgent::new();
+    let process = agent.start_script("cat", json!({ "tag": "echo" })).await.read_selector().await;
+    let list = agent.call_method("process.Process/List", json!({})).await;
+    assert_eq!(list["processes"][0]["pid"], process["pid"]);
+
+    let connect = encode_frames(&[json!({ "process": { "tag": "echo" } })]);
+    let events = agent.open_stream(Request::post("/process.Process/Connect"), connect).await;
+    agent.call_method("process.Process/SendInput", create_input(&process, "one ")).await;
+    let frames = [
+        json!({ "start": { "process": process } }),
+        json!({ "data": create_input(&process, "two") }),
+    ];
+    let request = Request::post("/process.Process/StreamInput");
+    assert_eq!(
+        agent.open_stream(request, encode_frames(&frames)).await.read_to_end().await.error,
+        Value::Null
+    );
+    agent.call_method("process.Process/CloseStdin", json!({ "process": process })).await;
+    assert_eq!(events.read_to_end().await.stdout, "one two");
+    let late_input =
+        agent.call_method("process.Process/SendInput", create_input(&process, "")).await;
+    assert_eq!(late_input["code"], "not_found");
+}
+
+#[tokio::test]
+async fn signal_reaches_the_children_of_the_shell() {
+    let agent = TestAgent::new();
+    // The stream ends only when the subshell's `sleep` has closed stdout.
+    let mut events = agent.start_script("(echo ready; exec sleep 100000); true", json!({})).await;
+    let process = events.read_selector().await;
+    events.read_until(|output| output.stdout == "ready\n").await;
+    let request = json!({ "process": process, "signal": "SIGNAL_SIGTERM" });
+    assert_eq!(agent.call_method("process.Process/SendSignal", request).await, json!({}));
+    let end = events.read_to_end().await.end;
+    assert_eq!((&end["exitCode"], &end["exited"]), (&json!(-1), &json!(false)));
+}
+
+#[tokio::test]
+async fn timeout_ends_the_command() {
+    let agent = TestAgent::new();
+    let request = Request::post("/process.Process/Start").header("connect-timeout-ms", "10");
+    let frames = encode_frames(&[json!({ "process": { "cmd": "sleep", "args": ["100000"] } })]);
+    let output = agent.open_stream(request, frames).await.read_to_end().await;
+    assert_eq!(output.error["code"], "deadline_exceeded");
+    assert_eq!(agent.call_method("process.Process/List", json!({})).await["processes"], json!([]));
+}
+
+#[tokio::test]
+async fn terminal_is_resized() {
+    let agent = TestAgent::new();
+    let options = json!({ "pty": { "size": { "cols": 80, "rows": 24 } } });
+    let mut events = agent.start_script("stty size; read line; stty size", options).await;
+    let process = events.read_selector().await;
+    assert_eq!(events.read_until(|output| output.stdout.ends_with('\n')).await.stdout, "24 80\r\n");
+    let update = json!({ "process": process, "pty": { "size": { "cols": 100, "rows": 50 } } });
+    agent.call_method("process.Process/Update", update).await;
+    agent.call_method("process.Process/SendInput", create_input(&process, "\n")).await;
+    assert_eq!(events.read_to_end().await.stdout.trim(), "50 100");
+}
+
+#[tokio::test]
+async fn invalid_requests_get_errors_that_name_the_cause() {
+    let agent = TestAgent::new();
+    let encode = |process| encode_frames(&[json!({ "process": process })]);
+    for (user, body, expected) in [
+        ("user:", encode(json!({ "cmd": "/missing" })), "cannot start /missing"),
+        ("user:", encode(json!({ "cmd": "true", "cwd": "/missing" })), "cwd /missing"),
+        ("user:", encode(json!({ "cmd": "true", "envs": { "A=B": "" } })), "variable \"A=B\""),
+        ("nobody:", encode(json!({ "cmd": "true" })), "user \"nobody\" does not exist"),
+        ("user:", vec![], "has no message"),
+        ("user:", vec![0, 0, 0, 0, 9, b'{'], "ends inside a frame"),
+        ("user:", vec![0, 255, 255, 255, 255], "length 4294967295"),
+    ] {
+        let authorization = format!("Basic {}", BASE64_STANDARD.encode(user));
+        let request = Request::post("/process.Process/Start")
+            .header("x-forwarded-authorization", authorization);
+        let error = agent.open_stream(request, body).await.read_to_end().await.error;
+        assert!(error["message"].as_str().unwrap().contains(expected), "{error}");
+    }
+    let unsupported = agent.call_method("filesystem.Filesystem/CreateWatcher", json!({})).await;
+    assert_eq!(unsupported["code"], "unimplemented");
+}

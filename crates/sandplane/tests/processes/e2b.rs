@@ -1,0 +1,233 @@
+//! The E2B adapter's lifecycle routes, on stand-in VMs. `examples/e2b` covers real guests.
+
+use axum::Router;
+use http::{HeaderMap, Request};
+use sandplane_client::ClientConfig;
+use sandplane_lifecycle::{SessionId, SessionState};
+use sandplane_protocol::json::read_body;
+use sandplane_runtime::Body;
+use sandplane_runtime_tokio::create_runtime;
+use serde_json::{Value, json};
+use tower::ServiceExt;
+
+use crate::support::{MIB, TestCluster, WAIT_TIMEOUT, generate_bytes};
+
+struct Adapter {
+    cluster: TestCluster,
+    router: Router,
+    api_key: String,
+}
+
+#[derive(Debug)]
+struct Reply {
+    status: u16,
+    headers: HeaderMap,
+    body: Value,
+}
+
+impl Reply {
+    #[track_caller]
+    fn expect_status(self, expected: u16) -> Value {
+        assert_eq!(self.status, expected, "{}", self.body);
+        self.body
+    }
+
+    #[track_caller]
+    fn expect_error(self, expected_status: u16, expected_text: &str) {
+        let body = self.expect_status(expected_status).to_string();
+        assert!(body.contains(expected_text), "{expected_text:?} is not in {body}");
+    }
+}
+
+impl Adapter {
+    async fn start() -> Self {
+        let cluster = TestCluster::start().await;
+        std::fs::write(cluster.get_directory().join("image"), generate_bytes(1, MIB)).unwrap();
+        cluster
+            .run_cli("template build base --disk-image image --memory 1MiB --disk 2MiB")
+            .expect_text();
+        let description = cluster.get_description();
+        // Without hedging, no late duplicate of a resume can wake a sandbox.
+        let config = ClientConfig {
+            api_token: description.client_token.clone(),
+            timeout: WAIT_TIMEOUT,
+            hedge_delay: WAIT_TIMEOUT,
+            attempt_timeout: WAIT_TIMEOUT,
+            ..description.create_client_config()
+        };
+        let router = sandplane_e2b::create_router(create_runtime(), config, "test".into()).unwrap();
+        Self { cluster, router, api_key: description.client_token.expose_secret().to_owned() }
+    }
+
+    async fn send_request(
+        &self,
+        request_line: &str,
+        headers: &[(&str, &str)],
+        body: Value,
+    ) -> Reply {
+        let (method, uri) = request_line.split_once(' ').unwrap();
+        let request = Request::builder().method(method).uri(uri);
+        let request =
+            headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
+        let request = request.body(Body::from(body.to_string())).unwrap();
+        let (parts, body) = self.router.clone().oneshot(request).await.unwrap().into_parts();
+        let body = serde_json::from_slice(&read_body(body, MIB).await.unwrap()).unwrap_or_default();
+        Reply { status: parts.status.as_u16(), headers: parts.headers, body }
+    }
+
+    async fn call_api(&self, request_line: &str, body: Value) -> Reply {
+        self.send_request(request_line, &[("x-api-key", &self.api_key)], body).await
+    }
+
+    async fn call_sandbox(&self, method: &str, sandbox: &Value, suffix: &str) -> Reply {
+        self.call_api(&format!("{method} /sandboxes/{}{suffix}", get_id(sandbox)), json!({})).await
+    }
+
+    async fn call_agent(&self, request_line: &str, sandbox: &Value) -> Reply {
+        let (id, token) = (get_id(sandbox), sandbox["envdAccessToken"].as_str().unwrap());
+        let headers = [("e2b-sandbox-id", id.as_str()), ("x-access-token", token)];
+        self.send_request(request_line, &headers, json!({})).await
+    }
+
+    async fn create_sandbox(&self, mut options: Value) -> Value {
+        options["templateID"] = json!("base");
+        options["timeout"] = json!(86_400);
+        self.call_api("POST /v2/sandboxes", options).await.expect_status(201)
+    }
+}
+
+fn get_id(sandbox: &Value) -> SessionId {
+    sandbox["sandboxID"].as_str().unwrap().parse().unwrap()
+}
+
+#[tokio::test]
+async fn timeout_pauses_a_sandbox_and_only_kill_ends_it() {
+    let adapter = Adapter::start().await;
+    let sandbox =
+        adapter.create_sandbox(json!({ "autoPause": false, "metadata": { "a": "b" } })).await;
+    let id = get_id(&sandbox);
+    adapter.call_sandbox("POST", &sandbox, "/pause").await.expect_status(204);
+    adapter.call_sandbox("POST", &sandbox, "/pause").await.expect_status(409);
+    adapter.call_agent("GET /health", &sandbox).await.expect_status(502);
+    adapter.call_sandbox("POST", &sandbox, "/connect").await.expect_status(201);
+    adapter.call_sandbox("POST", &sandbox, "/connect").await.expect_status(200);
+    adapter.call_agent("GET /health", &sandbox).await.expect_status(204);
+
+    adapter
+        .call_api(&format!("POST /sandboxes/{id}/timeout"), json!({ "timeout": 1 }))
+        .await
+        .expect_status(204);
+    adapter.cluster.client.wait_for_session_state(&id, SessionState::Idle).await.unwrap();
+    let info = adapter.call_sandbox("GET", &sandbox, "").await.expect_status(200);
+    assert_eq!((&info["state"], &info["metadata"]), (&json!("paused"), &json!({ "a": "b" })));
+
+    adapter.call_sandbox("DELETE", &sandbox, "").await.expect_status(204);
+    for (method, suffix) in [("DELETE", ""), ("GET", ""), ("POST", "/connect"), ("POST", "/pause")]
+    {
+        adapter.call_sandbox(method, &sandbox, suffix).await.expect_status(404);
+    }
+    adapter.call_agent("GET /files?path=a", &sandbox).await.expect_error(502, "was not found");
+}
+
+#[tokio::test]
+async fn required_rollback_is_an_error_of_every_call_that_needs_the_latest_state() {
+    let adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let (id, client) = (get_id(&sandbox), &adapter.cluster.client);
+    let session = client.get_session(&id).await.unwrap();
+    client.checkpoint_session(&id, session.epoch).await.unwrap();
+    adapter.cluster.kill_vms(session.host.unwrap().as_str()).await.unwrap();
+    client.wait_for_session(&id, |session| session.rollback_required).await.unwrap();
+
+    for suffix in ["/connect", "/pause"] {
+        adapter.call_sandbox("POST", &sandbox, suffix).await.expect_error(412, "rollback_required");
+    }
+    adapter.call_agent("GET /files?path=a", &sandbox).await.expect_error(412, "rollback_required");
+    assert_eq!(client.get_session(&id).await.unwrap().rollback_count, 0);
+}
+
+#[tokio::test]
+async fn list_filters_and_pages_and_an_idempotency_key_creates_one_sandbox() {
+    let adapter = Adapter::start().await;
+    let headers = [("x-api-key", adapter.api_key.as_str()), ("idempotency-key", "first")];
+    let create = async |value| {
+        let options =
+            json!({ "templateID": "base", "timeout": 86_400, "metadata": { "k y": value } });
+        adapter.send_request("POST /v2/sandboxes", &headers, options).await
+    };
+    let first = create("a&b").await.expect_status(201);
+    assert_eq!(get_id(&create("a&b").await.expect_status(201)), get_id(&first));
+    create("c").await.expect_error(412, "other options");
+    let second = adapter.create_sandbox(json!({})).await;
+    adapter.call_sandbox("POST", &second, "/pause").await.expect_status(204);
+
+    let list_page = async |query: &str| {
+        let reply = adapter.call_api(&format!("GET /v2/sandboxes?{query}"), json!({})).await;
+        let next_token =
+            reply.headers.get("x-next-token").map(|it| it.to_str().unwrap().to_owned());
+        (
+            reply.expect_status(200).as_array().unwrap().iter().map(get_id).collect::<Vec<_>>(),
+            next_token,
+        )
+    };
+    assert_eq!(list_page("metadata=k%252520y%3Da%252526b").await, (vec![get_id(&first)], None));
+    assert_eq!(list_page("state=paused").await, (vec![get_id(&second)], None));
+    assert_eq!(list_page("template=other").await, (vec![], None));
+    let (first_page, token) = list_page("state=running,paused&limit=1").await;
+    let (last_page, token) = list_page(&format!("limit=1&nextToken={}", token.unwrap())).await;
+    let mut expected = vec![get_id(&first), get_id(&second)];
+    expected.sort();
+    assert_eq!(([first_page, last_page].concat(), token), (expected, None));
+}
+
+#[tokio::test]
+async fn invalid_credentials_and_unsupported_calls_change_nothing() {
+    let adapter = Adapter::start().await;
+    let (sandbox, other) =
+        (adapter.create_sandbox(json!({})).await, adapter.create_sandbox(json!({})).await);
+    adapter.call_sandbox("POST", &sandbox, "/pause").await.expect_status(204);
+    let id = get_id(&sandbox);
+    let (port_host, agent_host) = (format!("8000-{id}.test"), format!("49983-{id}.test"));
+    for (request_line, headers) in [
+        ("GET /v2/sandboxes", [("host", "test"), ("x-api-key", "e2b_0123456789abcdef")]),
+        ("GET /", [("host", &port_host), ("x-api-key", &adapter.api_key)]),
+        (
+            "GET /files",
+            [("host", &agent_host), ("x-access-token", other["envdAccessToken"].as_str().unwrap())],
+        ),
+        (
+            "GET /files",
+            [
+                ("host", &agent_host),
+                ("x-access-token", sandbox["trafficAccessToken"].as_str().unwrap()),
+            ],
+        ),
+    ] {
+        adapter.send_request(request_line, &headers, json!({})).await.expect_status(401);
+    }
+    adapter.call_sandbox("POST", &sandbox, "/fork").await.expect_error(501, "/fork");
+    let reboot = json!({ "memory": false });
+    adapter
+        .call_api(&format!("POST /v2/sandboxes/{id}/connect"), reboot)
+        .await
+        .expect_error(501, "memory=false");
+    for (name, value, status, text) in [
+        ("allow_internet_access", json!(true), 501, "allow_internet_access=true"),
+        ("network", json!({ "allowOut": ["example.test"] }), 501, "allowOut"),
+        ("timeout", json!(0), 400, "timeout"),
+        ("templateID", json!("missing"), 404, "missing"),
+        ("metadata", json!({ "e2b.public_ports": "true" }), 400, "reserved"),
+        // A stand-in VM has no guest agent, so this create fails after it has started the VM.
+        ("envVars", json!({ "A": "b" }), 502, "guest agent"),
+    ] {
+        let mut options = json!({ "templateID": "base" });
+        options[name] = value;
+        adapter.call_api("POST /v2/sandboxes", options).await.expect_error(status, text);
+    }
+    let running =
+        adapter.call_api("GET /v2/sandboxes?state=running", json!({})).await.expect_status(200);
+    assert_eq!(
+        running.as_array().unwrap().iter().map(get_id).collect::<Vec<_>>(),
+        [get_id(&other)]
+    );
+}
