@@ -100,6 +100,13 @@ enum Command {
         #[arg(num_args = 2)]
         labels: Vec<OsString>,
     },
+    /// Supervise one QEMU guest. Only host agents call this.
+    #[command(hide = true)]
+    QemuVm {
+        /// QEMU's settings, the host's data directory and the VM's name
+        #[arg(num_args = 3)]
+        labels: Vec<OsString>,
+    },
 }
 
 fn main() -> ExitCode {
@@ -136,6 +143,10 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "sandplane", &mut script);
             output::write_stdout(&script).map(|()| ExitCode::SUCCESS)
+        }
+        Command::QemuVm { .. } => {
+            sandplane_vm_qemu::run_supervisor_process()?;
+            Ok(ExitCode::SUCCESS)
         }
         Command::Vm { .. } => {
             sandplane_vm_process::run_vm_process()?;

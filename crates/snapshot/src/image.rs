@@ -85,6 +85,12 @@ impl ImageCapture {
             CaptureInfo { geometry, device_state: Bytes::new(), pages, is_incremental: false };
         Ok(Self { runtime, info, images })
     }
+
+    /// Sets the device state, for images of a guest that was running.
+    pub fn with_device_state(mut self, device_state: Bytes) -> Self {
+        self.info.device_state = device_state;
+        self
+    }
 }
 
 impl Image {

@@ -62,6 +62,7 @@ pub(crate) struct Connection {
     pub(crate) endpoint: Arc<Endpoint>,
     pub(crate) latest_run: LatestRun,
     pub(crate) install_slots: Arc<Semaphore>,
+    pub(crate) has_pager: bool,
     instance: DriverInstance,
     jobs: mpsc::Sender<Job>,
 }
@@ -83,7 +84,14 @@ impl Connection {
             async move { tokio::join!(sender.run(queue), watched.process.wait_for_exit()) },
         );
         let install_slots = Arc::new(Semaphore::new(MAX_CONCURRENT_INSTALLS));
-        Self { endpoint, latest_run: LatestRun::default(), install_slots, instance, jobs }
+        Self {
+            endpoint,
+            latest_run: LatestRun::default(),
+            install_slots,
+            has_pager: true,
+            instance,
+            jobs,
+        }
     }
 
     /// Queues `command` at once. It is sent even if the returned future is dropped.

@@ -36,6 +36,8 @@ pub struct ProcessDriverConfig {
     pub program: PathBuf,
     /// The program's first arguments. The driver appends `data_dir` and the VM's name.
     pub leading_arguments: Vec<OsString>,
+    /// Whether a new VM can run while pages are missing.
+    pub is_restore_lazy: bool,
 }
 
 /// Runs each VM as a process that outlives the agent. Dropping the driver leaves the VMs running.
@@ -256,9 +258,10 @@ impl VmDriver for ProcessDriver {
             // The reply to any command shows that the process has started.
             None => host.spawn_vm(&guard, name).map(|vm| (vm, Command::IsFrozen)),
         };
-        let (vm, command) =
+        let (mut vm, command) =
             self.run_job(create).await.map_err(describe_failure(format!("create VM {key}")))?;
         vm.submit(command, Bytes::new()).await?;
+        vm.has_pager = self.host.config.is_restore_lazy;
         Ok(Arc::new(vm))
     }
 

@@ -25,7 +25,11 @@ mod shared_page;
 mod vm;
 mod wire;
 
-pub use child::run_vm_process;
+pub use child::{
+    Monitor, MonitoredVm, PausedGuest, ProcessGuest, ProcessPlatform, run_monitored_vm_process,
+    run_vm_process,
+};
 pub use directory::list_vm_directories;
 pub use driver::{ProcessDriver, ProcessDriverConfig};
 pub use inventory::{VmProcess, find_vm_processes, terminate_all_vms};
+pub use wire::FROZEN_HEADER;

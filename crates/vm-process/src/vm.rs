@@ -39,7 +39,7 @@ impl Vm for Connection {
     }
 
     fn get_pager(&self) -> Option<Arc<dyn Pager>> {
-        Some(Arc::new(self.clone()))
+        self.has_pager.then(|| Arc::new(self.clone()) as _)
     }
 
     async fn take_accessed_pages(&self) -> Result<AccessedPages, VmError> {

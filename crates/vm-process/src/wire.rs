@@ -30,7 +30,7 @@ const MAX_PREALLOCATED_BYTES: usize = 1 << 20;
 const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(3));
 
 /// Response header by which a VM refuses a guest request without applying it.
-pub(crate) const FROZEN_HEADER: &str = "sandplane-vm-frozen";
+pub const FROZEN_HEADER: &str = "sandplane-vm-frozen";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Command {

@@ -13,6 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::arguments::{
     DEFAULT_CLUSTER_DIRECTORY, S3Arguments, ThrottleArguments, TimeoutArguments, parse_duration,
 };
+use crate::commands::driver::DriverArguments;
 use crate::output::{format_table, print_diagnostic};
 use crate::signals::StopSignals;
 
@@ -46,6 +47,8 @@ pub(crate) struct DevArguments {
     shutdown_timeout: Duration,
     #[command(flatten, next_help_heading = EXTERNAL_STORE_HEADING)]
     s3: S3Arguments,
+    #[command(flatten, next_help_heading = "VM driver")]
+    driver: DriverArguments,
 }
 
 /// Returns the options of a cluster of this executable. Unless `s3` names a store, it has a local
@@ -81,6 +84,7 @@ pub(crate) async fn run_dev(arguments: DevArguments, log_filter: String) -> anyh
     options
         .host_settings
         .extend(arguments.max_vms.map(|count| ("max_vms".to_owned(), count.into())));
+    options.host_settings.extend(arguments.driver.to_host_settings()?);
     for settings in [&mut options.coordinator_settings, &mut options.host_settings] {
         settings.insert("log".to_owned(), log_filter.as_str().into());
     }

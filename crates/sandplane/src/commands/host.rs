@@ -5,16 +5,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use clap::builder::RangedU64ValueParser;
 use sandplane_client::parse_base_url;
 use sandplane_host::{Agent, DEFAULT_EVICTION_GRACE_PERIOD, DEFAULT_MAX_REQUESTS, HostConfig};
 use sandplane_lifecycle::{Capacity, HostId, VmSize};
 use sandplane_runtime_tokio::{S3Store, create_runtime, get_connection_limit, lock_directory};
 use sandplane_snapshot::EngineConfig;
-use sandplane_vm_process::{ProcessDriver, ProcessDriverConfig};
 
 use crate::arguments::{S3Arguments, format_duration, parse_duration, parse_size};
+use crate::commands::driver::DriverArguments;
 use crate::credentials::HostTokenArguments;
 use crate::node::NodeProcess;
 
@@ -64,6 +64,8 @@ pub(crate) struct HostArguments {
     s3: S3Arguments,
     #[command(flatten)]
     tokens: HostTokenArguments,
+    #[command(flatten, next_help_heading = "VM driver")]
+    driver: DriverArguments,
 }
 
 impl HostArguments {
@@ -105,12 +107,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
     let store = Arc::new(S3Store::new(arguments.s3.read_config()?)?);
     let _lock = lock_directory(&arguments.data_dir)?;
     let process = NodeProcess::bind(arguments.listen)?;
-    let driver = ProcessDriver::open(ProcessDriverConfig {
-        data_dir: arguments.data_dir,
-        program: std::env::current_exe().context("cannot find the sandplane executable")?,
-        leading_arguments: vec!["vm".into()],
-    });
-    let driver = Arc::new(driver.await?);
+    let (driver, platform) = arguments.driver.open_driver(arguments.data_dir.clone()).await?;
     let config = HostConfig {
         id: arguments.id.clone(),
         url: arguments.advertise_url.unwrap_or(format!("http://{}", process.get_address()?)),
@@ -118,7 +115,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         host_tokens: host_tokens.clone(),
         metrics_tokens: metrics_tokens.clone(),
         capacity,
-        platform: None,
+        platform,
         eviction_grace_period: arguments.eviction_grace_period,
         snapshot: EngineConfig::default(),
         max_requests: arguments.max_requests.min(get_connection_limit()),

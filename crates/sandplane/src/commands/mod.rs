@@ -6,6 +6,7 @@ pub(crate) mod check;
 pub(crate) mod coordinator;
 pub(crate) mod demo;
 pub(crate) mod dev;
+pub(crate) mod driver;
 pub(crate) mod e2b;
 pub(crate) mod fleet;
 mod history;

@@ -10,15 +10,17 @@ use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressStyle};
 use sandplane_client::Client;
-use sandplane_lifecycle::{SnapshotOrigin, TemplateName, VmSize};
+use sandplane_lifecycle::{SnapshotOrigin, TemplateName, VmPlatform, VmSize};
 use sandplane_protocol::api::{Template, TemplateList};
 use sandplane_runtime::ObjectStore;
 use sandplane_runtime_tokio::{S3Config, S3Store, create_runtime};
 use sandplane_snapshot::{EngineConfig, ImageCapture, SnapshotEngine, UploadRequest};
 use sandplane_vm::{Capture, Geometry, PAGE_BYTES};
+use sandplane_vm_qemu::{BuildStep, TemplateInputs, build_template};
 
 use crate::arguments::{ConnectionArguments, S3Arguments, parse_size};
-use crate::output::{OutputFormat, format_table};
+use crate::commands::driver::QemuArguments;
+use crate::output::{OutputFormat, format_table, print_diagnostic};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 const MARKER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -37,7 +39,7 @@ pub(crate) struct TemplateArguments {
 
 #[derive(Subcommand)]
 enum TemplateCommand {
-    /// Build a template from raw image files, upload it and register it
+    /// Build a template from a root file system and a kernel, or from raw image files, upload it and register it
     #[command(visible_alias = "upload")]
     Build(Box<BuildArguments>),
     /// List all templates
@@ -48,8 +50,20 @@ enum TemplateCommand {
 struct BuildArguments {
     /// The template's name, which always denotes this image
     name: TemplateName,
+    /// Root file system of a QEMU guest: a directory, or a tar archive such as `docker export` writes
+    #[arg(long, value_name = "PATH", requires_all = ["kernel", "guest_programs"], conflicts_with_all = ["memory_image", "disk_image"])]
+    rootfs: Option<PathBuf>,
+    /// The guest's x86-64 Linux kernel image
+    #[arg(long, value_name = "FILE", requires = "rootfs")]
+    kernel: Option<PathBuf>,
+    /// The kernel's module tree, unless its virtio and ext4 drivers are built in
+    #[arg(long, value_name = "DIR", requires = "rootfs")]
+    kernel_modules: Option<PathBuf>,
+    /// Directory into which templates/build-guest-programs wrote the guest's init and agent
+    #[arg(long, value_name = "DIR", requires = "rootfs")]
+    guest_programs: Option<PathBuf>,
     /// Raw memory image; the rest of the memory is zeros
-    #[arg(long, value_name = "FILE", required_unless_present = "disk_image")]
+    #[arg(long, value_name = "FILE", required_unless_present_any = ["disk_image", "rootfs"])]
     memory_image: Option<PathBuf>,
     /// Raw disk image; the rest of the disk is zeros
     #[arg(long, value_name = "FILE")]
@@ -62,6 +76,8 @@ struct BuildArguments {
     disk: u64,
     #[command(flatten, next_help_heading = "Object store (with --coordinators)")]
     s3: S3Arguments,
+    #[command(flatten, next_help_heading = "QEMU (with --rootfs; the hosts need the same values)")]
+    qemu: QemuArguments,
 }
 
 pub(crate) async fn run_template_command(arguments: TemplateArguments) -> anyhow::Result<()> {
@@ -73,15 +89,48 @@ pub(crate) async fn run_template_command(arguments: TemplateArguments) -> anyhow
     };
     let size = VmSize { memory_bytes: build.memory, disk_bytes: build.disk };
     let geometry = Geometry { size, page_bytes: PAGE_BYTES };
-    let capture = ImageCapture::open(
-        create_runtime(),
-        geometry,
-        build.memory_image.as_deref(),
-        build.disk_image.as_deref(),
-    )?;
     let s3_config = connection.read_s3_config(&build.s3)?;
-    let template = upload_template(&client, s3_config, build.name, Arc::new(capture)).await?;
+    let template = match (build.rootfs, build.kernel, build.guest_programs) {
+        (Some(rootfs), Some(kernel), Some(guest_programs)) => {
+            require_unused_name(&client, &build.name).await?;
+            let inputs = TemplateInputs {
+                rootfs,
+                kernel,
+                kernel_modules: build.kernel_modules,
+                guest_programs,
+                size,
+            };
+            let images =
+                build_template(build.qemu.get_settings(), &inputs, print_build_step).await?;
+            let [memory, disk] = &images.paths;
+            let capture = ImageCapture::open(create_runtime(), geometry, Some(memory), Some(disk))?;
+            let capture = Arc::new(capture.with_device_state(images.device_state));
+            print_diagnostic("[3/3] Uploading the memory and the disk");
+            upload_template(&client, s3_config, build.name, Some(images.platform), capture).await?
+        }
+        _ => {
+            let (memory, disk) = (build.memory_image.as_deref(), build.disk_image.as_deref());
+            let capture = ImageCapture::open(create_runtime(), geometry, memory, disk)?;
+            upload_template(&client, s3_config, build.name, None, Arc::new(capture)).await?
+        }
+    };
     format.print_result(&template, format_templates(std::slice::from_ref(&template)))
+}
+
+fn print_build_step(step: BuildStep) {
+    print_diagnostic(match step {
+        BuildStep::CreateDisk => "[1/3] Copying the root file system to the disk",
+        BuildStep::Boot => "[2/3] Booting the guest",
+    });
+}
+
+async fn require_unused_name(client: &Client, name: &TemplateName) -> anyhow::Result<()> {
+    let templates = client.list_templates().await?;
+    ensure!(
+        templates.iter().all(|it| it.name != *name),
+        "template {name} already exists, and cannot be replaced"
+    );
+    Ok(())
 }
 
 /// Uploads `capture` to the cluster's store and registers it as the new template `name`.
@@ -89,13 +138,10 @@ pub(crate) async fn upload_template(
     client: &Client,
     s3_config: S3Config,
     name: TemplateName,
+    platform: Option<VmPlatform>,
     capture: Arc<dyn Capture>,
 ) -> anyhow::Result<Template> {
-    let templates = client.list_templates().await?;
-    ensure!(
-        templates.iter().all(|it| it.name != name),
-        "template {name} already exists, and cannot be replaced"
-    );
+    require_unused_name(client, &name).await?;
     let runtime = create_runtime();
     let store: Arc<dyn ObjectStore> = Arc::new(S3Store::new(s3_config)?);
     let engine = SnapshotEngine::new(
@@ -110,8 +156,7 @@ pub(crate) async fn upload_template(
     let total_bytes =
         capture.info().pages.iter().map(|pages| pages.len() * u64::from(PAGE_BYTES)).sum();
     // 53 bits are exact in every JSON parser.
-    let origin =
-        SnapshotOrigin::Template { name, upload_id: runtime.random_u64() >> 11, platform: None };
+    let origin = SnapshotOrigin::Template { name, upload_id: runtime.random_u64() >> 11, platform };
     let request =
         UploadRequest { origin, capture, parent: None, template: None, reuse_stored_packs: false };
     let snapshot = watch_upload(&engine, total_bytes, engine.upload(request)).await??;
@@ -170,7 +215,8 @@ fn format_templates(templates: &[Template]) -> String {
             template.name.to_string(),
             ByteSize(template.memory_bytes).to_string(),
             ByteSize(template.disk_bytes).to_string(),
+            template.platform.as_ref().map_or("stand-in", VmPlatform::as_str).to_owned(),
         ]
     });
-    format_table(["NAME", "MEMORY", "DISK"], rows)
+    format_table(["NAME", "MEMORY", "DISK", "PLATFORM"], rows)
 }

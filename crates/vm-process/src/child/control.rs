@@ -48,16 +48,28 @@ async fn apply_command(
         Command::WritePages(device, pages) => {
             lock_control()?.write_pages(device, &pages, &payload)?;
         }
-        Command::FinishRestore { base } => lock_control()?.finish_restore(&payload, base)?,
+        Command::FinishRestore { base } => match &server.monitor {
+            None => lock_control()?.finish_restore(&payload, base)?,
+            Some(monitor) => {
+                if !lock_control()?.has_run() {
+                    monitor.set_device_state(payload).await?;
+                }
+                lock_control()?.finish_restore(&[], base)?;
+            }
+        },
         Command::Run(period) => {
             let descriptor = descriptors.pop().ok_or_else(|| io::Error::other("no descriptor"));
             let page = descriptor
                 .and_then(SharedPage::map)
                 .map_err(|error| VmError::Failed(format!("cannot map the lease: {error}")))?;
             let run_number = lock_control()?.run(Arc::new(LeasePage::new(page)), period)?;
+            apply_run_state(server).await;
             return Ok(Frame::new(Reply::Running(run_number), Bytes::new()));
         }
-        Command::Freeze => lock_control()?.freeze(),
+        Command::Freeze => {
+            lock_control()?.freeze();
+            apply_run_state(server).await;
+        }
         Command::HasRun => {
             return Ok(Frame::new(Reply::HasRun(lock_control()?.has_run()), Bytes::new()));
         }
@@ -65,7 +77,14 @@ async fn apply_command(
             return Ok(Frame::new(Reply::IsFrozen(lock_control()?.is_frozen()), Bytes::new()));
         }
         Command::Capture { id, parent, force_full } => {
-            let (number, info) = lock_control()?.capture(id, parent, force_full)?;
+            let paused = match &server.monitor {
+                Some(monitor) => Some(monitor.pause_guest().await?),
+                None => None,
+            };
+            let (number, mut info) = lock_control()?.capture(id, parent, force_full)?;
+            if let Some(paused) = &paused {
+                info.device_state = paused.device_state.clone();
+            }
             *capture = Some(number);
             return describe_capture(server, number, info).map_err(|error| {
                 server.guest.release_capture(number);
@@ -105,7 +124,14 @@ async fn apply_command(
     Ok(Frame::new(Reply::Done, Bytes::new()))
 }
 
-/// The process has one thread, so the guest has not changed since it made capture `number`.
+async fn apply_run_state(server: &VmServer) {
+    if let Some(monitor) = &server.monitor {
+        monitor.apply_run_state().await;
+    }
+}
+
+/// The guest has not changed since it made capture `number`: a stand-in runs on this thread, and a
+/// monitor is paused.
 fn describe_capture(
     server: &VmServer,
     number: CaptureNumber,

@@ -2,6 +2,7 @@
 
 mod control;
 mod http;
+mod monitor;
 mod storage;
 
 use std::fs;
@@ -11,12 +12,14 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sandplane_guest::{Guest, Platform, validate_geometry};
+use sandplane_guest::{Area, Guest, Platform, validate_geometry};
 use sandplane_lifecycle::Instant;
 use sandplane_runtime_tokio::read_boot_clock;
+use sandplane_vm::Device;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::Notify;
 
+pub use self::monitor::{Monitor, MonitoredVm, PausedGuest, ProcessGuest};
 use self::storage::FileStorage;
 use crate::directory::VmDirectory;
 use crate::identity::{Service, VmName, require_same_user};
@@ -26,7 +29,8 @@ use crate::wire::{CommandMessage, Reply, receive_frame, send_frame};
 const BACKGROUND_WRITE_INTERVAL: Duration = Duration::from_millis(100);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
 
-struct ProcessPlatform;
+/// The machine of a VM process.
+pub struct ProcessPlatform;
 
 impl Platform for ProcessPlatform {
     type Storage = FileStorage;
@@ -41,7 +45,9 @@ impl Platform for ProcessPlatform {
 }
 
 struct VmServer {
-    guest: Guest<ProcessPlatform>,
+    guest: Arc<ProcessGuest>,
+    /// Without one, the stand-in guest serves requests.
+    monitor: Option<Arc<dyn Monitor>>,
     /// Its first word rises before each change of the memory or disk file, and with each capture.
     change_counter: Arc<SharedPage>,
     /// Notified after each command and request, which may have started background writes.
@@ -53,6 +59,13 @@ struct VmServer {
 ///
 /// Call this outside any tokio runtime. It returns only if the VM cannot start.
 pub fn run_vm_process() -> io::Result<()> {
+    run_monitored_vm_process(|_| Ok(None))
+}
+
+/// Like [`run_vm_process`], with the monitor that `start_monitor` returns inside the runtime.
+pub fn run_monitored_vm_process(
+    start_monitor: impl FnOnce(MonitoredVm) -> io::Result<Option<Arc<dyn Monitor>>>,
+) -> io::Result<()> {
     let arguments: Vec<_> = std::env::args_os().collect();
     let identity = arguments
         .last_chunk()
@@ -69,7 +82,7 @@ pub fn run_vm_process() -> io::Result<()> {
         rustix::stdio::dup2_stdin(fs::File::open("/dev/null")?)?;
         stream.set_nonblocking(true)?;
         let mut stream = UnixStream::from_std(stream)?;
-        match start_server(data_dir, &name) {
+        match start_server(data_dir, &name, start_monitor) {
             Ok(server) => {
                 tokio::spawn(control::serve_connection(server.clone(), stream));
                 make_background_writes(&server).await
@@ -103,7 +116,11 @@ fn detach_from_agent() -> io::Result<()> {
     Ok(())
 }
 
-fn start_server(data_dir: &Path, name: &VmName) -> io::Result<Arc<VmServer>> {
+fn start_server(
+    data_dir: &Path,
+    name: &VmName,
+    start_monitor: impl FnOnce(MonitoredVm) -> io::Result<Option<Arc<dyn Monitor>>>,
+) -> io::Result<Arc<VmServer>> {
     // Binding fails if another process is this VM.
     let control_listener = UnixListener::bind_addr(&name.get_socket_address(Service::Control)?)?;
     let guest_listener = UnixListener::bind_addr(&name.get_socket_address(Service::Guest)?)?;
@@ -112,8 +129,15 @@ fn start_server(data_dir: &Path, name: &VmName) -> io::Result<Arc<VmServer>> {
     let change_counter = Arc::new(SharedPage::create()?);
     let directory = VmDirectory::new(data_dir, &name.key);
     let storage = FileStorage::create(&directory, geometry, change_counter.clone())?;
-    let guest = Guest::new(ProcessPlatform, storage, geometry);
-    let server = Arc::new(VmServer { guest, change_counter, activity: Notify::new() });
+    let [memory, disk] =
+        Device::ALL.map(|it| storage.files[Area::Live(it).index()].file.try_clone());
+    let guest = Arc::new(Guest::new(ProcessPlatform, storage, geometry));
+    let monitor = start_monitor(MonitoredVm {
+        guest: guest.clone(),
+        files: [memory?, disk?],
+        directory: directory.path,
+    })?;
+    let server = Arc::new(VmServer { guest, monitor, change_counter, activity: Notify::new() });
     tokio::spawn(accept_connections(control_listener, server.clone(), control::serve_connection));
     tokio::spawn(accept_connections(guest_listener, server.clone(), http::serve_connection));
     Ok(server)

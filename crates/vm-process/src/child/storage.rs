@@ -34,7 +34,8 @@ impl AreaFile {
     }
 }
 
-pub(super) struct FileStorage {
+/// The files of a VM process.
+pub struct FileStorage {
     /// Indexed by [`Area::index`].
     pub(super) files: Vec<AreaFile>,
     change_counter: Arc<SharedPage>,

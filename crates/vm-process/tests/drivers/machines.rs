@@ -68,6 +68,7 @@ pub(crate) fn create_driver_config(data_dir: &Path) -> ProcessDriverConfig {
         data_dir: data_dir.to_owned(),
         program: std::env::current_exe().unwrap(),
         leading_arguments: get_test_arguments("machines::run_as_vm"),
+        is_restore_lazy: true,
     }
 }
 

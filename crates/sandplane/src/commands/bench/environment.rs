@@ -70,7 +70,8 @@ impl RealEnvironment<'_> {
             None => self.s3.read_config()?,
         };
         let capture = GeneratedCapture::new(create_runtime(), image.geometry, &image.extents);
-        upload_template(self.client, s3_config, image.name.clone(), Arc::new(capture)).await?;
+        upload_template(self.client, s3_config, image.name.clone(), None, Arc::new(capture))
+            .await?;
         Ok(())
     }
 

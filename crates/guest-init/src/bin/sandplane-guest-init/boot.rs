@@ -1,0 +1,97 @@
+//! The steps from the initramfs to a usable root file system.
+
+use std::ffi::CStr;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{PermissionsExt, chroot, symlink};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use rustix::mount::{MountFlags, mount, mount_move};
+use rustix::system::{finit_module, sethostname};
+use sandplane_guest_init::{AGENT_PATH, MODULE_DIRECTORY};
+
+use crate::kernel::enable_loopback;
+
+pub(crate) const INSTALLED_AGENT_PATH: &str = "/run/sandplane-guest-agent";
+const DISK_PATH: &str = "/dev/vda";
+const NEW_ROOT: &str = "/new-root";
+const DEVICE_TIMEOUT: Duration = Duration::from_secs(60);
+/// `MODULE_INIT_COMPRESSED_FILE` of `finit_module`.
+const COMPRESSED_MODULE_FLAG: i32 = 4;
+
+/// Type, mount point and options of each virtual file system.
+const VIRTUAL_FILE_SYSTEMS: [(&str, &str, &CStr); 6] = [
+    ("proc", "/proc", c""),
+    ("sysfs", "/sys", c""),
+    ("devtmpfs", "/dev", c""),
+    ("devpts", "/dev/pts", c"gid=5,mode=620,ptmxmode=666"),
+    ("tmpfs", "/dev/shm", c"mode=1777"),
+    ("tmpfs", "/run", c"mode=755"),
+];
+
+pub(crate) fn prepare_system() -> anyhow::Result<()> {
+    mount_file_system("devtmpfs", "devtmpfs", "/dev", c"")?;
+    load_modules()?;
+    wait_for_device(DISK_PATH, || Path::new(DISK_PATH).exists().then_some(()))?;
+    mount_file_system(DISK_PATH, "ext4", NEW_ROOT, c"")?;
+    let mut agent = File::open(AGENT_PATH).context("cannot open the guest agent")?;
+    // The initramfs occupies guest memory until its files are removed.
+    fs::remove_file(AGENT_PATH)?;
+    fs::remove_dir_all(MODULE_DIRECTORY)?;
+
+    std::env::set_current_dir(NEW_ROOT)?;
+    mount_move(".", "/")?;
+    chroot(".")?;
+    for (kind, path, options) in VIRTUAL_FILE_SYSTEMS {
+        mount_file_system(kind, kind, path, options)?;
+    }
+    symlink("/proc/self/fd", "/dev/fd")?;
+    for (descriptor, name) in ["stdin", "stdout", "stderr"].into_iter().enumerate() {
+        symlink(format!("/proc/self/fd/{descriptor}"), format!("/dev/{name}"))?;
+    }
+    io::copy(&mut agent, &mut File::create(INSTALLED_AGENT_PATH)?)?;
+    fs::set_permissions(INSTALLED_AGENT_PATH, fs::Permissions::from_mode(0o755))?;
+    sethostname(b"sandbox")?;
+    enable_loopback().context("cannot enable the loopback interface")
+}
+
+fn mount_file_system(source: &str, kind: &str, path: &str, options: &CStr) -> anyhow::Result<()> {
+    fs::create_dir_all(path)?;
+    mount(source, path, kind, MountFlags::NOATIME, options)
+        .with_context(|| format!("cannot mount {source} as {kind} on {path}"))
+}
+
+fn load_modules() -> anyhow::Result<()> {
+    let entries = fs::read_dir(MODULE_DIRECTORY)?.map(|entry| Ok(entry?.path()));
+    let mut paths = entries.collect::<io::Result<Vec<_>>>()?;
+    paths.sort();
+    for path in paths {
+        let is_compressed = path.extension().is_some_and(|extension| extension != "ko");
+        finit_module(
+            File::open(&path)?,
+            c"",
+            if is_compressed { COMPRESSED_MODULE_FLAG } else { 0 },
+        )
+        .with_context(|| format!("cannot load the kernel module {}", path.display()))?;
+    }
+    Ok(())
+}
+
+/// Polls `find_device`, because drivers register their devices asynchronously.
+pub(crate) fn wait_for_device<T>(
+    name: &str,
+    find_device: impl Fn() -> Option<T>,
+) -> anyhow::Result<T> {
+    let start_time = Instant::now();
+    while start_time.elapsed() < DEVICE_TIMEOUT {
+        match find_device() {
+            Some(device) => return Ok(device),
+            None => std::thread::sleep(Duration::from_millis(10)),
+        }
+    }
+    bail!(
+        "no device {name}: the kernel needs virtio_pci, virtio_blk and virtio_console, built in or as modules"
+    )
+}

@@ -1,0 +1,74 @@
+//! The guest's half of the channel that the crate root describes.
+
+use std::fs::File;
+use std::future::poll_fn;
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use anyhow::Context;
+use rustix::time::{ClockId, clock_settime};
+use sandplane_guest_init::{
+    CONTROL_PORT_NAME, DATA_PORT_NAME, HostMessage, Nonce, create_connection, skip_past_nonce,
+};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy_bidirectional};
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use tokio_util::compat::FuturesAsyncReadCompatExt;
+
+use crate::kernel::reseed_random_generator;
+use crate::serial_port::SerialPort;
+
+const AGENT_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 49983);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A stream waits this many times for an agent that is starting.
+const MAX_CONNECT_ATTEMPTS: u32 = 200;
+
+pub(crate) async fn serve_host() -> anyhow::Result<()> {
+    let mut control_port = BufReader::new(SerialPort::open(CONTROL_PORT_NAME)?);
+    let data_port = SerialPort::open(DATA_PORT_NAME)?;
+    let random_device = File::open("/dev/urandom")?;
+    let mut connection = JoinSet::new();
+    loop {
+        let mut line = Vec::new();
+        // The port reads as empty until its driver has learnt that the host is connected.
+        if control_port.read_until(b'\n', &mut line).await? == 0 {
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        let Ok(message) = serde_json::from_slice::<HostMessage>(&line) else { continue };
+        clock_settime(ClockId::Realtime, message.wall_time.try_into()?)
+            .context("cannot set the clock")?;
+        if let Some(handshake) = message.handshake {
+            reseed_random_generator(&random_device, handshake.entropy)
+                .context("cannot reseed the random generator")?;
+            connection.shutdown().await;
+            connection.spawn(serve_connection(data_port.clone(), handshake.nonce));
+        }
+    }
+}
+
+async fn serve_connection(port: SerialPort, nonce: Nonce) -> anyhow::Result<()> {
+    let mut port = BufReader::new(port);
+    port.write_all(&nonce).await?;
+    skip_past_nonce(&mut port, nonce).await?;
+    let mut connection = create_connection(port, yamux::Mode::Server);
+    let mut streams = JoinSet::new();
+    while let Some(stream) = poll_fn(|context| connection.poll_next_inbound(context)).await {
+        streams.spawn(forward_stream(stream?));
+        while streams.try_join_next().is_some() {}
+    }
+    Ok(())
+}
+
+async fn forward_stream(stream: yamux::Stream) -> io::Result<()> {
+    let mut attempt_count = 1;
+    let mut agent = loop {
+        match TcpStream::connect(AGENT_ADDRESS).await {
+            Err(_) if attempt_count < MAX_CONNECT_ATTEMPTS => tokio::time::sleep(RETRY_DELAY).await,
+            result => break result?,
+        }
+        attempt_count += 1;
+    };
+    agent.set_nodelay(true)?;
+    copy_bidirectional(&mut stream.compat(), &mut agent).await.map(drop)
+}

@@ -1,0 +1,102 @@
+//! The channel between a VM's supervisor and process 1 of its guest.
+//!
+//! It uses two virtio-serial ports. The control port carries [`HostMessage`]s. The data port
+//! carries one `yamux` connection, each stream of which is a TCP connection to the guest agent.
+//!
+//! A snapshot can cut the data port in the middle of a frame, so every run starts with a handshake:
+//!
+//! 1. The host sends a [`Handshake`] on the control port.
+//! 2. The guest drops its connection, reseeds its random generator and writes the nonce to the data
+//!    port. The host discards everything before that nonce.
+//! 3. The host writes the nonce to the data port. The guest discards everything before it.
+
+use std::io;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio_util::compat::{Compat, TokioAsyncReadCompatExt};
+
+/// Name of the virtio-serial port that carries [`HostMessage`]s.
+pub const CONTROL_PORT_NAME: &str = "sandplane.control";
+/// Name of the virtio-serial port that carries streams.
+pub const DATA_PORT_NAME: &str = "sandplane.data";
+/// Path of the guest agent in the initramfs.
+pub const AGENT_PATH: &str = "agent";
+/// Directory of the initramfs whose kernel modules are loaded in the order of their names.
+pub const MODULE_DIRECTORY: &str = "modules";
+/// Maximum number of open streams.
+pub const MAX_STREAM_COUNT: usize = 256;
+/// Bounds what either side buffers for all streams together.
+const RECEIVE_WINDOW_BYTES: usize = MAX_STREAM_COUNT * 2 * yamux::DEFAULT_CREDIT as usize;
+
+/// Marks the start of a connection on the data port.
+pub type Nonce = [u8; 16];
+
+/// Starts a new connection on the data port.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handshake {
+    /// A random value.
+    pub nonce: Nonce,
+    /// A seed for the kernel's random generator.
+    pub entropy: [u8; 32],
+}
+
+/// One line of JSON on the control port.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostMessage {
+    /// The host's wall clock, as the time since 1970.
+    pub wall_time: Duration,
+    /// Absent in a message that only sets the clock.
+    pub handshake: Option<Handshake>,
+}
+
+impl HostMessage {
+    /// Returns the message's line. The leading newline ends a line that a snapshot cut.
+    pub fn encode(&self) -> Vec<u8> {
+        let json = serde_json::to_string(self).expect("the serializer is infallible");
+        format!("\n{json}\n").into_bytes()
+    }
+}
+
+/// Discards everything up to and including `nonce`.
+pub async fn skip_past_nonce(
+    reader: &mut (impl AsyncBufRead + Unpin),
+    nonce: Nonce,
+) -> io::Result<()> {
+    let mut window = Nonce::default();
+    reader.read_exact(&mut window).await?;
+    while window != nonce {
+        window.rotate_left(1);
+        window[nonce.len() - 1] = reader.read_u8().await?;
+    }
+    Ok(())
+}
+
+/// Starts multiplexing streams over a data port whose handshake is complete.
+pub fn create_connection<T: AsyncRead + AsyncWrite + Unpin>(
+    port: T,
+    mode: yamux::Mode,
+) -> yamux::Connection<Compat<T>> {
+    let mut config = yamux::Config::default();
+    config.set_max_num_streams(MAX_STREAM_COUNT);
+    config.set_max_connection_receive_window(Some(RECEIVE_WINDOW_BYTES));
+    yamux::Connection::new(port.compat(), config, mode)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn nonce_is_found_after_any_prefix_of_itself() {
+        let nonce: Nonce = *b"aaaabaaaabaaaaac";
+        for prefix_length in 0..nonce.len() {
+            let input = [&nonce[..prefix_length], &nonce, b"rest"].concat();
+            let mut reader = &input[..];
+            skip_past_nonce(&mut reader, nonce).await.unwrap();
+            assert_eq!(reader, b"rest");
+            assert!(skip_past_nonce(&mut &input[..prefix_length], nonce).await.is_err());
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! The flags that choose and configure a VM driver.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Context;
+use clap::{Args, ValueEnum};
+use sandplane_lifecycle::VmPlatform;
+use sandplane_vm::VmDriver;
+use sandplane_vm_process::{ProcessDriver, ProcessDriverConfig};
+use sandplane_vm_qemu::{Accelerator, QemuSettings, RestoreMode, open_qemu_driver};
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum DriverName {
+    /// Processes that hold pages and run no code
+    StandIn,
+    /// Linux guests in QEMU
+    Qemu,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum AcceleratorName {
+    /// Software emulation
+    Tcg,
+    /// Hardware virtualization; not tested
+    Kvm,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum RestoreModeName {
+    /// Lazy if FUSE can be mounted, else eager
+    Auto,
+    /// Run a VM while its pages load; needs /dev/fuse and CAP_SYS_ADMIN
+    Lazy,
+    /// Load every page before a VM runs
+    Eager,
+}
+
+/// A template resumes only on hosts whose values, apart from the program, equal those of its build.
+#[derive(Args)]
+pub(crate) struct QemuArguments {
+    /// The QEMU executable
+    #[arg(long, env = "SANDPLANE_QEMU_PROGRAM", value_name = "FILE", default_value = QemuSettings::default().program.into_os_string())]
+    qemu_program: PathBuf,
+    /// How QEMU executes guests
+    #[arg(long, env = "SANDPLANE_QEMU_ACCELERATOR", value_name = "NAME", default_value = "tcg")]
+    qemu_accelerator: AcceleratorName,
+    /// A versioned PC machine type
+    #[arg(long, env = "SANDPLANE_QEMU_MACHINE", value_name = "TYPE", default_value = QemuSettings::default().machine_type)]
+    qemu_machine: String,
+    /// A named CPU model
+    #[arg(long, env = "SANDPLANE_QEMU_CPU", value_name = "MODEL", default_value = QemuSettings::default().cpu_model)]
+    qemu_cpu: String,
+    /// Number of virtual CPUs of each guest
+    #[arg(long, env = "SANDPLANE_QEMU_CPU_COUNT", value_name = "N", default_value_t = QemuSettings::default().cpu_count,
+        value_parser = clap::value_parser!(u32).range(1..=255))]
+    qemu_cpu_count: u32,
+}
+
+impl QemuArguments {
+    pub(crate) fn get_settings(&self) -> QemuSettings {
+        QemuSettings {
+            program: self.qemu_program.clone(),
+            accelerator: match self.qemu_accelerator {
+                AcceleratorName::Tcg => Accelerator::Tcg,
+                AcceleratorName::Kvm => Accelerator::Kvm,
+            },
+            machine_type: self.qemu_machine.clone(),
+            cpu_model: self.qemu_cpu.clone(),
+            cpu_count: self.qemu_cpu_count,
+        }
+    }
+}
+
+#[derive(Args)]
+pub(crate) struct DriverArguments {
+    /// What runs the VMs
+    #[arg(long, env = "SANDPLANE_DRIVER", value_name = "NAME", default_value = "stand-in")]
+    driver: DriverName,
+    /// When a QEMU guest starts to run during a restore
+    #[arg(long, env = "SANDPLANE_QEMU_RESTORE", value_name = "MODE", default_value = "auto")]
+    qemu_restore: RestoreModeName,
+    #[command(flatten)]
+    qemu: QemuArguments,
+}
+
+fn format_value(value: impl ValueEnum) -> String {
+    value.to_possible_value().map(|it| it.get_name().to_owned()).unwrap_or_default()
+}
+
+impl DriverArguments {
+    /// Returns the driver of `data_dir`, and the platform of its VMs.
+    pub(crate) async fn open_driver(
+        &self,
+        data_dir: PathBuf,
+    ) -> anyhow::Result<(Arc<dyn VmDriver>, Option<VmPlatform>)> {
+        let program = std::env::current_exe().context("cannot find the sandplane executable")?;
+        let create_config = |command: &str| ProcessDriverConfig {
+            data_dir,
+            program,
+            leading_arguments: vec![command.into()],
+            is_restore_lazy: true,
+        };
+        if self.driver == DriverName::StandIn {
+            return Ok((Arc::new(ProcessDriver::open(create_config("vm")).await?), None));
+        }
+        let restore_mode = match self.qemu_restore {
+            RestoreModeName::Auto => None,
+            RestoreModeName::Lazy => Some(RestoreMode::Lazy),
+            RestoreModeName::Eager => Some(RestoreMode::Eager),
+        };
+        let settings = self.qemu.get_settings();
+        let platform = settings.get_platform()?;
+        let driver = open_qemu_driver(create_config("qemu-vm"), settings, restore_mode).await?;
+        Ok((Arc::new(driver), Some(platform)))
+    }
+
+    /// Returns these flags as the settings of a host's configuration file.
+    pub(crate) fn to_host_settings(&self) -> anyhow::Result<toml::Table> {
+        if self.driver == DriverName::StandIn {
+            return Ok(toml::Table::new());
+        }
+        let settings = self.qemu.get_settings().resolve_program()?;
+        settings.get_platform()?;
+        let values = [
+            ("driver", format_value(self.driver)),
+            ("qemu_restore", format_value(self.qemu_restore)),
+            ("qemu_program", settings.program.display().to_string()),
+            ("qemu_accelerator", format_value(self.qemu.qemu_accelerator)),
+            ("qemu_machine", settings.machine_type),
+            ("qemu_cpu", settings.cpu_model),
+            ("qemu_cpu_count", settings.cpu_count.to_string()),
+        ];
+        Ok(values.into_iter().map(|(name, value)| (name.to_owned(), value.into())).collect())
+    }
+}

@@ -1,0 +1,57 @@
+//! Opening the driver on a host.
+
+use std::io;
+use std::time::Duration;
+
+use sandplane_vm::VmError;
+use sandplane_vm_process::{ProcessDriver, ProcessDriverConfig};
+
+use crate::error::describe_failure;
+use crate::machine::{Machine, MachineConfig, create_memory_file, get_descriptor_path};
+use crate::supervisor::{SupervisorConfig, probe_fuse};
+use crate::{QemuSettings, RestoreMode};
+
+const PROBE_DEVICE_BYTES: u64 = 16 << 20;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Checks that QEMU starts with `settings`, and opens a driver whose VMs are QEMU guests.
+///
+/// `config.program` must call [`run_supervisor_process`](crate::run_supervisor_process). Without a
+/// `restore_mode`, restores are lazy if this process can mount a FUSE file system.
+pub async fn open_qemu_driver(
+    mut config: ProcessDriverConfig,
+    settings: QemuSettings,
+    restore_mode: Option<RestoreMode>,
+) -> Result<ProcessDriver, VmError> {
+    let platform = settings.get_platform()?;
+    let settings = settings.resolve_program()?;
+    probe_qemu(&settings).await.map_err(describe_failure("start QEMU"))?;
+    let restore_mode = match (restore_mode, probe_fuse()) {
+        (Some(RestoreMode::Eager), _) => RestoreMode::Eager,
+        (_, Ok(())) => RestoreMode::Lazy,
+        (Some(RestoreMode::Lazy), Err(error)) => {
+            return Err(describe_failure("mount FUSE, which lazy restores need")(error).into());
+        }
+        (None, Err(error)) => {
+            tracing::warn!(%error, "cannot mount FUSE, so every restore loads all pages first");
+            RestoreMode::Eager
+        }
+    };
+    tracing::info!(%platform, ?restore_mode, "using QEMU");
+    let argument = serde_json::to_string(&SupervisorConfig { settings, restore_mode })
+        .map_err(|error| VmError::Failed(format!("cannot encode QEMU's settings: {error}")))?;
+    config.leading_arguments.push(argument.into());
+    config.is_restore_lazy = restore_mode == RestoreMode::Lazy;
+    ProcessDriver::open(config).await
+}
+
+async fn probe_qemu(settings: &QemuSettings) -> io::Result<()> {
+    let files = [create_memory_file()?, create_memory_file()?];
+    files.iter().try_for_each(|file| file.set_len(PROBE_DEVICE_BYTES))?;
+    let device_paths = &files.each_ref().map(get_descriptor_path);
+    let config =
+        MachineConfig { settings, memory_bytes: PROBE_DEVICE_BYTES, device_paths, boot: None };
+    let (mut machine, mut child) = Machine::spawn(&config)?;
+    tokio::time::timeout(PROBE_TIMEOUT, machine.initialize()).await??;
+    child.kill().await
+}

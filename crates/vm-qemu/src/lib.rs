@@ -1,0 +1,37 @@
+//! A VM driver that runs Linux guests in QEMU.
+//!
+//! The agent's side is the process driver, unchanged. Each of its VM processes is a supervisor that
+//! holds the VM's pages, tracks their changes and enforces the lease, as a stand-in VM does. QEMU is
+//! the supervisor's child, and reaches the pages through FUSE or through copies.
+//!
+//! ```text
+//! agent ── control, paging ──▶ supervisor ── QMP ────────────▶ QEMU
+//!       ── guest requests ───▶    │       ── virtio-serial ──▶ guest init ── TCP ──▶ guest agent
+//!                               pages     ◀─ memory and disk ─ QEMU
+//! ```
+//!
+//! Only a template build boots a kernel. Every VM of a session starts from saved device state.
+
+#![allow(
+    clippy::disallowed_methods,
+    clippy::disallowed_macros,
+    clippy::disallowed_types,
+    reason = "this crate manages real processes and never runs under the simulator"
+)]
+
+mod channel;
+mod device_state;
+mod driver;
+mod error;
+mod machine;
+mod qmp;
+mod serial_port;
+mod settings;
+mod supervisor;
+mod template;
+
+pub use driver::open_qemu_driver;
+pub use error::QemuError;
+pub use settings::{Accelerator, QemuSettings, RestoreMode};
+pub use supervisor::run_supervisor_process;
+pub use template::{BuildStep, TemplateImages, TemplateInputs, build_template};

@@ -1,0 +1,90 @@
+//! A VM's memory and disk as ordinary files, for hosts without FUSE.
+//!
+//! QEMU works on copies of the supervisor's pages. A capture compares the two, and writes the pages
+//! that differ to the supervisor, whose dirty tracking and captures then work as with FUSE.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use rustix::fs::{SeekFrom, seek};
+use rustix::io::Errno;
+use sandplane_runtime_tokio::run_blocking;
+use sandplane_vm::{Device, PAGE_BYTES};
+use sandplane_vm_process::MonitoredVm;
+use tokio::runtime::Handle;
+
+use crate::machine::{create_memory_file, get_descriptor_path};
+
+const CHUNK_BYTES: u64 = 1 << 20;
+const PAGE: usize = PAGE_BYTES as usize;
+
+pub(super) struct DeviceCopies {
+    vm: MonitoredVm,
+    /// Indexed by `Device as usize`.
+    copies: [File; 2],
+}
+
+impl DeviceCopies {
+    pub(super) fn create(vm: MonitoredVm) -> io::Result<Self> {
+        let copies = [create_memory_file()?, tempfile::tempfile_in(&vm.directory)?];
+        for (device, copy) in Device::ALL.into_iter().zip(&copies) {
+            copy.set_len(vm.guest.geometry().device_bytes(device))?;
+        }
+        Ok(Self { vm, copies })
+    }
+
+    pub(super) fn get_paths(&self) -> [PathBuf; 2] {
+        self.copies.each_ref().map(get_descriptor_path)
+    }
+
+    /// Fills the copies, which are all zeros.
+    pub(super) async fn load_pages(self: Arc<Self>) -> io::Result<()> {
+        run_blocking(move || {
+            self.vm.files.iter().zip(&self.copies).try_for_each(|(original, copy)| {
+                visit_allocated_chunks(original, |offset, data| copy.write_all_at(data, offset))
+            })
+        })
+        .await
+    }
+
+    /// QEMU must be stopped. It never deallocates a page, so holes are unchanged.
+    pub(super) async fn store_changed_pages(self: Arc<Self>) -> io::Result<()> {
+        run_blocking(move || Device::ALL.into_iter().try_for_each(|it| self.store_changes(it)))
+            .await
+    }
+
+    fn store_changes(&self, device: Device) -> io::Result<()> {
+        let mut old_data = Vec::new();
+        visit_allocated_chunks(&self.copies[device as usize], |offset, data| {
+            old_data.resize(data.len(), 0);
+            self.vm.files[device as usize].read_exact_at(&mut old_data, offset)?;
+            let pages = (offset..).step_by(PAGE).zip(data.chunks(PAGE).zip(old_data.chunks(PAGE)));
+            pages.filter(|(_, (new, old))| new != old).try_for_each(|(offset, (page, _))| {
+                Handle::current().block_on(self.vm.guest.write_device(device, offset, page))
+            })
+        })
+    }
+}
+
+/// Calls `visit(offset, data)` for all of `file` except its holes.
+fn visit_allocated_chunks(
+    file: &File,
+    mut visit: impl FnMut(u64, &[u8]) -> io::Result<()>,
+) -> io::Result<()> {
+    let (mut buffer, mut end) = (vec![0; CHUNK_BYTES as usize], 0);
+    loop {
+        let start = match seek(file, SeekFrom::Data(end)) {
+            Err(Errno::NXIO) => return Ok(()),
+            result => result?,
+        };
+        end = seek(file, SeekFrom::Hole(start))?;
+        for offset in (start..end).step_by(CHUNK_BYTES as usize) {
+            let data = &mut buffer[..CHUNK_BYTES.min(end - offset) as usize];
+            file.read_exact_at(data, offset)?;
+            visit(offset, data)?;
+        }
+    }
+}

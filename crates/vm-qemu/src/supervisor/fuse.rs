@@ -1,0 +1,214 @@
+//! A VM's memory and disk as two FUSE files. A read is a page fault, and a write marks pages dirty.
+//!
+//! The mount is attached to no directory, so it ends with the supervisor and needs no cleanup. The
+//! supervisor never opens these files: a process that is killed while it waits for its own FUSE
+//! server cannot exit.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use fuser::{
+    Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo,
+    KernelConfig, LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyEntry, ReplyOpen, ReplyWrite,
+    Request, Session, SessionACL, WriteFlags,
+};
+use futures::FutureExt;
+use rustix::mount::{
+    FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_string, fsmount,
+    fsopen,
+};
+use rustix::process::{getegid, geteuid};
+use sandplane_vm::{Device, PAGE_BYTES};
+use sandplane_vm_process::ProcessGuest;
+use tokio::process::Command;
+use tokio::runtime::Handle;
+
+use crate::machine::get_descriptor_path;
+
+/// Indexed by `Device as usize`.
+const FILE_NAMES: [&str; 2] = ["memory", "disk"];
+const FIRST_FILE_INODE: u64 = 2;
+const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
+/// The kernel forgets a page whose write failed, and kills QEMU if a read fails. Storage errors,
+/// such as a full disk, therefore block the guest and are retried.
+const STORAGE_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(super) struct FuseDevices {
+    mount: OwnedFd,
+}
+
+/// Returns the FUSE device and the mount that it serves.
+fn create_mount() -> io::Result<(File, OwnedFd)> {
+    let device = File::options().read(true).write(true).open("/dev/fuse")?;
+    let context = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
+    fsconfig_set_string(&context, "fd", device.as_raw_fd().to_string())?;
+    fsconfig_set_string(&context, "rootmode", "40000")?;
+    fsconfig_set_string(&context, "user_id", geteuid().as_raw().to_string())?;
+    fsconfig_set_string(&context, "group_id", getegid().as_raw().to_string())?;
+    fsconfig_create(&context)?;
+    Ok((device, fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?))
+}
+
+/// Fails unless this process can mount a FUSE file system.
+pub(crate) fn probe_fuse() -> io::Result<()> {
+    create_mount().map(drop)
+}
+
+impl FuseDevices {
+    pub(super) fn mount(guest: Arc<ProcessGuest>) -> io::Result<Self> {
+        let (device, mount) = create_mount()?;
+        let server = DeviceServer { guest, runtime: Handle::current() };
+        let session =
+            Session::from_fd(server, device.into(), SessionACL::Owner, Default::default())?;
+        std::thread::Builder::new().spawn(move || session.run())?;
+        Ok(Self { mount })
+    }
+
+    pub(super) fn get_paths(&self) -> [PathBuf; 2] {
+        FILE_NAMES.map(|name| get_descriptor_path(&self.mount).join(name))
+    }
+
+    /// Makes the kernel write back the memory that the guest has changed. Disk writes are direct.
+    pub(super) async fn flush_memory(&self) -> io::Result<()> {
+        let [memory_path, _] = self.get_paths();
+        let output = Command::new("sync").arg(memory_path).output().await?;
+        match output.status.success() {
+            true => Ok(()),
+            false => Err(io::Error::other(String::from_utf8_lossy(&output.stderr).into_owned())),
+        }
+    }
+}
+
+struct DeviceServer {
+    guest: Arc<ProcessGuest>,
+    runtime: Handle,
+}
+
+fn get_device(inode: INodeNo) -> Option<Device> {
+    Device::ALL.get(usize::try_from(inode.0.checked_sub(FIRST_FILE_INODE)?).ok()?).copied()
+}
+
+impl DeviceServer {
+    fn get_attributes(&self, inode: INodeNo) -> FileAttr {
+        let size = get_device(inode).map(|device| self.guest.geometry().device_bytes(device));
+        let time = SystemTime::UNIX_EPOCH;
+        FileAttr {
+            ino: inode,
+            size: size.unwrap_or(0),
+            blocks: 0,
+            atime: time,
+            mtime: time,
+            ctime: time,
+            crtime: time,
+            kind: if size.is_some() { FileType::RegularFile } else { FileType::Directory },
+            perm: 0o700,
+            nlink: 1,
+            uid: geteuid().as_raw(),
+            gid: getegid().as_raw(),
+            rdev: 0,
+            blksize: PAGE_BYTES,
+            flags: 0,
+        }
+    }
+
+    /// Returns the device of `inode`, and how many of `length` bytes at `offset` lie inside it.
+    fn clamp_range(&self, inode: INodeNo, offset: u64, length: usize) -> Option<(Device, usize)> {
+        let device = get_device(inode)?;
+        let remaining_bytes = self.guest.geometry().device_bytes(device).checked_sub(offset)?;
+        Some((device, remaining_bytes.min(length as u64) as usize))
+    }
+
+    /// Runs `operation` on the FUSE thread until it has to wait, and then on the runtime.
+    fn start_operation(&self, operation: impl Future<Output = ()> + Send + 'static) {
+        let _context = self.runtime.enter();
+        let mut operation = Box::pin(operation);
+        if (&mut operation).now_or_never().is_none() {
+            self.runtime.spawn(operation);
+        }
+    }
+}
+
+impl Filesystem for DeviceServer {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        // Readahead would add unused pages to the working set, and wait for missing ones.
+        config.set_max_readahead(PAGE_BYTES).ok();
+        Ok(())
+    }
+
+    fn lookup(&self, _: &Request, _: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        match (FIRST_FILE_INODE..).zip(FILE_NAMES).find(|(_, it)| name == *it) {
+            Some((inode, _)) => reply.entry(
+                &ATTRIBUTE_LIFETIME,
+                &self.get_attributes(INodeNo(inode)),
+                Generation(0),
+            ),
+            None => reply.error(Errno::ENOENT),
+        }
+    }
+
+    fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        reply.attr(&ATTRIBUTE_LIFETIME, &self.get_attributes(inode));
+    }
+
+    fn open(&self, _: &Request, inode: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        let caching = match get_device(inode) {
+            Some(Device::Memory) => FopenFlags::FOPEN_KEEP_CACHE,
+            _ => FopenFlags::FOPEN_DIRECT_IO,
+        };
+        reply.opened(FileHandle(0), caching | FopenFlags::FOPEN_NOFLUSH);
+    }
+
+    fn read(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        size: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        let Some((device, length)) = self.clamp_range(inode, offset, size as usize) else {
+            return reply.data(&[]);
+        };
+        let guest = self.guest.clone();
+        self.start_operation(async move {
+            let mut data = vec![0; length];
+            while guest.read_device(device, offset, &mut data).await.is_err() {
+                tokio::time::sleep(STORAGE_RETRY_DELAY).await;
+            }
+            reply.data(&data);
+        });
+    }
+
+    fn write(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        data: &[u8],
+        _: WriteFlags,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        let range = self.clamp_range(inode, offset, data.len());
+        let Some((device, _)) = range.filter(|&(_, length)| length == data.len()) else {
+            return reply.error(Errno::ENOSPC);
+        };
+        let (guest, data) = (self.guest.clone(), data.to_vec());
+        self.start_operation(async move {
+            while guest.write_device(device, offset, &data).await.is_err() {
+                tokio::time::sleep(STORAGE_RETRY_DELAY).await;
+            }
+            reply.written(data.len() as u32);
+        });
+    }
+}

@@ -1,0 +1,43 @@
+//! Copying a root file system to an ext4 image.
+
+use std::io;
+use std::path::Path;
+
+use tokio::process::Command;
+
+/// Takes the root file system, an empty directory and the image. The inode tables and the journal
+/// of a sparse file are zeros already; initializing them would make the guest dirty its disk.
+const SCRIPT: &str = r#"
+set -e
+PATH=$PATH:/usr/sbin:/sbin
+root=$1
+if [ ! -d "$1" ]; then
+  root=$2
+  mkdir -m 755 "$root"
+  tar --extract --numeric-owner --same-owner --same-permissions \
+    --anchored --exclude='./dev/*' --exclude='dev/*' --file "$1" --directory "$root"
+fi
+mke2fs -q -F -t ext4 -b 4096 -E lazy_itable_init=0,lazy_journal_init=1,root_owner=0:0 -d "$root" "$3"
+"#;
+
+/// Fills `image`, which is all zeros, from the directory or archive `rootfs`.
+pub(super) async fn create_file_system(
+    rootfs: &Path,
+    scratch_directory: &Path,
+    image: &Path,
+) -> io::Result<()> {
+    // Only root can give the unpacked files their owners.
+    let needs_fakeroot = !rustix::process::geteuid().is_root() && !rootfs.is_dir();
+    let program = if needs_fakeroot { "fakeroot" } else { "env" };
+    let output = Command::new(program)
+        .args(["sh", "-c", SCRIPT, "sh"])
+        .args([&std::path::absolute(rootfs)?, &scratch_directory.join("root"), image])
+        .kill_on_drop(true)
+        .output()
+        .await
+        .map_err(|error| io::Error::other(format!("{program}: {error}")))?;
+    match output.status.success() {
+        true => Ok(()),
+        false => Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim().to_owned())),
+    }
+}

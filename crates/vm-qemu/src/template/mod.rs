@@ -1,0 +1,136 @@
+//! Building a template: making the disk, booting it once and saving the running guest.
+
+mod disk;
+mod initramfs;
+
+use std::fs::File;
+use std::io;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytes::Bytes;
+use sandplane_lifecycle::{VmPlatform, VmSize};
+use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+
+use crate::channel::Channel;
+use crate::device_state::encode_device_state;
+use crate::error::describe_failure;
+use crate::machine::{
+    BootFiles, Machine, MachineConfig, create_memory_file, get_descriptor_path, read_whole_file,
+};
+use crate::{QemuError, QemuSettings};
+
+const MIN_MEMORY_BYTES: u64 = 128 << 20;
+const BOOT_TIMEOUT: Duration = Duration::from_secs(600);
+const SHOWN_CONSOLE_LINE_COUNT: usize = 40;
+const HEALTH_REQUEST: &[u8] = b"GET /health HTTP/1.1\r\nhost: guest\r\nconnection: close\r\n\r\n";
+
+/// What a template is built from.
+#[derive(Clone, Debug)]
+pub struct TemplateInputs {
+    /// The root file system: a directory, or a tar archive that may be compressed.
+    pub rootfs: PathBuf,
+    /// An x86-64 Linux kernel image.
+    pub kernel: PathBuf,
+    /// The kernel's module tree, unless its virtio and ext4 drivers are built in.
+    pub kernel_modules: Option<PathBuf>,
+    /// The directory of the static `sandplane-guest-init` and `sandplane-guest-agent`.
+    pub guest_programs: PathBuf,
+    /// The VM's size.
+    pub size: VmSize,
+}
+
+/// The steps of a build, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BuildStep {
+    /// Copying the root file system to an ext4 image.
+    CreateDisk,
+    /// Booting until the guest agent answers.
+    Boot,
+}
+
+/// A booted guest at one instant. Dropping it removes its files.
+pub struct TemplateImages {
+    /// The raw memory image and the raw disk image.
+    pub paths: [PathBuf; 2],
+    /// The processor and device state.
+    pub device_state: Bytes,
+    /// The platform on which it resumes.
+    pub platform: VmPlatform,
+    _files: [File; 2],
+}
+
+/// Builds a template in the temporary directory, and calls `report_step` before each step.
+pub async fn build_template(
+    settings: QemuSettings,
+    inputs: &TemplateInputs,
+    mut report_step: impl FnMut(BuildStep),
+) -> Result<TemplateImages, QemuError> {
+    let platform = settings.get_platform()?;
+    let memory_bytes = inputs.size.memory_bytes;
+    if memory_bytes < MIN_MEMORY_BYTES || !memory_bytes.is_multiple_of(1 << 20) {
+        return Err(QemuError::InvalidInput(format!(
+            "invalid memory size {memory_bytes}: expected a whole number of MiB, at least 128MiB"
+        )));
+    }
+    for path in [&inputs.rootfs, &inputs.kernel].into_iter().chain(&inputs.kernel_modules) {
+        File::open(path).map_err(describe_failure(format!("read {}", path.display())))?;
+    }
+    let create_files = || {
+        let files = [create_memory_file()?, tempfile::tempfile()?];
+        files[0].set_len(memory_bytes).and_then(|()| files[1].set_len(inputs.size.disk_bytes))?;
+        Ok((files, TempDir::new()?, create_memory_file()?))
+    };
+    let (files, directory, console_log) =
+        create_files().map_err(describe_failure("create temporary files"))?;
+    let paths = files.each_ref().map(get_descriptor_path);
+    let initramfs = &directory.path().join("initramfs");
+    initramfs::write_initramfs(inputs, initramfs)?;
+    let settings = &settings.resolve_program()?;
+
+    report_step(BuildStep::CreateDisk);
+    disk::create_file_system(&inputs.rootfs, directory.path(), &paths[1])
+        .await
+        .map_err(describe_failure(format!("create a disk from {}", inputs.rootfs.display())))?;
+
+    report_step(BuildStep::Boot);
+    let boot = Some(BootFiles { kernel: &inputs.kernel, initramfs, console_log: &console_log });
+    let config = MachineConfig { settings, memory_bytes, device_paths: &paths, boot };
+    let stream = boot_and_save(&config).await.map_err(|error| {
+        let console = read_whole_file(&console_log).unwrap_or_default();
+        let console = String::from_utf8_lossy(&console);
+        let lines: Vec<_> = console.lines().collect();
+        let tail = lines[lines.len().saturating_sub(SHOWN_CONSOLE_LINE_COUNT)..].join("\n");
+        describe_failure("boot the guest")(io::Error::other(format!("{error}\n{tail}")))
+    })?;
+    let device_state = encode_device_state(&platform, &stream);
+    Ok(TemplateImages { paths, device_state, platform, _files: files })
+}
+
+async fn boot_and_save(config: &MachineConfig<'_>) -> io::Result<Bytes> {
+    let (mut machine, mut child) = Machine::spawn(config)?;
+    machine.initialize().await?;
+    machine.resume().await?;
+    let channel = Channel::open(machine.ports.clone())?;
+    tokio::select! {
+        result = tokio::time::timeout(BOOT_TIMEOUT, check_agent(&channel)) => result??,
+        _ = child.wait() => return Err(io::Error::other("it stopped before its agent answered")),
+    }
+    machine.stop().await?;
+    let stream = machine.save_state().await?;
+    child.kill().await.map(|()| stream)
+}
+
+async fn check_agent(channel: &Channel) -> io::Result<()> {
+    let mut stream = BufReader::new(channel.opener.open_stream().await?);
+    stream.write_all(HEALTH_REQUEST).await?;
+    let mut status_line = String::new();
+    stream.read_line(&mut status_line).await?;
+    match status_line.starts_with("HTTP/1.1 2") {
+        true => Ok(()),
+        false => {
+            Err(io::Error::other(format!("the agent answered {status_line:?} to GET /health")))
+        }
+    }
+}
