@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use prometheus_client::metrics::histogram::Histogram;
 use sandplane_lifecycle::{
     AssignmentUpdate, HostLease, HostView, Instant, Intent, LogIndex, SessionId, Timeouts, VmId,
     VmKey, VmMachine,
@@ -12,13 +13,15 @@ use sandplane_lifecycle::{
 use sandplane_protocol::RequestLimit;
 use sandplane_protocol::node::HostIdentity;
 use sandplane_runtime::{ObjectStore, Runtime};
-use sandplane_snapshot::SnapshotEngine;
+use sandplane_snapshot::{SnapshotEngine, UploadHandle};
 use sandplane_vm::{Vm, VmDriver};
 use tokio::sync::Notify;
 
 use crate::HostConfig;
+use crate::access_sampler::AccessSampler;
 use crate::coordinators::Coordinators;
 use crate::report_schedule::ChangedVms;
+use crate::upload_metrics::create_pause_histogram;
 use crate::vm_task::run_vm_task;
 
 const MIN_CALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -38,6 +41,7 @@ pub(crate) struct Host {
     pub(crate) changed_vms: ChangedVms,
     /// Signals that a new lease period has started.
     pub(crate) lease_signal: Notify,
+    pub(crate) eviction_pauses: Histogram,
 }
 
 pub(crate) struct HostState {
@@ -60,6 +64,9 @@ pub(crate) struct VmSlot {
     pub(crate) task_signal: Notify,
     /// Signals open requests that they may have been aborted.
     pub(crate) request_signal: Notify,
+    pub(crate) access_sampler: AccessSampler,
+    /// Shared by the VM's uploads, of which there is one at a time.
+    pub(crate) upload_handle: UploadHandle,
     /// Keeps one VM that hangs or is flooded from taking all of the host's requests.
     pub(crate) request_limit: RequestLimit,
 }
@@ -92,6 +99,7 @@ impl Host {
             state: Mutex::new(state),
             changed_vms: ChangedVms::default(),
             lease_signal: Notify::new(),
+            eviction_pauses: create_pause_histogram(),
             config,
             runtime,
             driver,
@@ -153,6 +161,7 @@ impl Host {
             lease: state.lease,
             idle_timeout: state.timeouts.idle_timeout,
             eviction_grace_period: self.config.eviction_grace_period,
+            checkpoints: self.config.checkpoints,
         }
     }
 
@@ -173,6 +182,8 @@ impl Host {
             vm: Mutex::new(None),
             task_signal: Notify::new(),
             request_signal: Notify::new(),
+            access_sampler: AccessSampler::default(),
+            upload_handle: UploadHandle::default(),
             request_limit: RequestLimit::new(
                 self.config.max_requests.div_ceil(4),
                 "guest requests to this VM",

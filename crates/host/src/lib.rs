@@ -5,6 +5,7 @@
 //! with one task for heartbeats, one for reports and one for each VM. The agent stores nothing:
 //! after a restart it learns its state from the coordinator and from the VMs.
 
+mod access_sampler;
 mod coordinators;
 mod heartbeat;
 mod host;
@@ -15,6 +16,7 @@ mod report_schedule;
 mod reporter;
 mod server;
 mod transfers;
+mod upload_metrics;
 mod vm_task;
 
 use std::sync::{Arc, OnceLock};
@@ -23,7 +25,7 @@ use std::time::Duration;
 use axum::Router;
 use futures::FutureExt;
 use futures::future::Shared;
-use sandplane_lifecycle::{Capacity, HostId, VmPlatform};
+use sandplane_lifecycle::{Capacity, CheckpointPolicy, HostId, VmPlatform};
 use sandplane_protocol::TokenSet;
 use sandplane_protocol::node::Fenced;
 use sandplane_runtime::{ObjectStore, Runtime, Task};
@@ -58,6 +60,8 @@ pub struct HostConfig {
     pub platform: Option<VmPlatform>,
     /// How long a forced eviction waits for open guest requests.
     pub eviction_grace_period: Duration,
+    /// When running VMs are saved without a request.
+    pub checkpoints: CheckpointPolicy,
     /// Settings of uploads and restores.
     pub snapshot: EngineConfig,
     /// Open guest requests beyond this many get 429, as do those beyond a quarter of it to one VM.

@@ -5,6 +5,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 use crate::host::Host;
+use crate::upload_metrics::register_upload_metrics;
 
 pub(crate) fn collect_metrics(host: &Host) -> Registry {
     let mut registry = Registry::with_prefix("sandplane_host");
@@ -12,6 +13,7 @@ pub(crate) fn collect_metrics(host: &Host) -> Registry {
     let state = host.state.lock();
     let upload_count =
         state.vms.values().filter(|slot| slot.machine.lock().has_upload_in_flight()).count();
+    register_upload_metrics(&mut registry, host, &state);
     let lease_remaining = state.lease.deadline() - host.runtime.now();
     for (name, help, value) in [
         ("vms", "VMs that are assigned to the host or were found on it", state.vms.len() as f64),

@@ -70,6 +70,7 @@ impl OpenRequest {
 
 impl Drop for OpenRequest {
     fn drop(&mut self) {
+        self.slot.access_sampler.request_sample();
         if self.slot.machine.lock().finish_request(&self.ticket, self.host.runtime.now()) {
             self.slot.task_signal.notify_one();
         }

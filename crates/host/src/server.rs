@@ -8,7 +8,9 @@ use axum::middleware::from_fn_with_state;
 use axum::routing::{any, get, post};
 use sandplane_lifecycle::{LogIndex, VmKey};
 use sandplane_protocol::json::Checked;
-use sandplane_protocol::node::{GUEST_PATH_PREFIX, HostIdentity, ListVms, PushAssignments};
+use sandplane_protocol::node::{
+    GUEST_PATH_PREFIX, HostIdentity, ListUploads, ListVms, PushAssignments, UploadProgress,
+};
 use sandplane_protocol::proxy::GuestPath;
 use sandplane_protocol::rpc::{Message, Rpc};
 use sandplane_protocol::server::{encode_metrics, finish_router};
@@ -16,7 +18,7 @@ use sandplane_protocol::{ApiError, ErrorCode, require_any_token, require_token};
 use sandplane_runtime::{Request, Response, Runtime};
 
 use crate::host::Host;
-use crate::{HostConfig, metrics, proxy};
+use crate::{HostConfig, metrics, proxy, upload_metrics};
 
 /// The host, once it is registered.
 type Registered = Arc<OnceLock<Arc<Host>>>;
@@ -31,6 +33,7 @@ pub(crate) fn create_router(
     let router = Router::new()
         .route(PushAssignments::PATH, post(apply_assignments))
         .route(ListVms::PATH, post(list_vms))
+        .route(ListUploads::PATH, post(list_uploads))
         .route_layer(from_fn_with_state(config.host_tokens.clone(), require_token))
         .route("/metrics", get(get_metrics).route_layer(require_metrics_token))
         .route("/readyz", get(check_ready))
@@ -63,6 +66,13 @@ async fn list_vms(
 ) -> Result<Message<Vec<VmKey>>, ApiError> {
     let vms = get_recipient(&registered, &request.recipient)?.driver.list_vms().await;
     vms.map(Message).map_err(|error| ErrorCode::Unavailable.with_message(error))
+}
+
+async fn list_uploads(
+    State(registered): State<Registered>,
+    Message(request): Message<ListUploads>,
+) -> Result<Message<Vec<UploadProgress>>, ApiError> {
+    Ok(Message(upload_metrics::list_uploads(get_recipient(&registered, &request.recipient)?)))
 }
 
 async fn apply_assignments(

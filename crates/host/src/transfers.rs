@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sandplane_lifecycle::{Assignment, Observation, RestoreFailure, SnapshotOrigin, UploadPlan};
-use sandplane_snapshot::{RestoreError, UploadError, UploadRequest};
+use sandplane_snapshot::{RestoreError, UploadError, UploadOptions, UploadRequest};
 use sandplane_vm::{Capture, Vm};
 
+use crate::access_sampler::create_hint;
 use crate::host::{Host, VmSlot};
 
 /// Delay before a failed upload is reported, which starts the next capture.
@@ -56,6 +57,7 @@ async fn create_restored_vm(
 /// Uploads `capture`. No timeout applies: the engine retries for as long as the store fails.
 pub(crate) async fn upload_capture(
     host: Arc<Host>,
+    slot: Arc<VmSlot>,
     plan: UploadPlan,
     capture: Arc<dyn Capture>,
 ) -> Observation {
@@ -69,7 +71,12 @@ pub(crate) async fn upload_capture(
         template: assignment.template.clone(),
         reuse_stored_packs,
     };
-    match host.engine.upload(request).await {
+    let options = UploadOptions {
+        working_set: create_hint(&host, &slot).await,
+        handle: slot.upload_handle.clone(),
+        keeps_damaged_packs: false,
+    };
+    match host.engine.upload_with_options(request, options).await {
         Ok(snapshot) => {
             tracing::info!(%session, %epoch, snapshot = %id, elapsed = ?(host.runtime.now() - started_at), "snapshot stored");
             Observation::Uploaded(snapshot.manifest)

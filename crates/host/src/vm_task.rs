@@ -5,10 +5,14 @@ use std::time::Duration;
 
 use futures::future::{self, BoxFuture, Fuse};
 use futures::{FutureExt, select_biased};
-use sandplane_lifecycle::{Action, Instant, Observation, UploadPlan, VmContents};
+use sandplane_lifecycle::{
+    Action, DirtySizes, Instant, Observation, SnapshotId, UploadPlan, VmContents,
+};
 use sandplane_runtime::Backoff;
+use sandplane_snapshot::VmStart;
 use sandplane_vm::{Vm, VmError, VmLookup};
 
+use crate::access_sampler::run_sampler;
 use crate::host::{Host, VmSlot};
 use crate::transfers;
 
@@ -27,27 +31,54 @@ struct VmTask {
     exit: Option<Fuse<BoxFuture<'static, ()>>>,
     /// Set while operations fail.
     backoff: Option<Backoff>,
+    /// The saved snapshot at the restore. `None` if an earlier agent restored the VM.
+    restored_base: Option<Option<SnapshotId>>,
 }
 
 /// Drives a VM until it is destroyed.
 pub(crate) async fn run_vm_task(host: Arc<Host>, slot: Arc<VmSlot>) {
-    let mut task = VmTask { host, slot, transfer: Fuse::terminated(), exit: None, backoff: None };
+    let _sampler = host.runtime.spawn(run_sampler(host.clone(), slot.clone()));
+    let mut task = VmTask {
+        host,
+        slot,
+        transfer: Fuse::terminated(),
+        exit: None,
+        backoff: None,
+        restored_base: None,
+    };
     while !task.slot.machine.lock().is_destroyed() {
         let action = task.host.with_machine(&task.slot, |machine, view| machine.next_action(view));
         task.slot.request_signal.notify_waiters();
         task.host.changed_vms.insert(&task.slot.key);
+        task.update_upload_state();
         task.perform(action).await;
     }
     task.host.changed_vms.insert(&task.slot.key);
 }
 
 impl VmTask {
+    /// Passes the machine's priority to the upload, and its pause to the metrics.
+    fn update_upload_state(&self) {
+        let mut machine = self.slot.machine.lock();
+        let (priority, pause_start) = (machine.get_upload_priority(), machine.take_pause_start());
+        drop(machine);
+        self.host.engine.set_upload_priority(&self.slot.upload_handle, priority);
+        if let Some(start) = pause_start {
+            self.host.eviction_pauses.observe((self.host.runtime.now() - start).as_secs_f64());
+        }
+    }
+
     async fn perform(&mut self, action: Action) {
         let (host, slot) = (self.host.clone(), self.slot.clone());
         let observation = match action {
             Action::Wait(deadline) => self.wait_for_input(deadline).await,
             Action::Find => self.control("find", find_vm(&host, &slot)).await,
             Action::Restore(assignment) => {
+                self.restored_base = Some(assignment.saved_id());
+                slot.access_sampler.reset_log(match assignment.saved {
+                    Some(_) => VmStart::Resumed,
+                    None => VmStart::Created,
+                });
                 self.transfer = transfers::restore_vm(host, slot, assignment).boxed().fuse();
                 None
             }
@@ -57,6 +88,11 @@ impl VmTask {
             }
             Action::Freeze => {
                 self.control("freeze", get_vm(&slot).freeze()).await.map(|()| Observation::Frozen)
+            }
+            Action::MeasureDirtySizes { saved } => {
+                let measurement = measure_dirty_sizes(get_vm(&slot), saved, self.restored_base);
+                let sizes = self.control("count dirty pages", measurement).await;
+                Some(Observation::DirtySizes(sizes.unwrap_or_default()))
             }
             Action::Upload(plan) => self.start_upload(plan).await,
             Action::StopWork => {
@@ -97,7 +133,10 @@ impl VmTask {
         let Some(capture) = self.control("capture", capture).await else {
             return Some(Observation::UploadFailed { is_parent_corrupt: false });
         };
-        self.transfer = transfers::upload_capture(self.host.clone(), plan, capture).boxed().fuse();
+        self.transfer =
+            transfers::upload_capture(self.host.clone(), self.slot.clone(), plan, capture)
+                .boxed()
+                .fuse();
         None
     }
 
@@ -145,6 +184,19 @@ impl VmTask {
 
 fn get_vm(slot: &VmSlot) -> Arc<dyn Vm> {
     slot.vm.lock().clone().expect("the machine acts only on a VM that was found or restored")
+}
+
+async fn measure_dirty_sizes(
+    vm: Arc<dyn Vm>,
+    saved: Option<SnapshotId>,
+    restored_base: Option<Option<SnapshotId>>,
+) -> Result<DirtySizes, VmError> {
+    let to_bytes = |page_count: u64| page_count * u64::from(vm.geometry().page_bytes);
+    let total_bytes = match restored_base {
+        Some(base) => vm.count_dirty_pages(base).await?.map(to_bytes),
+        None => None,
+    };
+    Ok(DirtySizes { unsaved_bytes: vm.count_dirty_pages(saved).await?.map(to_bytes), total_bytes })
 }
 
 async fn find_vm(host: &Host, slot: &VmSlot) -> Result<Observation, VmError> {

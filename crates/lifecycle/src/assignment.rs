@@ -46,6 +46,9 @@ pub struct Assignment {
     pub incarnation: Incarnation,
     /// What the host must do.
     pub intent: Intent,
+    /// Whether the intent is a drain's eviction for which no client waits. The VM may then serve
+    /// while most of its data is uploaded.
+    pub is_drain: bool,
     /// The VM's size.
     pub size: VmSize,
     /// The session's saved snapshot.

@@ -39,6 +39,6 @@ pub use states::{DeadReason, EventCause, HostState, SessionState};
 pub use time::Instant;
 pub use timeouts::{BASE_SETTLING_TIME, InvalidTimeout, MAX_CLOCK_DRIFT_PPM, Timeouts};
 pub use vm::{
-    Action, AdmissionError, DestroyPermit, HostView, Observation, RequestTicket, UploadPlan,
-    VmMachine,
+    Action, AdmissionError, CheckpointPolicy, DestroyPermit, DirtySizes, HostView, Observation,
+    RequestTicket, UploadPlan, UploadPriority, VmMachine,
 };

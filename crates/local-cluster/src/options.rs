@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use sandplane_lifecycle::Timeouts;
+use sandplane_lifecycle::{CheckpointPolicy, Timeouts};
 use sandplane_runtime_tokio::S3Config;
 use sandplane_throttle::StoreProfile;
 
@@ -72,5 +72,16 @@ impl ClusterOptions {
             host_settings: toml::Table::new(),
             proxy_factory: None,
         }
+    }
+
+    /// Adds `policy` to `host_settings`.
+    pub fn set_checkpoint_policy(&mut self, policy: CheckpointPolicy) {
+        let settings = [
+            ("checkpoint_idle_delay", format!("{}ms", policy.idle_delay.as_millis())),
+            ("checkpoint_interval", format!("{}ms", policy.interval.as_millis())),
+            ("precopy_rounds", policy.precopy_rounds.to_string()),
+            ("precopy_min_size", policy.precopy_min_bytes.to_string()),
+        ];
+        self.host_settings.extend(settings.map(|(key, value)| (key.to_owned(), value.into())));
     }
 }

@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use sandplane_lifecycle::{
-    AssignmentUpdate, Capacity, ClusterId, HostId, Incarnation, LogIndex, Timeouts, VmKey,
-    VmPlatform, VmReport,
+    AssignmentUpdate, Capacity, ClusterId, HostId, Incarnation, LogIndex, SessionId, Timeouts,
+    VmKey, VmPlatform, VmReport,
 };
 use serde::{Deserialize, Serialize};
 
@@ -149,4 +149,29 @@ pub struct ListVms {
 impl Rpc for ListVms {
     const PATH: &'static str = "/node/v1/vms";
     type Reply = Vec<VmKey>;
+}
+
+/// Coordinator to host: asks for the uploads between their capture and their record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListUploads {
+    /// The agent that may answer.
+    pub recipient: HostIdentity,
+}
+
+/// The state of one upload.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadProgress {
+    /// The captured session.
+    pub session: SessionId,
+    /// Uncompressed size of the capture.
+    pub total_bytes: u64,
+    /// The part of `total_bytes` that is stored or was found redundant.
+    pub done_bytes: u64,
+    /// Time since the capture.
+    pub age: Duration,
+}
+
+impl Rpc for ListUploads {
+    const PATH: &'static str = "/node/v1/uploads";
+    type Reply = Vec<UploadProgress>;
 }

@@ -30,6 +30,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         saved: None,
         template: Some(snapshot),
         idle_timeout: None,
+        is_drain: false,
         is_rewrite_required: false,
         pending_checkpoint: Some(index),
         resume_index: index,

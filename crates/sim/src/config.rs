@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sandplane_consensus::Tuning;
-use sandplane_lifecycle::{Capacity, MAX_CLOCK_DRIFT_PPM, SessionId, Timeouts, VmSize};
+use sandplane_lifecycle::{
+    Capacity, CheckpointPolicy, MAX_CLOCK_DRIFT_PPM, SessionId, Timeouts, VmSize,
+};
 use sandplane_runtime_sim::{MachineConfig, NetworkConfig, StoreConfig};
 use sandplane_snapshot::EngineConfig;
 
@@ -28,6 +30,8 @@ pub struct ClusterConfig {
     pub capacity: Capacity,
     /// How long a forced eviction waits for open guest requests.
     pub eviction_grace_period: Duration,
+    /// When hosts save running VMs without a request. Disabled by default.
+    pub checkpoints: CheckpointPolicy,
     /// Settings of each host's snapshot engine.
     pub engine: EngineConfig,
     /// Page size of every VM.
@@ -66,6 +70,7 @@ impl Default for ClusterConfig {
                 disk_bytes: u64::from(max_vms) * VmSize::DEFAULT.disk_bytes,
             },
             eviction_grace_period: sandplane_host::DEFAULT_EVICTION_GRACE_PERIOD,
+            checkpoints: CheckpointPolicy::DISABLED,
             engine: EngineConfig::default(),
             page_bytes: vm.page_bytes,
             vm_latencies: vm.latencies,

@@ -222,6 +222,7 @@ impl Cluster {
             capacity: settings.capacity,
             platform: None,
             eviction_grace_period: settings.eviction_grace_period,
+            checkpoints: settings.checkpoints,
             snapshot: settings.engine.clone(),
             max_requests: sandplane_host::DEFAULT_MAX_REQUESTS,
         };

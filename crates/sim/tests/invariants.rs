@@ -76,6 +76,7 @@ impl Fixture {
             lease: HostLease::default(),
             idle_timeout: SECOND,
             eviction_grace_period: SECOND,
+            checkpoints: sandplane_lifecycle::CheckpointPolicy::DISABLED,
         };
         let Action::Destroy(permit) = machine.next_action(&view) else {
             panic!("expected Destroy")

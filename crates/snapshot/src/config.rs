@@ -4,6 +4,17 @@ use std::time::Duration;
 
 use crate::format::{MAX_FRAME_BYTES, MAX_PACK_BYTES};
 
+/// Which of the uploads with equal priority sends the next pack.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum UploadOrder {
+    /// The one with the fewest bytes left, which gives the lowest mean time to save.
+    #[default]
+    ShortestFirst,
+    /// The one that started first. Large uploads then end sooner, and all others later, so it suits
+    /// only hosts whose largest sandboxes matter most. See `journal/upload-scheduling.md`.
+    Fifo,
+}
+
 /// Settings of a [`SnapshotEngine`](crate::SnapshotEngine). Engines with different settings read
 /// each other's snapshots. A size or count outside its valid range is clamped to it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,6 +26,13 @@ pub struct EngineConfig {
     pub pack_bytes: u32,
     /// zstd compression level.
     pub compression_level: i32,
+    /// Maximum uncompressed size of a predicted working set.
+    pub working_set_bytes: u32,
+    /// Unneeded bytes that the working-set packs may always hold before they are rewritten. Half of
+    /// this is the size of the last writes that a working set includes.
+    pub working_set_slack_bytes: u32,
+    /// The order of uploads with equal priority.
+    pub upload_order: UploadOrder,
     /// Memory for the page data of all uploads. Their reads of earlier snapshots use a quarter of
     /// this in addition.
     pub upload_buffer_bytes: u32,
@@ -40,6 +58,9 @@ impl Default for EngineConfig {
             frame_bytes: 64 << 10,
             pack_bytes: 8 << 20,
             compression_level: 1,
+            working_set_bytes: 72 << 20,
+            working_set_slack_bytes: 2 << 20,
+            upload_order: UploadOrder::default(),
             upload_buffer_bytes: 256 << 20,
             restore_buffer_bytes: 256 << 20,
             max_requests: 128,
@@ -58,6 +79,10 @@ impl EngineConfig {
 
     pub(crate) fn pages_per_pack(&self, page_bytes: u32) -> u32 {
         (self.pack_bytes.min(MAX_PACK_BYTES) / page_bytes).max(1)
+    }
+
+    pub(crate) fn pages_per_working_set(&self, page_bytes: u32) -> u64 {
+        (self.working_set_bytes / page_bytes).into()
     }
 
     pub(crate) fn concurrency(&self) -> usize {

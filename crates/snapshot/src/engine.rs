@@ -9,6 +9,7 @@ use sandplane_runtime::{Backoff, ObjectStore, Runtime};
 
 use crate::budget::Budget;
 use crate::format::keys::KeySpace;
+use crate::upload::UploadScheduler;
 use crate::{EngineConfig, EngineStats};
 
 /// Uploads, restores and collects the snapshots of one cluster. Clones share one set of limits.
@@ -27,8 +28,8 @@ pub(crate) struct Shared {
     pub(crate) stats: Mutex<EngineStats>,
     /// Whether the cluster marker existed when it was last read.
     pub(crate) is_marker_present: AtomicBool,
-    /// A holder of this budget may wait for `upload_read_budget`, but never the reverse.
-    pub(crate) upload_write_budget: Budget,
+    /// A holder of its permits may wait for `upload_read_budget`, but never the reverse.
+    pub(crate) upload_scheduler: Arc<UploadScheduler>,
     pub(crate) upload_read_budget: Budget,
     pub(crate) restore_budget: Budget,
 }
@@ -48,7 +49,7 @@ impl SnapshotEngine {
             keys: KeySpace { cluster: cluster_id },
             stats: Mutex::default(),
             is_marker_present: AtomicBool::new(false),
-            upload_write_budget: create_budget(config.upload_buffer_bytes),
+            upload_scheduler: UploadScheduler::new(&config),
             upload_read_budget: create_budget(config.upload_buffer_bytes / 4),
             restore_budget: create_budget(config.restore_buffer_bytes),
             config,

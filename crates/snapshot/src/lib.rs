@@ -20,7 +20,7 @@ mod upload;
 mod verification;
 
 pub use collection::StoredObject;
-pub use config::EngineConfig;
+pub use config::{EngineConfig, UploadOrder};
 pub use discovery::ListedSession;
 pub use engine::SnapshotEngine;
 pub use error::{DeleteError, RestoreError, StallError, UploadError};
@@ -28,4 +28,6 @@ pub use format::keys::format_session_prefix;
 pub use format::pack::count_pack_pages;
 pub use image::{ImageCapture, ImageError};
 pub use stats::EngineStats;
-pub use upload::UploadRequest;
+pub use upload::{
+    AccessLog, UploadHandle, UploadOptions, UploadRequest, UploadStatus, VmStart, WorkingSetHint,
+};

@@ -176,7 +176,16 @@ pub(super) async fn wait_for_binding(
     .await
 }
 
+/// Makes the session's eviction by a drain urgent, which also ends its pre-copy, and waits for it.
 async fn wait_for_drain_eviction(node: &Node, id: &SessionId) -> Result<(), ApiError> {
+    let drained_epoch = node.read(|state| {
+        let mut assignments = state.get_session(id)?.assignments();
+        assignments.find_map(|(_, assignment)| assignment.is_drain.then_some(assignment.epoch))
+    });
+    if let Some(epoch) = drained_epoch {
+        // The eviction ends without this too, so a failure only delays it.
+        node.propose(Command::Evict(id.clone(), epoch)).await.ok();
+    }
     wait_for_session(
         node,
         id,

@@ -92,7 +92,7 @@ impl Transaction<'_> {
             self.update_sessions_on_host(id, |transaction, session| {
                 transaction.move_starting_vm(session, id, "the host is draining");
                 if session.activated.as_ref().is_some_and(|vm| vm.placement.host == *id) {
-                    session.start_eviction(Eviction::Forced);
+                    session.start_eviction(Eviction::Drain);
                 }
             });
         }

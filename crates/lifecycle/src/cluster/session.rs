@@ -123,9 +123,11 @@ pub(super) enum Contact {
     Lost,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// In ascending order of urgency.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Eviction {
     Idle,
+    Drain,
     Forced,
 }
 
@@ -340,10 +342,9 @@ impl Session {
             let is_starting = self.starting.as_ref().is_some_and(|vm| vm.placement == *placement);
             let intent = match activated {
                 Some(vm) if vm.contact != Contact::Leased => Intent::Hold,
-                Some(ActivatedVm { eviction: Some(eviction), .. }) => Intent::Evict {
-                    attempt: self.attempt,
-                    is_forced: *eviction == Eviction::Forced,
-                },
+                Some(ActivatedVm { eviction: Some(eviction), .. }) => {
+                    Intent::Evict { attempt: self.attempt, is_forced: *eviction != Eviction::Idle }
+                }
                 Some(vm) => Intent::Serve { is_confirmed: vm.confirmed_epoch == self.epoch },
                 None if is_starting => Intent::Restore,
                 None => Intent::Retire,
@@ -354,6 +355,8 @@ impl Session {
                 epoch: self.epoch,
                 incarnation: placement.incarnation,
                 intent,
+                is_drain: intent != Intent::Hold
+                    && activated.is_some_and(|vm| vm.eviction == Some(Eviction::Drain)),
                 size: self.spec.size,
                 saved: self.saved().map(|saved| saved.snapshot.clone()),
                 template: self.spec.template.as_ref().map(|template| template.snapshot.clone()),
@@ -378,11 +381,10 @@ impl Session {
         self.dead_reason().map_or(Ok(()), |reason| Err(Refusal::Dead(reason)))
     }
 
-    /// Starts a new eviction attempt of the activated VM, unless an equal or forced one is running.
+    /// Starts a new eviction attempt of the activated VM, unless one as urgent is running.
     pub(super) fn start_eviction(&mut self, eviction: Eviction) {
         if let Some(vm) = &mut self.activated
-            && vm.eviction != Some(eviction)
-            && vm.eviction != Some(Eviction::Forced)
+            && vm.eviction < Some(eviction)
         {
             vm.eviction = Some(eviction);
             self.attempt = self.attempt.next();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
-use super::{DestroyPermit, Eviction, HostView, Process, RunState, Upload, VmMachine};
+use super::{DestroyPermit, DirtySizes, Eviction, HostView, Process, RunState, Upload, VmMachine};
 use crate::{Assignment, Instant, Intent, LeasePeriod, SnapshotId};
 
 /// An operation on a VM. The agent reports its result as an `Observation`; if it reports none, the
@@ -21,6 +21,11 @@ pub enum Action {
     Run(LeasePeriod),
     /// Freeze the VM.
     Freeze,
+    /// Measure how much a capture would hold. The agent must report the result.
+    MeasureDirtySizes {
+        /// The saved snapshot.
+        saved: Option<SnapshotId>,
+    },
     /// Capture the VM before any later action, and upload the capture in the background. The
     /// agent must report the result.
     Upload(UploadPlan),
@@ -43,7 +48,35 @@ pub struct UploadPlan {
     pub reuse_stored_packs: bool,
 }
 
+/// How soon an upload should end. A more urgent priority compares less.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum UploadPriority {
+    /// A client waits to resume the session, or has asked for its eviction.
+    Urgent,
+    /// A requested checkpoint, or the final snapshot of a drain.
+    #[default]
+    High,
+    /// An idle eviction, or a pre-copy round.
+    Normal,
+    /// A checkpoint for which nobody waits.
+    Background,
+}
+
 impl VmMachine {
+    /// Returns the priority of the upload in flight, which changes with the assignment.
+    pub fn get_upload_priority(&self) -> UploadPriority {
+        let Some(assignment) = self.assignment() else { return UploadPriority::Background };
+        match assignment.intent {
+            Intent::Evict { is_forced: true, .. } if !assignment.is_drain => UploadPriority::Urgent,
+            Intent::Evict { is_forced: true, .. } if self.is_eviction_accepted() => {
+                UploadPriority::High
+            }
+            _ if assignment.pending_checkpoint.is_some() => UploadPriority::High,
+            Intent::Serve { .. } if self.process != Process::Exited => UploadPriority::Background,
+            _ => UploadPriority::Normal,
+        }
+    }
+
     /// Returns the next operation. The agent finishes it before it asks again, except for the
     /// background parts of `Restore` and `Upload`.
     pub fn next_action(&mut self, host: &HostView) -> Action {
@@ -84,6 +117,10 @@ impl VmMachine {
     }
 
     fn next_live_action(&mut self, run_state: RunState, host: &HostView) -> Action {
+        let measurement = self.checkpoints.measurement.take();
+        if let Some(action) = self.next_precopy_action(measurement, host) {
+            return action;
+        }
         self.decide_eviction(host);
         let period = host
             .lease
@@ -101,7 +138,7 @@ impl VmMachine {
             (Some(period), _) => RunState::Running(period),
         };
         if run_state == expected_run_state {
-            return self.next_upload_action(host);
+            return self.next_upload_action(measurement, host);
         }
         self.abort_requests();
         self.process = Process::Alive(RunState::Unknown);
@@ -121,6 +158,7 @@ impl VmMachine {
             return;
         }
         let is_idle = self.is_idle(host) || is_bug_planted("r5_eviction_ignores_activity");
+        self.paused_at = is_forced.then_some(host.now);
         self.eviction = Some(if is_forced || is_idle {
             Eviction::Accepted { grace_deadline: host.now + host.eviction_grace_period }
         } else {
@@ -129,7 +167,11 @@ impl VmMachine {
     }
 
     /// A VM has one upload at a time, so each snapshot's parent is the saved snapshot.
-    fn next_upload_action(&mut self, host: &HostView) -> Action {
+    pub(super) fn next_upload_action(
+        &mut self,
+        measurement: Option<DirtySizes>,
+        host: &HostView,
+    ) -> Action {
         let Some(assignment) =
             self.assignment.clone().filter(|_| self.get_leased_assignment(host).is_some())
         else {
@@ -140,8 +182,14 @@ impl VmMachine {
                 return Action::StopWork;
             }
             None if self.is_eviction_accepted() || assignment.pending_checkpoint.is_some() => {}
-            _ => return Action::Wait(None),
+            None => return self.next_checkpoint_action(assignment, measurement, host),
+            Some(_) => return Action::Wait(None),
         }
+        self.start_upload(assignment, host)
+    }
+
+    pub(super) fn start_upload(&mut self, assignment: Arc<Assignment>, host: &HostView) -> Action {
+        self.checkpoints.record_capture(self.has_open_requests(), host.now);
         self.upload_count += 1;
         let id = SnapshotId {
             vm: self.key.vm,
@@ -151,6 +199,7 @@ impl VmMachine {
         let is_full = self.is_parent_corrupt || assignment.is_rewrite_required;
         self.upload = Some(Upload {
             id,
+            start_time: host.now,
             parent: assignment.saved_id(),
             is_full,
             checkpoint: assignment.pending_checkpoint,

@@ -45,6 +45,7 @@ impl VmMachine {
             return Err(AdmissionError::NotServing);
         }
         self.open_request_count += 1;
+        self.checkpoints.record_activity(host.now);
         self.last_activity = host.now;
         Ok(RequestTicket { abort_count: self.abort_count })
     }

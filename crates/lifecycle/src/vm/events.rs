@@ -1,5 +1,7 @@
 //! Deriving what the coordinator has yet to learn about a VM.
 
+use sandplane_testpoint::is_bug_planted;
+
 use super::{Eviction, HostView, Process, RunState, Upload, VmMachine};
 use crate::{
     Assignment, Epoch, Instant, Intent, RestoreFailure, SnapshotPurpose, StoredSnapshot,
@@ -82,6 +84,11 @@ impl VmMachine {
 
     fn describe_upload(&self, upload: &Upload) -> Option<StoredSnapshot> {
         let purpose = match self.intent() {
+            Some(Intent::Evict { attempt, .. })
+                if !self.is_eviction_accepted() && is_bug_planted("r5_precopy_counts_as_final") =>
+            {
+                SnapshotPurpose::Eviction(attempt)
+            }
             _ if !upload.is_latest_state => SnapshotPurpose::Checkpoint,
             _ if self.process == Process::Exited => SnapshotPurpose::Exit,
             Some(Intent::Evict { attempt, .. }) if self.is_eviction_accepted() => {

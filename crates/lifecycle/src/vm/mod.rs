@@ -14,14 +14,17 @@
 
 mod actions;
 mod admission;
+mod checkpoints;
 mod events;
 mod permit;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use self::actions::{Action, UploadPlan};
+pub use self::actions::{Action, UploadPlan, UploadPriority};
 pub use self::admission::{AdmissionError, RequestTicket};
+use self::checkpoints::Checkpoints;
+pub use self::checkpoints::{CheckpointPolicy, DirtySizes};
 pub use self::permit::DestroyPermit;
 use sandplane_testpoint::is_bug_planted;
 
@@ -43,6 +46,8 @@ pub struct HostView {
     pub idle_timeout: Duration,
     /// How long a forced eviction waits for open requests.
     pub eviction_grace_period: Duration,
+    /// When a running VM is saved without a request.
+    pub checkpoints: CheckpointPolicy,
 }
 
 /// The result of an [`Action`], or a VM's exit.
@@ -67,6 +72,8 @@ pub enum Observation {
     Running(LeasePeriod),
     /// `Freeze` succeeded.
     Frozen,
+    /// `MeasureDirtySizes` ended.
+    DirtySizes(DirtySizes),
     /// `Upload` stored the whole snapshot.
     Uploaded(ManifestDigest),
     /// `Upload` ended without a snapshot.
@@ -119,6 +126,7 @@ enum Eviction {
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Upload {
     id: SnapshotId,
+    start_time: Instant,
     parent: Option<SnapshotId>,
     is_full: bool,
     checkpoint: Option<LogIndex>,
@@ -146,6 +154,9 @@ pub struct VmMachine {
     eviction: Option<Eviction>,
     upload: Option<Upload>,
     upload_count: u64,
+    checkpoints: Checkpoints,
+    /// When the accepted forced eviction closed admission.
+    paused_at: Option<Instant>,
     /// Whether an interrupted upload may have stored packs that no snapshot refers to yet.
     may_have_unrecorded_packs: bool,
     is_parent_corrupt: bool,
@@ -169,6 +180,8 @@ impl VmMachine {
             eviction: None,
             upload: None,
             upload_count: 0,
+            checkpoints: Checkpoints::default(),
+            paused_at: None,
             may_have_unrecorded_packs: false,
             is_parent_corrupt: false,
             open_request_count: 0,
@@ -192,6 +205,28 @@ impl VmMachine {
         self.upload.is_some()
     }
 
+    /// Returns when the upload in flight was captured.
+    pub fn get_upload_start(&self) -> Option<Instant> {
+        self.upload.as_ref().map(|upload| upload.start_time)
+    }
+
+    /// Returns the time of the earliest guest request that the saved snapshot may not cover.
+    pub fn get_unsaved_since(&self) -> Option<Instant> {
+        self.checkpoints.unsaved_since.filter(|_| self.intent() != Some(Intent::Retire))
+    }
+
+    /// Returns when a forced eviction closed admission, once, after its snapshot is recorded.
+    pub fn take_pause_start(&mut self) -> Option<Instant> {
+        let is_saved =
+            self.intent() == Some(Intent::Retire) && self.checkpoints.unsaved_since.is_none();
+        self.paused_at.take_if(|_| is_saved)
+    }
+
+    /// Returns whether any guest request is admitted and not finished.
+    pub fn has_open_requests(&self) -> bool {
+        self.open_request_count > 0
+    }
+
     /// Returns whether the VM is gone from the host.
     pub fn is_destroyed(&self) -> bool {
         self.process == Process::Destroyed
@@ -210,6 +245,7 @@ impl VmMachine {
         if self.upload.take_if(|upload| Some(upload.id) == assignment.saved_id()).is_some() {
             self.may_have_unrecorded_packs = false;
             self.is_parent_corrupt = false;
+            self.checkpoints.record_save();
         }
         let is_new_epoch =
             self.assignment().is_some_and(|previous| previous.epoch != assignment.epoch);
@@ -219,7 +255,10 @@ impl VmMachine {
             self.awaits_freeze = true;
         }
         match assignment.intent {
-            Intent::Serve { .. } => self.eviction = None,
+            Intent::Serve { .. } => {
+                (self.eviction, self.paused_at) = (None, None);
+                self.checkpoints.reset_precopy();
+            }
             Intent::Hold | Intent::Retire => self.abort_requests(),
             Intent::Restore | Intent::Evict { .. } => {}
         }
@@ -234,6 +273,7 @@ impl VmMachine {
                 self.found_contents = contents;
                 self.was_found = true;
                 self.may_have_unrecorded_packs = true;
+                self.checkpoints.record_activity(now);
                 // An earlier agent's `Freeze` or `Run` may have been cut off, so freeze it again.
                 self.process = Process::Alive(RunState::Unknown);
                 if is_frozen && matches!(self.intent(), Some(Intent::Evict { .. })) {
@@ -251,6 +291,7 @@ impl VmMachine {
                 self.awaits_freeze = false;
                 self.set_run_state(RunState::Frozen);
             }
+            Observation::DirtySizes(sizes) => self.checkpoints.measurement = Some(sizes),
             Observation::Uploaded(manifest) => {
                 if let Some(upload) = &mut self.upload {
                     upload.manifest = Some(manifest);

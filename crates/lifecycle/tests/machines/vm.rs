@@ -9,13 +9,13 @@ use crate::fixture::*;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const GRACE_PERIOD: Duration = Duration::from_secs(5);
 const LEASE_DURATION: Duration = Duration::from_secs(120);
-const MANIFEST: ManifestDigest = ManifestDigest::new(1, [1; 32]);
+pub(crate) const MANIFEST: ManifestDigest = ManifestDigest::new(1, [1; 32]);
 
 /// Host `a`'s machine for VM 1 of session `s`.
-struct Agent {
-    cluster: Fixture,
-    machine: VmMachine,
-    view: HostView,
+pub(crate) struct Agent {
+    pub(crate) cluster: Fixture,
+    pub(crate) machine: VmMachine,
+    pub(crate) view: HostView,
 }
 
 impl Agent {
@@ -30,6 +30,7 @@ impl Agent {
             lease,
             idle_timeout: IDLE_TIMEOUT,
             eviction_grace_period: GRACE_PERIOD,
+            checkpoints: CheckpointPolicy::DISABLED,
         };
         let key = VmKey { cluster: parse_name("c"), session: get_session_id(), vm: VmId(1) };
         let mut agent = Self { cluster, machine: VmMachine::new(key, was_listed, now), view };
@@ -37,7 +38,7 @@ impl Agent {
         agent
     }
 
-    fn with_running_vm() -> Self {
+    pub(crate) fn with_running_vm() -> Self {
         let mut cluster = Fixture::new();
         cluster.commit(Command::CreateSession(create_request("s")));
         let mut agent = Self::start(cluster, false);
@@ -64,34 +65,34 @@ impl Agent {
         self.machine.assign(self.cluster.get_assignment("a"), self.view.now);
     }
 
-    fn commit(&mut self, command: Command) {
+    pub(crate) fn commit(&mut self, command: Command) {
         self.cluster.commit(command);
         self.receive_assignment();
     }
 
-    fn send_report(&mut self) {
+    pub(crate) fn send_report(&mut self) {
         let report = self.machine.get_pending_report(&self.view).expect("a report is pending");
         self.commit(self.cluster.wrap_report("a", report));
     }
 
-    fn next_action(&mut self) -> Action {
+    pub(crate) fn next_action(&mut self) -> Action {
         self.machine.next_action(&self.view)
     }
 
-    fn observe(&mut self, observation: Observation) {
+    pub(crate) fn observe(&mut self, observation: Observation) {
         self.machine.observe(observation, self.view.now);
     }
 
-    fn perform(&mut self, expected: Action, observation: Observation) {
+    pub(crate) fn perform(&mut self, expected: Action, observation: Observation) {
         assert_eq!(self.next_action(), expected);
         self.observe(observation);
     }
 
-    fn admit_request(&mut self, epoch: u64) -> Result<RequestTicket, AdmissionError> {
+    pub(crate) fn admit_request(&mut self, epoch: u64) -> Result<RequestTicket, AdmissionError> {
         self.machine.admit_request(Epoch(epoch), &self.view)
     }
 
-    fn advance_time(&mut self, duration: Duration) {
+    pub(crate) fn advance_time(&mut self, duration: Duration) {
         self.view.now = self.view.now + duration;
     }
 }

@@ -9,7 +9,7 @@ use anyhow::ensure;
 use clap::builder::RangedU64ValueParser;
 use sandplane_client::parse_base_url;
 use sandplane_host::{Agent, DEFAULT_EVICTION_GRACE_PERIOD, DEFAULT_MAX_REQUESTS, HostConfig};
-use sandplane_lifecycle::{Capacity, HostId, VmSize};
+use sandplane_lifecycle::{Capacity, CheckpointPolicy, HostId, VmSize};
 use sandplane_runtime_tokio::{S3Store, create_runtime, get_connection_limit, lock_directory};
 use sandplane_snapshot::EngineConfig;
 
@@ -55,6 +55,23 @@ pub(crate) struct HostArguments {
     #[arg(long, env = "SANDPLANE_EVICTION_GRACE_PERIOD", value_name = "DURATION", value_parser = parse_duration,
         default_value = format_duration(DEFAULT_EVICTION_GRACE_PERIOD))]
     eviction_grace_period: Duration,
+    /// Checkpoint a VM this long after its last request, or after half of the idle timeout if that
+    /// is shorter; 0s for never
+    #[arg(long, env = "SANDPLANE_CHECKPOINT_IDLE_DELAY", value_name = "DURATION", value_parser = parse_duration,
+        default_value = format_duration(CheckpointPolicy::DEFAULT.idle_delay))]
+    checkpoint_idle_delay: Duration,
+    /// Checkpoint a busy VM whose unsaved work is this old; 0s for never
+    #[arg(long, env = "SANDPLANE_CHECKPOINT_INTERVAL", value_name = "DURATION", value_parser = parse_duration,
+        default_value = format_duration(CheckpointPolicy::DEFAULT.interval))]
+    checkpoint_interval: Duration,
+    /// Maximum number of checkpoints that a drain takes before it freezes a serving VM
+    #[arg(long, env = "SANDPLANE_PRECOPY_ROUNDS", value_name = "N",
+        default_value_t = CheckpointPolicy::DEFAULT.precopy_rounds)]
+    precopy_rounds: u32,
+    /// A drain freezes a VM at once if less than this is dirty
+    #[arg(long, env = "SANDPLANE_PRECOPY_MIN_SIZE", value_name = "SIZE", value_parser = parse_size,
+        default_value_t = CheckpointPolicy::DEFAULT.precopy_min_bytes)]
+    precopy_min_size: u64,
     /// Answer 429 beyond this many open guest requests, or a quarter of them to one VM; at most a
     /// quarter of the open-file limit
     #[arg(long, env = "SANDPLANE_MAX_REQUESTS", value_name = "N", default_value_t = DEFAULT_MAX_REQUESTS,
@@ -117,6 +134,12 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         capacity,
         platform,
         eviction_grace_period: arguments.eviction_grace_period,
+        checkpoints: CheckpointPolicy {
+            idle_delay: arguments.checkpoint_idle_delay,
+            interval: arguments.checkpoint_interval,
+            precopy_rounds: arguments.precopy_rounds,
+            precopy_min_bytes: arguments.precopy_min_size,
+        },
         snapshot: EngineConfig::default(),
         max_requests: arguments.max_requests.min(get_connection_limit()),
     };

@@ -5,6 +5,8 @@ pub const MIN_SEEDS_FOR_COVERAGE: u64 = 2000;
 
 /// Names passed to `record_coverage` and `buggify`. The rarest occurs in about one seed of 150.
 pub const EXPECTED_COVERAGE: &[&str] = &[
+    "background_checkpoint_deferred",
+    "background_checkpoint_started",
     "capture_with_untracked_parent",
     "captured_page_overwritten",
     "client_answers_verified",
@@ -52,6 +54,7 @@ pub const EXPECTED_COVERAGE: &[&str] = &[
     "node_exited_after_error",
     "objects_collected",
     "open_request_aborted",
+    "precopy_round_started",
     "raft_duplicate_batch_ignored",
     "raft_log_segment_removed",
     "raft_log_torn_tail",
@@ -75,11 +78,14 @@ pub const EXPECTED_COVERAGE: &[&str] = &[
     "snapshot_read_invalid",
     "snapshot_release_pack",
     "snapshot_stored_pack_reused",
+    "snapshot_working_set_copied",
     "stale_collection_rejected",
     "stale_eviction_completion_rejected",
     "stale_report_rejected",
     "template_registered",
     "unreachable_vm_returned",
+    "upload_overtook_another",
+    "upload_window_reduced",
     "vm_crashed_during_upload",
     "vm_operation_failed",
 ];

@@ -6,10 +6,10 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sandplane_consensus::Tuning;
-use sandplane_lifecycle::{MAX_CLOCK_DRIFT_PPM, TemplateName, Timeouts, VmSize};
+use sandplane_lifecycle::{CheckpointPolicy, MAX_CLOCK_DRIFT_PPM, TemplateName, Timeouts, VmSize};
 use sandplane_protocol::guest::{ByteRange, Device};
 use sandplane_runtime_sim::{NetworkConfig, StoreConfig};
-use sandplane_snapshot::EngineConfig;
+use sandplane_snapshot::{EngineConfig, UploadOrder};
 use sandplane_throttle::{ByteSize, Latency, StoreProfile};
 use sandplane_workload::{Entropy, Extent, Fill, RandomLoadConfig};
 
@@ -82,6 +82,14 @@ fn generate_cluster(rng: &mut ChaCha8Rng, host_count: usize) -> ClusterConfig {
     config.tuning = generate_tuning(rng);
     config.sweep_interval = rng.draw_millis(2000..=16_000);
     config.eviction_grace_period = rng.draw_millis(1..=5000);
+    if rng.random_bool(0.5) {
+        config.checkpoints = CheckpointPolicy {
+            idle_delay: rng.draw_millis(100..=8000) * rng.draw_one(&[0, 1, 1]),
+            interval: rng.draw_millis(500..=16_000) * rng.draw_one(&[0, 1, 1]),
+            precopy_rounds: rng.random_range(0..=3),
+            precopy_min_bytes: rng.draw_one(&[0, 1, 8192]),
+        };
+    }
     config.page_bytes = rng.draw_one(&[512, 4096]);
     config.engine = generate_engine(rng, config.page_bytes);
     config.guest_time_per_mib = rng.draw_one(&[1, 1000, 50_000]) * Duration::from_millis(1);
@@ -139,6 +147,9 @@ fn generate_engine(rng: &mut ChaCha8Rng, page_bytes: u32) -> EngineConfig {
     EngineConfig {
         frame_bytes: pack_bytes.min(page_bytes * rng.draw_one(&[1, 2, 8])),
         pack_bytes,
+        working_set_bytes: page_bytes * rng.draw_one(&[0, 4, 16, 1024]),
+        working_set_slack_bytes: page_bytes * rng.draw_one(&[0, 4]),
+        upload_order: rng.draw_one(&[UploadOrder::ShortestFirst, UploadOrder::Fifo]),
         upload_buffer_bytes: pack_bytes * rng.draw_one(&[2, 8, 1024]),
         restore_buffer_bytes: pack_bytes * rng.draw_one(&[2, 8, 1024]),
         max_requests: rng.draw_one(&[2, 8, 128]),

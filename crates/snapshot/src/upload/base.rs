@@ -50,6 +50,7 @@ pub(super) struct Base {
     /// Whether pages outside the capture are the parent's; otherwise they are zero.
     is_incremental: bool,
     parent_zero_pages: RoaringBitmap,
+    pub(super) parent_working_set: RoaringBitmap,
     /// In order of preference: a page equal to the template's occupies no session storage.
     candidates: Vec<Candidate>,
 }
@@ -66,6 +67,7 @@ impl Upload<'_> {
                 parent_packs = PackPages::from_manifest(&manifest, &parent.origin);
                 base.template = manifest.template;
                 base.parent_zero_pages = manifest.zero_pages;
+                base.parent_working_set = manifest.working_set;
             }
             Some(template) => base.template = Some(template.clone()),
             None => {}
@@ -138,7 +140,8 @@ impl Upload<'_> {
     ) -> Result<Vec<Overlap>, RestoreError> {
         let read_overlap = |candidate_index: usize| {
             let candidate = &base.candidates[candidate_index];
-            (!candidate.source.pages.is_disjoint(batch)).then_some(async move {
+            let is_readable = candidate.role == Role::Unrecorded || !self.keeps_damaged_packs;
+            (is_readable && !candidate.source.pages.is_disjoint(batch)).then_some(async move {
                 let hashes = self.take_hashes(candidate, batch).await?;
                 Ok::<_, RestoreError>(Overlap { candidate_index, hashes })
             })
@@ -173,6 +176,17 @@ impl Upload<'_> {
 }
 
 impl Base {
+    /// Returns those of `pages` that the parent or its template holds in a pack.
+    pub(super) fn select_stored_pages(&self, pages: &RoaringBitmap) -> RoaringBitmap {
+        let mut stored_pages = RoaringBitmap::new();
+        if self.is_incremental && !pages.is_empty() {
+            for candidate in self.candidates.iter().filter(|it| it.role != Role::Unrecorded) {
+                stored_pages |= &candidate.source.pages & pages;
+            }
+        }
+        stored_pages - &self.parent_zero_pages
+    }
+
     /// Returns the new snapshot's `zero_pages`, and its packs with their live pages.
     pub(super) fn apply_outcomes(
         self,

@@ -1,6 +1,8 @@
 //! One batch of pages: read, compare, compress and store as at most one pack.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use roaring::RoaringBitmap;
@@ -10,9 +12,9 @@ use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
 use sandplane_vm::VmError;
 
 use super::base::{Base, Overlap};
+use super::scheduler::Permit;
 use super::{AttemptError, Upload};
 use crate::UploadError;
-use crate::budget::Reservation;
 use crate::format::address::split_devices;
 use crate::format::hash_bytes;
 use crate::format::pack::encode_pack;
@@ -20,7 +22,12 @@ use crate::reader::PackPages;
 
 /// After this many failed PUTs a batch releases its memory and later rebuilds its pack, so that an
 /// upload whose requests keep failing does not block the others.
-const PUTS_PER_RESERVATION: u32 = 3;
+const PUTS_PER_PERMIT: u32 = 3;
+/// A batch whose pages take longer to read lets other uploads use its slot of the window.
+const SLOT_READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// A failed PUT keeps its slot for this many times `initial_retry_delay`. That limits the engine's
+/// request rate during an outage, however many packs wait.
+const FAILURE_PAUSE_FACTOR: u32 = 2;
 
 /// Where the pages of a batch are read from.
 pub(super) enum PageSource<'a> {
@@ -110,50 +117,65 @@ impl Upload<'_> {
         });
         let mut backoff = engine.create_backoff();
         loop {
-            let (chunks, mut reservation) = self.read_batch(&encoder.pages, source).await?;
+            let (chunks, mut permit) = self.read_batch(&encoder.pages, source).await?;
             let encoder = encoder.clone();
             let job = move || {
                 let (outcome, data) = encoder.encode(chunks);
-                reservation.shrink_to(data.len());
-                (outcome, data, reservation)
+                permit.shrink_to(data.len());
+                (outcome, data, permit)
             };
-            let (outcome, data, reservation) =
+            let (outcome, data, permit) =
                 engine.runtime.compute(CpuWork::Compress(batch_bytes), job).await;
             if let Some(pack) = &outcome.new_pack
-                && !self.put_pack(pack, data, reservation, &mut backoff).await?
+                && !self.put_pack(pack, data, permit, &mut backoff).await?
             {
                 record_coverage("snapshot_pack_rebuilt");
                 continue;
             }
             match source {
-                PageSource::Capture => engine.stats.lock().captured_bytes += batch_bytes,
+                PageSource::Capture => {
+                    engine.stats.lock().captured_bytes += batch_bytes;
+                    self.queued.handle.add_stored_bytes(batch_bytes);
+                }
                 PageSource::Packs(_) => engine.stats.lock().compacted_bytes += batch_bytes,
             }
             return Ok(outcome);
         }
     }
 
-    /// Returns whether the pack was stored within [`PUTS_PER_RESERVATION`] attempts.
+    /// Returns whether the pack was stored within [`PUTS_PER_PERMIT`] attempts.
     async fn put_pack(
         &self,
         pack: &PackPages,
         data: Bytes,
-        reservation: Reservation,
+        permit: Permit,
         backoff: &mut Backoff,
     ) -> Result<bool, AttemptError> {
         let key = self.operation.format_pack_key(pack);
-        let mut buffer = Some((data, reservation));
+        let engine = self.operation.engine;
+        let mut buffer = Some((data, permit));
         let mut failure_count = 0;
-        while let Some((data, _)) = &buffer {
+        while let Some((data, mut permit)) = buffer.take() {
+            permit.acquire_slot().await;
+            let start_time = engine.runtime.now();
             match self.operation.put(&key, data.clone()).await {
                 Err(error) if !is_bug_planted("r8_failed_put_counts_as_stored") => {
                     failure_count += 1;
-                    if failure_count == PUTS_PER_RESERVATION || buggify("snapshot_release_pack") {
-                        buffer = None;
+                    permit.record_failure();
+                    let pause = engine.config.initial_retry_delay * FAILURE_PAUSE_FACTOR;
+                    engine.runtime.sleep(pause).await;
+                    if is_bug_planted("r8_failed_put_leaks_slot") {
+                        std::mem::forget(permit);
+                        return Ok(false);
                     }
+                    permit.release_slot();
+                    let is_kept =
+                        failure_count < PUTS_PER_PERMIT && !buggify("snapshot_release_pack");
+                    buffer = Some((data, permit)).filter(|_| is_kept);
                     self.operation.wait_for_retry(backoff, &key, &error).await?;
                 }
                 _ => {
+                    permit.record_success(data.len(), engine.runtime.now() - start_time);
                     self.operation.record_progress();
                     return Ok(true);
                 }
@@ -167,26 +189,38 @@ impl Upload<'_> {
         &self,
         pages: &RoaringBitmap,
         source: &PageSource<'_>,
-    ) -> Result<(Vec<Bytes>, Reservation), AttemptError> {
+    ) -> Result<(Vec<Bytes>, Permit), AttemptError> {
         let engine = self.operation.engine;
         let batch_bytes = pages.len() * u64::from(self.geometry.page_bytes);
         let is_template = matches!(self.request.origin, SnapshotOrigin::Template { .. });
         let mut backoff = engine.create_backoff();
         let _admission = self.admission.lock().await;
         loop {
-            let reservation = engine.upload_write_budget.reserve(2 * batch_bytes).await;
-            let result = match source {
-                PageSource::Capture => self.read_capture(pages).await,
-                PageSource::Packs(packs) => Ok(vec![self.read_stored_pages(pages, packs).await?]),
+            let mut permit =
+                engine.upload_scheduler.acquire_permit(&self.queued, 2 * batch_bytes).await;
+            let mut read = pin!(async {
+                Ok::<_, AttemptError>(match source {
+                    PageSource::Capture => self.read_capture(pages).await,
+                    PageSource::Packs(packs) => {
+                        Ok(vec![self.read_stored_pages(pages, packs).await?])
+                    }
+                })
+            });
+            let result = match engine.runtime.timeout(SLOT_READ_TIMEOUT, &mut read).await {
+                Ok(result) => result?,
+                Err(_) => {
+                    permit.release_slot();
+                    read.await?
+                }
             };
             match result {
-                Ok(chunks) => return Ok((chunks, reservation)),
+                Ok(chunks) => return Ok((chunks, permit)),
                 Err(error) if error == VmError::Exited || is_template => {
                     return Err(AttemptError::Fatal(UploadError::Capture(error)));
                 }
                 Err(error) => {
                     record_coverage("snapshot_capture_read_retried");
-                    drop(reservation);
+                    drop(permit);
                     let prefix = engine.keys.format_writer_prefix(&self.request.origin);
                     let cause = UploadError::Capture(error);
                     self.operation.wait_for_retry(&mut backoff, &prefix, &cause).await?;

@@ -27,23 +27,33 @@ fn estimate_live_bytes(source: &PackPages) -> u64 {
     source.pack.length() * source.pages.len() / source.pack.layout.pages.len()
 }
 
+/// Returns whether the pack by itself exceeds [`MAX_STORED_PERCENT`].
+pub(super) fn is_sparse(source: &PackPages) -> bool {
+    source.pack.layout.pages.len() * 100 > source.pages.len() * MAX_STORED_PERCENT
+}
+
 impl Upload<'_> {
-    /// Replaces some of the older packs in `packs` with new ones that hold only their live pages.
-    pub(super) async fn compact_packs(
+    /// Copies pages from the older packs in `packs` into new ones: the scattered part of
+    /// `working_set`, and the live pages of packs that are mostly obsolete or too small.
+    pub(super) async fn rewrite_packs(
         &self,
         packs: &mut Vec<PackPages>,
+        working_set: &RoaringBitmap,
     ) -> Result<(), AttemptError> {
-        let victims = self.take_victims(packs);
-        if victims.is_empty() {
-            return Ok(());
+        let mut sources = self.select_working_set_packs(packs, working_set);
+        for victim in self.take_victims(packs) {
+            record_coverage("snapshot_packs_compacted");
+            sources.push(victim);
         }
-        record_coverage("snapshot_packs_compacted");
         let mut pages = RoaringBitmap::new();
-        victims.iter().for_each(|victim| pages |= &victim.pages);
-        let source = PageSource::Packs(&victims);
+        sources.iter().for_each(|source| pages |= &source.pages);
+        let source = PageSource::Packs(&sources);
         // Stored pages are never zero and the base is empty, so every page enters a new pack.
-        let outcomes = self.store_pages(pages, &source, &Base::default()).await?;
-        packs.extend(outcomes.into_iter().filter_map(|outcome| outcome.new_pack));
+        let outcomes = self.store_pages(&pages, working_set, &source, &Base::default()).await?;
+        for mut new_pack in outcomes.into_iter().filter_map(|outcome| outcome.new_pack) {
+            new_pack.is_working_set = new_pack.pages.is_subset(working_set);
+            packs.push(new_pack);
+        }
         Ok(())
     }
 
@@ -54,9 +64,10 @@ impl Upload<'_> {
         let max_stored_bytes = live_bytes * MAX_STORED_PERCENT / 100;
         let mut stored_bytes: u64 = packs.iter().map(|source| source.pack.length()).sum();
         packs.sort_by_cached_key(|it| (it.pages.len() << 32) / it.pack.layout.pages.len());
-        let is_older = |source: &PackPages| source.writer != self.request.origin;
+        let is_candidate =
+            |source: &PackPages| source.writer != self.request.origin && !source.is_working_set;
         let select_victim = |source: &mut PackPages| {
-            let is_victim = is_older(source)
+            let is_victim = is_candidate(source)
                 && (stored_bytes > max_stored_bytes || buggify("snapshot_compact_pack"));
             if is_victim {
                 stored_bytes -= source.pack.length() - estimate_live_bytes(source);
@@ -67,7 +78,7 @@ impl Upload<'_> {
 
         let full_pages = self.operation.engine.config.pages_per_pack(self.geometry.page_bytes);
         let is_small = |source: &PackPages| {
-            is_older(source) && source.pages.len() * SMALL_PACK_DIVISOR < full_pages.into()
+            is_candidate(source) && source.pages.len() * SMALL_PACK_DIVISOR < full_pages.into()
         };
         if packs.iter().filter(|source| is_small(source)).count() > MAX_SMALL_PACKS {
             victims.extend(packs.extract_if(.., |source| is_small(source)));

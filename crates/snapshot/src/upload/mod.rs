@@ -1,20 +1,29 @@
 //! Uploads: packs, then the manifest, then a check that the store holds everything it names.
 
+mod access_log;
 mod base;
 mod batch;
 mod compaction;
+mod handle;
+mod scheduler;
+mod window;
+mod working_set;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use roaring::RoaringBitmap;
-use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef};
+use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef, UploadPriority};
 use sandplane_runtime::CpuWork;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use sandplane_vm::{Capture, Geometry};
 
+pub use self::access_log::{AccessLog, VmStart, WorkingSetHint};
 use self::base::Base;
 use self::batch::PageSource;
+pub use self::handle::{UploadHandle, UploadStatus};
+use self::scheduler::QueuedUpload;
+pub(crate) use self::scheduler::UploadScheduler;
 use crate::format::MAX_MANIFEST_BYTES;
 use crate::format::address::{join_devices, split_batches};
 use crate::format::manifest::Manifest;
@@ -37,6 +46,18 @@ pub struct UploadRequest {
     pub template: Option<SnapshotRef>,
     /// Whether to look for packs that an interrupted upload of the same VM has already stored.
     pub reuse_stored_packs: bool,
+}
+
+/// How to upload. No option changes the snapshot's contents.
+#[derive(Clone, Debug, Default)]
+pub struct UploadOptions {
+    /// The pages to store where a resume fetches them first.
+    pub working_set: WorkingSetHint,
+    /// Carries the upload's priority and progress.
+    pub handle: UploadHandle,
+    /// Whether the parent's and the template's packs are inherited without being read, rewritten or
+    /// checked. This saves the writes of a VM that cannot replace a damaged pack.
+    pub keeps_damaged_packs: bool,
 }
 
 /// Why one attempt at an upload ended.
@@ -66,8 +87,11 @@ struct Upload<'a> {
     geometry: Geometry,
     /// Addresses of the captured pages.
     pages: RoaringBitmap,
-    /// Held while a batch waits for memory and reads its pages. Uploads are therefore served in
-    /// rotation, and one whose capture does not answer holds the memory of only one batch.
+    working_set_hint: WorkingSetHint,
+    keeps_damaged_packs: bool,
+    queued: QueuedUpload,
+    /// Held while a batch waits for memory and reads its pages, so that an upload whose capture does
+    /// not answer holds the memory of only one batch.
     admission: tokio::sync::Mutex<()>,
 }
 
@@ -77,6 +101,25 @@ impl SnapshotEngine {
     /// Store failures and transient failures of a session's capture are retried without limit.
     /// Dropping the future stops the upload, though a PUT already sent may still be applied.
     pub async fn upload(&self, request: UploadRequest) -> Result<SnapshotRef, UploadError> {
+        self.upload_with_options(request, UploadOptions::default()).await
+    }
+
+    /// Sets the priority of the upload that has, or will be given, `handle`.
+    pub fn set_upload_priority(&self, handle: &UploadHandle, priority: UploadPriority) {
+        self.shared.upload_scheduler.set_priority(handle, priority);
+    }
+
+    /// Returns how many packs of ordinary priority the engine currently uploads at a time.
+    pub fn get_upload_window(&self) -> u32 {
+        self.shared.upload_scheduler.get_window_size()
+    }
+
+    /// Like [`upload`](Self::upload), with a working set and a handle.
+    pub async fn upload_with_options(
+        &self,
+        request: UploadRequest,
+        options: UploadOptions,
+    ) -> Result<SnapshotRef, UploadError> {
         let _gauge = GaugeGuard::new(&self.shared.stats, |stats| &mut stats.uploads_in_flight);
         validate_lineage(&request).map_err(|cause| UploadError::Invalid(cause.to_owned()))?;
         let info = request.capture.info();
@@ -87,6 +130,9 @@ impl SnapshotEngine {
             geometry: info.geometry,
             pages,
             request,
+            working_set_hint: options.working_set,
+            keeps_damaged_packs: options.keeps_damaged_packs,
+            queued: self.shared.upload_scheduler.add_upload(options.handle),
             admission: tokio::sync::Mutex::new(()),
         };
         upload.run().await
@@ -138,14 +184,20 @@ impl Upload<'_> {
     }
 
     async fn store_snapshot(&self) -> Result<SnapshotRef, AttemptError> {
+        self.queued.handle.reset_progress(self.pages.len() * u64::from(self.geometry.page_bytes));
         if !self.operation.engine.is_marker_present.load(Ordering::Relaxed) {
             self.require_marker().await?;
         }
         let base = self.load_base().await?;
-        let outcomes = self.store_pages(self.pages.clone(), &PageSource::Capture, &base).await?;
+        let mut working_set = self.predict_working_set(&base);
+        let outcomes =
+            self.store_pages(&self.pages, &working_set, &PageSource::Capture, &base).await?;
+        outcomes.iter().for_each(|outcome| working_set -= &outcome.zero_pages);
         let template = base.template.clone();
         let (mut zero_pages, mut packs) = base.apply_outcomes(&self.pages, outcomes);
-        self.compact_packs(&mut packs).await?;
+        if !self.keeps_damaged_packs {
+            self.rewrite_packs(&mut packs, &working_set).await?;
+        }
         zero_pages.optimize();
         // The order of completion must not change the manifest.
         packs.sort_by_key(|source| (source.writer.clone(), source.pack.layout.pages.min()));
@@ -154,7 +206,7 @@ impl Upload<'_> {
             geometry: self.geometry,
             template,
             zero_pages,
-            working_set: RoaringBitmap::new(),
+            working_set,
             packs: packs.iter().map(PackPages::to_entry).collect(),
             device_state: self.request.capture.info().device_state.clone(),
         };
@@ -165,17 +217,19 @@ impl Upload<'_> {
         Ok(snapshot)
     }
 
-    /// Processes `pages` in batches of one pack each.
+    /// Processes `pages` in batches of one pack each. Those in `working_set` get their own packs.
     async fn store_pages(
         &self,
-        pages: RoaringBitmap,
+        pages: &RoaringBitmap,
+        working_set: &RoaringBitmap,
         source: &PageSource<'_>,
         base: &Base,
     ) -> Result<Vec<batch::Outcome>, AttemptError> {
         let batch_size = self.operation.engine.config.pages_per_pack(self.geometry.page_bytes);
         let store_batch = |batch| self.store_batch(batch, source, base);
-        let jobs =
-            self.operation.run_concurrently(split_batches(pages, batch_size).map(store_batch));
+        let batches = split_batches(pages & working_set, batch_size)
+            .chain(split_batches(pages - working_set, batch_size));
+        let jobs = self.operation.run_concurrently(batches.map(store_batch));
         jobs.await
     }
 
@@ -236,8 +290,10 @@ impl Upload<'_> {
             if self.is_unrecorded(&source.writer) {
                 return report_loss(&key);
             }
-            let cause = "it is missing or truncated";
-            return Err(RestoreError::from_corruption(&source.writer, &key, cause).into());
+            if !self.keeps_damaged_packs {
+                let cause = "it is missing or truncated";
+                return Err(RestoreError::from_corruption(&source.writer, &key, cause).into());
+            }
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use sandplane_snapshot::{DeleteError, EngineConfig};
+use sandplane_snapshot::{DeleteError, EngineConfig, UploadOptions, WorkingSetHint};
 use sandplane_testpoint::{Observer, set_observer};
 use sandplane_vm::Device;
 
@@ -45,6 +45,8 @@ fn create_random_config(rng: &mut ChaCha8Rng) -> EngineConfig {
         pack_bytes: rng.random_range(PACK_BYTES / 4..PACK_BYTES * 4),
         compression_level: rng.random_range(-1..4),
         upload_buffer_bytes: rng.random_range(0..PACK_BYTES * 16),
+        working_set_bytes: rng.random_range(0..PACK_BYTES * 8),
+        working_set_slack_bytes: rng.random_range(0..PACK_BYTES),
         operation_concurrency: rng.random_range(0..8),
         ..create_config()
     }
@@ -85,7 +87,17 @@ async fn run_history(mut fixture: Fixture) {
             true => Duration::from_millis(rng.random_range(0..600)),
             false => Duration::MAX,
         };
-        let upload = fixture.runtime.timeout(timeout, fixture.engine.upload(request));
+        let mut accessed = ModelVm::default();
+        write_random_runs(&mut accessed, &mut rng);
+        let pages = accessed.capture(true).info.pages.clone();
+        let retained_pages = rng.random_bool(0.5).then(|| pages.clone());
+        let options = UploadOptions {
+            working_set: WorkingSetHint { pages: vec![pages], retained_pages },
+            keeps_damaged_packs: rng.random_bool(0.1),
+            ..UploadOptions::default()
+        };
+        let upload = fixture.engine.upload_with_options(request, options);
+        let upload = fixture.runtime.timeout(timeout, upload);
         let collection = async {
             fixture.engine.delete_objects(&delayed_deletes).await.unwrap();
             fixture.find_garbage(&session).await

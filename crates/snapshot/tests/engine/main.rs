@@ -11,3 +11,4 @@ mod model;
 mod scheduling;
 mod store;
 mod uploads;
+mod working_sets;

@@ -45,6 +45,7 @@ fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
         saved: None,
         template: None,
         idle_timeout: None,
+        is_drain: false,
         is_rewrite_required: false,
         pending_checkpoint: None,
         resume_index: Default::default(),
@@ -57,6 +58,7 @@ fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
         lease: Default::default(),
         idle_timeout: Duration::ZERO,
         eviction_grace_period: Duration::ZERO,
+        checkpoints: sandplane_lifecycle::CheckpointPolicy::DISABLED,
     };
     match machine.next_action(&host) {
         Action::Destroy(permit) => permit,

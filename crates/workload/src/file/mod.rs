@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 pub use class::{Activity, Content, Sandbox, SessionClass, TemplateFamily, WorkingSet, Writes};
 use sandplane_client::ClientConfig;
-use sandplane_lifecycle::Timeouts;
+use sandplane_lifecycle::{CheckpointPolicy, Timeouts};
 use sandplane_throttle::StoreProfile;
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -146,32 +146,50 @@ impl Default for ClientLimits {
     }
 }
 
-/// Size and timeouts of the cluster. The timeouts are those of [`Timeouts`].
+/// Size, [`Timeouts`] and [`CheckpointPolicy`] of the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-#[allow(missing_docs, reason = "the fields are documented in `Timeouts`")]
+#[allow(missing_docs, reason = "the fields are documented in `Timeouts` and `CheckpointPolicy`")]
 pub struct ClusterModel {
     pub host_count: NonZeroU32,
     pub idle_timeout: Time,
     pub suspect_timeout: Time,
     pub lease_duration: Time,
     pub host_lost_timeout: Time,
+    pub checkpoint_idle_delay: Time,
+    pub checkpoint_interval: Time,
+    pub precopy_rounds: u32,
+    pub precopy_min_size: ByteSize,
 }
 
 impl Default for ClusterModel {
     fn default() -> Self {
-        let timeouts = Timeouts::default();
+        let (timeouts, checkpoints) = (Timeouts::default(), CheckpointPolicy::DEFAULT);
         Self {
             host_count: const { NonZeroU32::new(3).unwrap() },
             idle_timeout: Time(timeouts.idle_timeout),
             suspect_timeout: Time(timeouts.suspect_timeout),
             lease_duration: Time(timeouts.lease_duration),
             host_lost_timeout: Time(timeouts.host_lost_timeout),
+            checkpoint_idle_delay: Time(checkpoints.idle_delay),
+            checkpoint_interval: Time(checkpoints.interval),
+            precopy_rounds: checkpoints.precopy_rounds,
+            precopy_min_size: ByteSize(checkpoints.precopy_min_bytes),
         }
     }
 }
 
 impl ClusterModel {
+    /// Returns the checkpoint policy of every host.
+    pub fn get_checkpoint_policy(&self) -> CheckpointPolicy {
+        CheckpointPolicy {
+            idle_delay: self.checkpoint_idle_delay.0,
+            interval: self.checkpoint_interval.0,
+            precopy_rounds: self.precopy_rounds,
+            precopy_min_bytes: self.precopy_min_size.0,
+        }
+    }
+
     /// Returns the cluster's timeouts.
     pub fn get_timeouts(&self) -> Timeouts {
         Timeouts {

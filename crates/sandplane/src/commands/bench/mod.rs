@@ -152,6 +152,7 @@ async fn start_cluster(
         .filter(|count| *count <= 1000)
         .context("`cluster.host_count` must be at most 1000 for a local cluster")?;
     options.timeouts = workload.cluster.get_timeouts();
+    options.set_checkpoint_policy(workload.cluster.get_checkpoint_policy());
     options.store_profile = workload.store.clone();
     let max_vms = workload.host.max_vms.get();
     options.host_settings.insert("max_vms".into(), max_vms.into());

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use bytesize::ByteSize;
 use sandplane_client::{Client, ClientConfig};
-use sandplane_lifecycle::HostId;
+use sandplane_lifecycle::{CheckpointPolicy, HostId};
 use sandplane_local_cluster::{BUCKET, ClusterOptions, LocalCluster, find_vm_pids};
 use sandplane_protocol::json::read_body;
 use sandplane_runtime::{Body, ObjectStore};
@@ -37,6 +37,8 @@ impl TestCluster {
         let directory = tempfile::tempdir().unwrap();
         let mut options =
             ClusterOptions { host_count: 2, ..ClusterOptions::new(PROGRAM, directory.path()) };
+        // No timer may save a session that a test expects to be unsaved.
+        options.set_checkpoint_policy(CheckpointPolicy::DISABLED);
         configure(&mut options);
         let cluster = LocalCluster::start(&options).await.unwrap();
         let config = ClientConfig {

@@ -1,0 +1,56 @@
+//! Metrics of unsaved work, and the progress of each upload in flight.
+
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use sandplane_lifecycle::Instant;
+use sandplane_protocol::node::UploadProgress;
+
+use crate::host::{Host, HostState};
+
+/// Creates the histogram of `forced_eviction_pause_seconds`: 25 ms to 410 s.
+pub(crate) fn create_pause_histogram() -> Histogram {
+    Histogram::new(exponential_buckets(0.025, 2.0, 15))
+}
+
+pub(crate) fn register_upload_metrics(registry: &mut Registry, host: &Host, state: &HostState) {
+    let now = host.runtime.now();
+    let unsaved_times =
+        state.vms.values().filter_map(|slot| slot.machine.lock().get_unsaved_since());
+    let oldest_unsaved = unsaved_times.fold(now, Instant::min);
+    let pending_bytes: u64 =
+        describe_uploads(state, now).map(|it| it.total_bytes - it.done_bytes).sum();
+    registry.register(
+        "upload_pending_bytes",
+        "Uncompressed bytes that the uploads in flight have yet to store",
+        ConstGauge::new(pending_bytes as f64),
+    );
+    registry.register(
+        "unsaved_age_seconds",
+        "Age of the oldest guest request that no saved snapshot covers",
+        ConstGauge::new((now - oldest_unsaved).as_secs_f64()),
+    );
+    registry.register(
+        "upload_window",
+        "Packs that the host uploads at a time; falls when the store fails or is congested",
+        ConstGauge::new(host.engine.get_upload_window()),
+    );
+    registry.register(
+        "forced_eviction_pause_seconds",
+        "Time from the end of a VM's service by a drain or an evict call until it is saved",
+        host.eviction_pauses.clone(),
+    );
+}
+
+pub(crate) fn list_uploads(host: &Host) -> Vec<UploadProgress> {
+    describe_uploads(&host.state.lock(), host.runtime.now()).collect()
+}
+
+fn describe_uploads(state: &HostState, now: Instant) -> impl Iterator<Item = UploadProgress> {
+    state.vms.values().filter_map(move |slot| {
+        let age = now - slot.machine.lock().get_upload_start()?;
+        let status = slot.upload_handle.get_status();
+        let (total_bytes, done_bytes) = (status.captured_bytes, status.stored_bytes);
+        Some(UploadProgress { session: slot.key.session.clone(), total_bytes, done_bytes, age })
+    })
+}

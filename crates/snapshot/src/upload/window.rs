@@ -1,0 +1,78 @@
+//! Congestion control: how many packs an engine uploads at a time.
+
+use std::time::Duration;
+
+use sandplane_lifecycle::UploadPriority;
+use sandplane_testpoint::record_coverage;
+
+/// A PUT is slow if it takes longer than this, and [`SLOW_PUT_FACTOR`] times its baseline.
+const MIN_SLOW_PUT_DURATION: Duration = Duration::from_secs(1);
+const SLOW_PUT_FACTOR: u32 = 4;
+/// A baseline rises by this fraction with each slower PUT, so it follows a store that stays slower.
+const BASELINE_DECAY_DIVISOR: u32 = 256;
+/// Slow PUTs do not reduce the window below this. Only failures do.
+const MIN_CONGESTED_SIZE: u32 = 4;
+/// Urgent uploads may use this many times the window, and background uploads this fraction of it.
+const PRIORITY_FACTOR: u32 = 4;
+
+/// Grows by one with each fast PUT, and halves at most once for each round of failed or slow ones.
+///
+/// The store shares its bandwidth among connections, so hosts with small windows leave most of it
+/// to the fleet's urgent uploads. After an outage, each host starts again with one PUT.
+pub(super) struct Window {
+    size: u32,
+    max_size: u32,
+    /// Rises with each decrease. A PUT that started before a decrease does not cause another.
+    generation: u64,
+    /// The shortest recent PUT, by the binary logarithm of its length.
+    baselines: [Duration; 32],
+}
+
+impl Window {
+    pub(super) fn new(max_size: u32) -> Self {
+        let max_size = max_size.max(1);
+        Self { size: max_size, max_size, generation: 0, baselines: [Duration::MAX; 32] }
+    }
+
+    pub(super) fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    /// Returns the number of requests in flight at which an upload with `priority` waits.
+    pub(super) fn get_limit(&self, priority: UploadPriority) -> u32 {
+        match priority {
+            UploadPriority::Background => self.size.div_ceil(PRIORITY_FACTOR),
+            UploadPriority::Normal | UploadPriority::High => self.size,
+            UploadPriority::Urgent => self.size.saturating_mul(PRIORITY_FACTOR).min(self.max_size),
+        }
+    }
+
+    pub(super) fn record_failure(&mut self, generation: u64) {
+        self.decrease(generation, self.size.div_ceil(2));
+    }
+
+    /// Records a PUT of `length` bytes that was one of `request_count` in flight.
+    pub(super) fn record_success(
+        &mut self,
+        generation: u64,
+        length: usize,
+        duration: Duration,
+        request_count: u32,
+    ) {
+        let baseline = &mut self.baselines[length.max(1).ilog2().min(31) as usize];
+        *baseline = duration.min(baseline.saturating_add(*baseline / BASELINE_DECAY_DIVISOR));
+        let is_slow = duration > MIN_SLOW_PUT_DURATION.max(*baseline * SLOW_PUT_FACTOR);
+        if is_slow && self.size >= MIN_CONGESTED_SIZE {
+            self.decrease(generation, (self.size.min(request_count) / 2).max(MIN_CONGESTED_SIZE));
+        } else {
+            self.size = self.size.saturating_add(1).min(self.max_size);
+        }
+    }
+
+    fn decrease(&mut self, generation: u64, size: u32) {
+        if generation == self.generation {
+            record_coverage("upload_window_reduced");
+            (self.size, self.generation) = (size, generation + 1);
+        }
+    }
+}

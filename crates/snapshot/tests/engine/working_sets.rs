@@ -1,0 +1,191 @@
+//! Which pages a snapshot stores for the first round of a resume, and what that costs.
+
+use bytes::Bytes;
+use rand::RngExt;
+use sandplane_lifecycle::SnapshotRef;
+use sandplane_snapshot::{AccessLog, EngineConfig, UploadOptions, VmStart, count_pack_pages};
+use sandplane_vm::{AccessedPages, Device, RoaringBitmap};
+
+use crate::fixture::{Fixture, PACK_BYTES, Session, create_config, run_test};
+use crate::model::{DEVICE_PAGES, PAGE_BYTES};
+
+const SLACK_PAGES: u64 = 8;
+
+fn create_small_config() -> EngineConfig {
+    EngineConfig {
+        working_set_bytes: 4 * PACK_BYTES,
+        working_set_slack_bytes: SLACK_PAGES as u32 * PAGE_BYTES as u32,
+        ..create_config()
+    }
+}
+
+/// A session whose memory is full, and the log of its current VM.
+struct Sandbox {
+    fixture: Fixture,
+    session: Session,
+    log: AccessLog,
+}
+
+impl Sandbox {
+    fn create(fixture: &Fixture) -> Self {
+        let fixture = fixture.restart_engine(create_small_config());
+        let log = AccessLog::new(VmStart::Created);
+        Self { fixture, session: Session::with_packs("alice", 32), log }
+    }
+
+    fn add_sample(&mut self, read: RoaringBitmap, written: RoaringBitmap) {
+        let [read, written] = [read, written].map(|pages| [pages, RoaringBitmap::new()]);
+        let sample = AccessedPages { read, written, ..AccessedPages::default() };
+        self.log.add_sample(sample, &create_small_config(), PAGE_BYTES as u32);
+    }
+
+    fn read(&mut self, pages: &RoaringBitmap) {
+        self.add_sample(pages.clone(), RoaringBitmap::new());
+    }
+
+    fn write(&mut self, page: u32) {
+        self.session.vm.write(Device::Memory, page..page + 1, self.session.last_id.sequence + 2);
+        self.add_sample(RoaringBitmap::new(), RoaringBitmap::from([page]));
+    }
+
+    fn resume(&mut self, first_answer: &RoaringBitmap) {
+        self.log = AccessLog::new(VmStart::Resumed);
+        self.read(first_answer);
+        self.log.complete_first_answer();
+    }
+
+    async fn save(&mut self) -> SnapshotRef {
+        let options = UploadOptions { working_set: self.log.create_hint(), ..Default::default() };
+        let request = self.session.create_request(true);
+        let snapshot = self.fixture.engine.upload_with_options(request, options).await.unwrap();
+        self.session.record_snapshot(snapshot.clone());
+        self.fixture.collect_garbage(&self.session).await;
+        self.fixture.check_restore(&snapshot, &self.session.vm).await.unwrap();
+        snapshot
+    }
+
+    /// Asserts that the packs that a resume fetches first hold the current contents of `pages`.
+    /// Returns the number of those packs, and of all their pages.
+    fn check_working_set(&self, pages: &RoaringBitmap) -> (usize, u64) {
+        let store = &self.fixture.store;
+        let locations = &self.session.saved.as_ref().unwrap().manifest.working_set;
+        let packs: Vec<Bytes> = (locations.iter())
+            .map(|it| store.find_keys(&hex::encode(it.id), ".pack").remove(0))
+            .map(|key| store.objects.lock()[&key].clone())
+            .collect();
+        for page in pages {
+            // The model's pages do not compress, so a frame holds them verbatim.
+            let data = &self.session.vm.contents[&(Device::Memory, page)];
+            let is_held = packs.iter().any(|pack| pack.windows(PAGE_BYTES).any(|it| it == data));
+            assert!(is_held, "page {page} is not in a working-set pack");
+        }
+        (packs.len(), packs.iter().map(|pack| count_pack_pages(pack).unwrap()).sum())
+    }
+
+    fn get_copied_bytes(&self) -> u64 {
+        self.fixture.engine.stats().compacted_bytes
+    }
+}
+
+fn create_scattered_pages() -> RoaringBitmap {
+    (0..DEVICE_PAGES).step_by(16).collect()
+}
+
+#[test]
+fn first_resume_is_predicted_from_the_last_accesses() {
+    run_test(0, async |fixture| {
+        let mut sandbox = Sandbox::create(&fixture);
+        (0..DEVICE_PAGES).for_each(|page| sandbox.write(page));
+        let recent_pages = (0..DEVICE_PAGES).step_by(40).collect();
+        sandbox.read(&recent_pages);
+        sandbox.save().await;
+        let last_pages = RoaringBitmap::from_iter(DEVICE_PAGES - 16..DEVICE_PAGES);
+        let (_, page_count) = sandbox.check_working_set(&(recent_pages | last_pages));
+        assert!(page_count <= 96, "{page_count} pages");
+        assert_eq!(sandbox.get_copied_bytes(), 0);
+    });
+}
+
+#[test]
+fn first_answer_and_last_write_are_stored_together_and_copied_once() {
+    run_test(0, async |fixture| {
+        let mut sandbox = Sandbox::create(&fixture);
+        sandbox.save().await;
+        let first_answer = create_scattered_pages();
+        for last_write in [1, 2, 3] {
+            sandbox.resume(&first_answer);
+            sandbox.read(&(100..400).collect());
+            sandbox.write(last_write + 500);
+            sandbox.save().await;
+            let expected = &first_answer | RoaringBitmap::from([last_write + 500]);
+            assert!(sandbox.check_working_set(&expected).1 <= 64 + SLACK_PAGES);
+            assert_eq!(sandbox.get_copied_bytes(), 64 * PAGE_BYTES as u64);
+        }
+    });
+}
+
+#[test]
+fn prediction_survives_a_delayed_request_an_unused_resume_and_an_agent_restart() {
+    run_test(0, async |fixture| {
+        let mut sandbox = Sandbox::create(&fixture);
+        sandbox.save().await;
+        let pages = create_scattered_pages();
+        sandbox.resume(&pages);
+        let expected = sandbox.save().await.manifest.working_set;
+        assert_eq!(sandbox.check_working_set(&pages), (2, 64));
+
+        sandbox.resume(&RoaringBitmap::from([0]));
+        sandbox.read(&pages);
+        assert_eq!(sandbox.save().await.manifest.working_set, expected);
+        for start in [VmStart::Resumed, VmStart::Adopted] {
+            sandbox.log = AccessLog::new(start);
+            assert_eq!(sandbox.save().await.manifest.working_set, expected, "{start:?}");
+        }
+    });
+}
+
+#[test]
+fn first_answer_beyond_the_limit_is_truncated() {
+    run_test(0, async |fixture| {
+        let mut sandbox = Sandbox::create(&fixture);
+        sandbox.save().await;
+        sandbox.resume(&(0..DEVICE_PAGES).step_by(2).collect());
+        sandbox.write(1023);
+        sandbox.save().await;
+        let (_, page_count) = sandbox.check_working_set(&RoaringBitmap::from([0, 2, 1023]));
+        assert!(page_count <= 128 * 5 / 4, "{page_count} pages");
+    });
+}
+
+#[test]
+fn resume_after_200_evictions_fetches_as_much_as_after_2() {
+    for change_share in [0.0, 0.2] {
+        run_test(0, async |fixture| {
+            let mut rng = fixture.runtime.create_rng();
+            let mut sandbox = Sandbox::create(&fixture);
+            sandbox.save().await;
+            let mut first_answer: Vec<u32> = create_scattered_pages().iter().collect();
+            let mut second_manifest_length = None;
+            for eviction in 2..=200 {
+                for page in first_answer.iter_mut() {
+                    if rng.random_bool(change_share) {
+                        *page = rng.random_range(0..DEVICE_PAGES);
+                    }
+                }
+                let mut pages = first_answer.iter().collect();
+                sandbox.resume(&pages);
+                let writes: Vec<u32> = (0..60).map(|_| rng.random_range(0..DEVICE_PAGES)).collect();
+                writes.iter().for_each(|page| sandbox.write(*page));
+                pages.insert(writes[59]);
+                let manifest_length = sandbox.save().await.manifest.length;
+                let (pack_count, page_count) = sandbox.check_working_set(&pages);
+                // At most 64 pages of the first answer and 6 last writes are needed.
+                assert!(pack_count <= 6, "{pack_count} packs at eviction {eviction}");
+                assert!(page_count <= 70 * 5 / 4, "{page_count} pages at eviction {eviction}");
+                let first_length = *second_manifest_length.get_or_insert(manifest_length);
+                // Scattered pages take longer to list than the first snapshot's contiguous ones.
+                assert!(manifest_length <= 4 * first_length, "{manifest_length} bytes");
+            }
+        });
+    }
+}
