@@ -32,7 +32,7 @@ pub fn read_text_file(path: &Path, max_bytes: u64) -> Result<String, ClusterErro
 }
 
 /// Reads the primary token of a token file.
-pub(crate) fn read_token_file(path: &Path) -> Result<Token, ClusterError> {
+pub fn read_token_file(path: &Path) -> Result<Token, ClusterError> {
     Ok(read_token_set(path)?.get_primary().expect("a parsed set is not empty"))
 }
 

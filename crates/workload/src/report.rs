@@ -33,10 +33,18 @@ macro_rules! define_kinds {
 define_kinds! {
     /// Resume of an idle session on a host other than its previous one.
     ColdResume = "cold_resume",
+    /// The part of a cold resume until the binding is returned.
+    ColdResumeBind = "cold_resume.bind",
+    /// The rest of a cold resume: the guest's first answer, with its page faults.
+    ColdResumeAnswer = "cold_resume.answer",
     /// Resume of an idle session that was never resumed before.
     FirstResume = "first_resume",
     /// Resume of an idle session on its previous host.
     SameHostResume = "same_host_resume",
+    /// The part of a resume on the previous host until the binding is returned.
+    SameHostResumeBind = "same_host_resume.bind",
+    /// The rest of a resume on the previous host.
+    SameHostResumeAnswer = "same_host_resume.answer",
     /// Resume that returned to the VM of an eviction in progress.
     ReturnDuringUpload = "return_during_upload",
     /// Any other resume: after a drain or a fault, or as an eviction ended.
@@ -57,6 +65,17 @@ define_kinds! {
     Create = "create",
     /// From an evict request during the setup until the session is idle.
     SetupEvictToIdle = "setup_evict_to_idle",
+}
+
+impl LatencyKind {
+    /// Returns the kinds of the two parts of a resume, if they are reported for this kind.
+    pub(crate) fn get_resume_phases(self) -> Option<[Self; 2]> {
+        match self {
+            Self::ColdResume => Some([Self::ColdResumeBind, Self::ColdResumeAnswer]),
+            Self::SameHostResume => Some([Self::SameHostResumeBind, Self::SameHostResumeAnswer]),
+            _ => None,
+        }
+    }
 }
 
 /// One measured operation. It is small, because a simulated fleet produces millions.
@@ -172,7 +191,7 @@ pub struct Report {
 
 fn write_latencies(formatter: &mut fmt::Formatter<'_>, latencies: &Latencies) -> fmt::Result {
     let mut write_row = |kind: &str, cells: [String; 6]| {
-        write!(formatter, "  {kind:<21}")?;
+        write!(formatter, "  {kind:<23}")?;
         cells.iter().try_for_each(|cell| write!(formatter, "{cell:>10}"))?;
         writeln!(formatter)
     };

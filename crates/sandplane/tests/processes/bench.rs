@@ -35,6 +35,7 @@ fn smoke_workload_passes_and_check_rejects_its_altered_history() {
     assert_eq!(report["check"]["audited_session_count"], 12);
     assert_eq!(report["check"]["unverified_answer_count"], 0);
     assert!(report["store"]["uploaded_bytes"].as_u64() > Some(0));
+    assert!(report["cpu_seconds"]["agents"].is_f64());
     assert!(report["host_peak_resident_bytes"]["host-3"].as_u64() > Some(0));
     assert_eq!(fs::read_dir(directory).unwrap().count(), 2, "the cluster's directory remains");
     assert_eq!(run_in(directory, "check history --json").expect_json(), report["check"]);

@@ -1,5 +1,5 @@
 //! Measures the process driver. Run it with
-//! `cargo test --release -p sandplane-vm-process -- --ignored --nocapture measure_throughput`.
+//! `cargo test --release -p sandplane-vm-process -- --ignored --nocapture --test-threads=1 measure_`.
 
 use std::time::Instant;
 
@@ -32,7 +32,7 @@ async fn measure_reads(label: &str, captured: &dyn Capture, expected: &Bytes) {
 }
 
 /// Installs a working set of 24 MiB, in scattered runs of 128 KiB, into each of 40 new VMs.
-async fn measure_installs(driver: &dyn VmDriver, batch_pages: usize) {
+async fn measure_install_batches(driver: &dyn VmDriver, batch_pages: usize) {
     let pages: Vec<u32> = (0..6144).map(|index| index / 32 * 2000 + index % 32).collect();
     let data = Bytes::from(vec![7; batch_pages * PAGE]);
     let mut install_times = Vec::new();
@@ -56,12 +56,19 @@ async fn measure_installs(driver: &dyn VmDriver, batch_pages: usize) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "a benchmark"]
-async fn measure_throughput() {
+async fn measure_installs() {
     let machine = ProcessMachine::default();
     let driver = machine.open_driver().await;
     for batch_pages in [16, 256, 2048] {
-        measure_installs(&*driver, batch_pages).await;
+        measure_install_batches(&*driver, batch_pages).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "a benchmark"]
+async fn measure_throughput() {
+    let machine = ProcessMachine::default();
+    let driver = machine.open_driver().await;
     let mut create_times = Vec::new();
     for index in 1..=200 {
         let start = Instant::now();

@@ -8,8 +8,9 @@ const SMOKE: &str = include_str!("../../../../workloads/smoke.toml");
 #[test]
 fn shipped_workloads_are_valid() {
     let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads");
-    let paths: Vec<_> =
-        std::fs::read_dir(directory).unwrap().map(|it| it.unwrap().path()).collect();
+    let entries = ["", "/resume"].map(|it| std::fs::read_dir(format!("{directory}{it}")).unwrap());
+    let paths = entries.into_iter().flatten().map(|entry| entry.unwrap().path());
+    let paths: Vec<_> = paths.filter(|path| path.is_file()).collect();
     assert!(!paths.is_empty());
     for path in paths {
         let result = std::fs::read_to_string(&path).unwrap().parse::<Workload>();

@@ -199,7 +199,15 @@ impl SessionDriver<'_> {
         };
         self.state.was_resumed |=
             attempt.resumed.is_some() && kind != LatencyKind::ReturnDuringUpload;
-        self.generator.measurements.lock().add_sample(kind, Sample::new(period.start, latency));
+        let mut measurements = self.generator.measurements.lock();
+        measurements.add_sample(kind, Sample::new(period.start, latency));
+        if let (Some(phases), Some(total), Some(bind)) =
+            (kind.get_resume_phases(), latency, attempt.bind_latency)
+        {
+            for (phase, latency) in phases.into_iter().zip([bind, total.saturating_sub(bind)]) {
+                measurements.add_sample(phase, Sample::new(period.start, Some(latency)));
+            }
+        }
     }
 
     /// `resumed` is `None` if the resume failed.

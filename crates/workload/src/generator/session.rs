@@ -78,12 +78,21 @@ pub(super) struct Attempt {
     pub(super) host_choice: Option<usize>,
     /// The response of the first resume.
     pub(super) resumed: Option<Box<Session>>,
+    /// The latency up to that response.
+    pub(super) bind_latency: Option<Duration>,
 }
 
 impl Attempt {
     pub(super) fn new(start: Instant, timeout: Duration) -> Self {
         let (verification_time, deadline) = (Duration::ZERO, start + timeout);
-        Self { start, deadline, verification_time, host_choice: None, resumed: None }
+        Self {
+            start,
+            deadline,
+            verification_time,
+            host_choice: None,
+            resumed: None,
+            bind_latency: None,
+        }
     }
 
     pub(super) fn get_latency(&self, now: Instant) -> Duration {
@@ -304,6 +313,8 @@ impl SessionDriver<'_> {
             result => result?,
         };
         self.bind(&session);
+        let latency = attempt.get_latency(self.session.runtime.now());
+        attempt.bind_latency.get_or_insert(latency);
         attempt.resumed.get_or_insert_with(|| Box::new(session));
         let missing_binding = || Cause::InvalidResponse("resume returned no binding".into()).into();
         self.state.route.clone().ok_or_else(missing_binding)

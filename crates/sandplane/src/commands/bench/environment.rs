@@ -1,12 +1,13 @@
 //! Templates, store statistics and process faults of a real cluster.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, bail};
 use async_trait::async_trait;
 use futures::future::try_join_all;
 use sandplane_client::Client;
 use sandplane_local_cluster::{ClusterDescription, LocalCluster};
+use sandplane_protocol::Token;
 use sandplane_runtime_tokio::create_runtime;
 use sandplane_store::AdminClient;
 use sandplane_throttle::StoreProfile;
@@ -15,6 +16,7 @@ use sandplane_workload::{
     Environment, EnvironmentError, GeneratedCapture, StoreUsage, TemplateImage,
 };
 
+use super::counters::{ClusterCounters, CounterSample};
 use crate::arguments::S3Arguments;
 use crate::commands::template::upload_template;
 
@@ -25,6 +27,10 @@ pub(super) struct RealEnvironment<'a> {
     pub(super) s3: &'a S3Arguments,
     /// Faults are injected only into processes that this command started.
     pub(super) own_cluster: Option<&'a LocalCluster>,
+    /// Of `own_cluster`.
+    pub(super) metrics_token: Option<Token>,
+    /// From the start and from the end of the measurement.
+    pub(super) counter_samples: [OnceLock<CounterSample>; 2],
 }
 
 /// Fails unless a cluster of local processes can perform `action`.
@@ -55,6 +61,20 @@ impl RealEnvironment<'_> {
             "`fault` and `set_store` need a cluster that `bench` starts; omit --cluster and \
              --coordinators",
         )
+    }
+
+    async fn sample_counters(&self, index: usize) {
+        if let (Some(cluster), Some(token)) = (self.own_cluster, &self.metrics_token) {
+            let sample = CounterSample::read(&cluster.get_description(), token).await;
+            self.counter_samples[index].get_or_init(|| sample);
+        }
+    }
+
+    pub(super) fn get_counters(&self) -> ClusterCounters {
+        match self.counter_samples.each_ref().map(OnceLock::get) {
+            [Some(start), Some(end)] => end.subtract(start),
+            _ => ClusterCounters::default(),
+        }
     }
 
     fn create_store_admin(&self) -> Option<AdminClient> {
@@ -133,6 +153,14 @@ impl Environment for RealEnvironment<'_> {
 
     async fn add_template(&self, template: &TemplateImage) -> Result<(), EnvironmentError> {
         self.upload_image(template).await.map_err(flatten_error)
+    }
+
+    async fn begin_load(&self) {
+        self.sample_counters(0).await;
+    }
+
+    async fn end_load(&self) {
+        self.sample_counters(1).await;
     }
 
     async fn inject_fault(&self, fault: &Fault) -> Result<(), EnvironmentError> {

@@ -1,5 +1,6 @@
 //! `sandplane bench`.
 
+mod counters;
 mod environment;
 
 use std::collections::BTreeMap;
@@ -9,13 +10,14 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use bytesize::ByteSize;
 use sandplane_client::ClientConfig;
-use sandplane_local_cluster::{LocalCluster, read_text_file};
+use sandplane_local_cluster::{LocalCluster, read_text_file, read_token_file};
 use sandplane_runtime_tokio::create_runtime;
 use sandplane_workload::file::{MAX_FILE_BYTES, Workload};
 use sandplane_workload::report::Report;
 use sandplane_workload::{DataScale, Recorder, RunContext, run_workload};
 use serde::Serialize;
 
+use self::counters::ClusterCounters;
 use self::environment::{RealEnvironment, check_local_action};
 use super::check::{create_history_writer, require_no_violation};
 use super::dev::create_default_options;
@@ -54,6 +56,9 @@ pub(crate) struct BenchArguments {
 struct BenchReport {
     #[serde(flatten)]
     run: Report,
+    /// Empty unless this command started the cluster.
+    #[serde(flatten)]
+    counters: ClusterCounters,
     /// By host id. Empty unless this command started the cluster.
     host_peak_resident_bytes: BTreeMap<String, u64>,
 }
@@ -61,6 +66,7 @@ struct BenchReport {
 impl fmt::Display for BenchReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(self.run.to_string().trim_end())?;
+        self.counters.fmt(formatter)?;
         self.host_peak_resident_bytes.iter().try_for_each(|(host, &bytes)| {
             write!(formatter, "\npeak resident memory of agent {host}: {}", ByteSize(bytes))
         })
@@ -101,11 +107,17 @@ async fn run_on_named_cluster(
         description,
         s3: &arguments.s3,
         own_cluster: None,
+        metrics_token: None,
+        counter_samples: Default::default(),
     };
     context.client.get_cluster().await.context("cannot reach the cluster")?;
     print_diagnostic("Using the running cluster; `cluster`, `host` and `store` do not change it.");
     let run = run_workload(workload, &context, &environment).await?;
-    Ok(BenchReport { run, host_peak_resident_bytes: BTreeMap::new() })
+    Ok(BenchReport {
+        run,
+        counters: environment.get_counters(),
+        host_peak_resident_bytes: BTreeMap::new(),
+    })
 }
 
 async fn run_on_own_cluster(
@@ -133,12 +145,14 @@ async fn run_on_own_cluster(
         description: Some(description),
         s3: &arguments.s3,
         own_cluster: Some(&cluster),
+        metrics_token: Some(read_token_file(&directory.path().join("secrets/metrics-token"))?),
+        counter_samples: Default::default(),
     };
     let run = run_workload(workload, &context, &environment).await?;
     let hosts = cluster.get_description().hosts.into_iter();
     let host_peak_resident_bytes =
         hosts.filter_map(|host| Some((host.id, read_peak_resident_bytes(host.pid)?))).collect();
-    Ok(BenchReport { run, host_peak_resident_bytes })
+    Ok(BenchReport { run, counters: environment.get_counters(), host_peak_resident_bytes })
 }
 
 async fn start_cluster(
