@@ -5,10 +5,16 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use sandplane_vm::{Device, MissingPages, PageFault, Pager, RoaringBitmap, VmError};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use sandplane_vm::{Device, MissingPages, PAGE_BYTES, PageFault, Pager, RoaringBitmap, VmError};
 
 use crate::connection::Connection;
 use crate::wire::{Command, Reply};
+
+/// A chunk fits in a socket's buffer, so the VM receives it at once into memory that it reuses.
+const CHUNK_PAGES: usize = 32;
+/// Lets the agent send a chunk while the VM writes an earlier one.
+const CONCURRENT_CHUNKS: usize = 3;
 
 #[async_trait]
 impl Pager for Connection {
@@ -23,7 +29,19 @@ impl Pager for Connection {
         data: Bytes,
     ) -> Result<(), VmError> {
         let _slot = self.install_slots.acquire().await.expect("the semaphore is never closed");
-        self.send_unordered(Command::InstallPages(device, pages.clone()), &data).await.map(drop)
+        let expected_bytes = pages.len() * u64::from(PAGE_BYTES);
+        if data.len() as u64 != expected_bytes {
+            let message = format!("data has {} bytes, expected {expected_bytes}", data.len());
+            return Err(VmError::Failed(message));
+        }
+        let mut indexes = pages.iter();
+        let chunks = data.chunks(CHUNK_PAGES * PAGE_BYTES as usize);
+        let install_chunk = |chunk| {
+            let command = Command::InstallPages(device, (&mut indexes).take(CHUNK_PAGES).collect());
+            self.send_unordered(command, chunk).map_ok(drop)
+        };
+        let installs: Vec<_> = chunks.map(install_chunk).collect();
+        stream::iter(installs).buffer_unordered(CONCURRENT_CHUNKS).try_collect().await
     }
 
     async fn get_missing_pages(&self) -> Result<MissingPages, VmError> {
