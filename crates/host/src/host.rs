@@ -12,7 +12,7 @@ use sandplane_lifecycle::{
 };
 use sandplane_protocol::RequestLimit;
 use sandplane_protocol::node::HostIdentity;
-use sandplane_runtime::{ObjectStore, Runtime};
+use sandplane_runtime::Runtime;
 use sandplane_snapshot::{SnapshotEngine, UploadHandle};
 use sandplane_vm::{Vm, VmDriver};
 use tokio::sync::Notify;
@@ -20,8 +20,10 @@ use tokio::sync::Notify;
 use crate::HostConfig;
 use crate::access_sampler::AccessSampler;
 use crate::coordinators::Coordinators;
+use crate::paging::PagingState;
 use crate::report_schedule::ChangedVms;
 use crate::upload_metrics::create_pause_histogram;
+use crate::restore_metrics::RestoreMetrics;
 use crate::vm_task::run_vm_task;
 
 const MIN_CALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -32,6 +34,7 @@ pub(crate) struct Host {
     pub(crate) runtime: Runtime,
     pub(crate) driver: Arc<dyn VmDriver>,
     pub(crate) engine: SnapshotEngine,
+    pub(crate) restore_metrics: RestoreMetrics,
     pub(crate) coordinators: Coordinators,
     pub(crate) identity: HostIdentity,
     pub(crate) request_limit: RequestLimit,
@@ -60,6 +63,7 @@ pub(crate) struct VmSlot {
     pub(crate) machine: Mutex<VmMachine>,
     /// Set before the machine observes that the VM is alive.
     pub(crate) vm: Mutex<Option<Arc<dyn Vm>>>,
+    pub(crate) paging: PagingState,
     /// Signals the VM's task that its next action may have changed.
     pub(crate) task_signal: Notify,
     /// Signals open requests that they may have been aborted.
@@ -76,7 +80,7 @@ impl Host {
         config: HostConfig,
         runtime: Runtime,
         driver: Arc<dyn VmDriver>,
-        store: Arc<dyn ObjectStore>,
+        engine: SnapshotEngine,
         coordinators: Coordinators,
         identity: HostIdentity,
         timeouts: Timeouts,
@@ -89,12 +93,8 @@ impl Host {
             vms: BTreeMap::new(),
         };
         Self {
-            engine: SnapshotEngine::new(
-                runtime.clone(),
-                store,
-                identity.cluster.clone(),
-                config.snapshot.clone(),
-            ),
+            engine,
+            restore_metrics: RestoreMetrics::default(),
             request_limit: RequestLimit::new(config.max_requests, "guest requests on this host"),
             state: Mutex::new(state),
             changed_vms: ChangedVms::default(),
@@ -180,6 +180,7 @@ impl Host {
             machine: Mutex::new(VmMachine::new(key.clone(), was_listed, self.runtime.now())),
             key,
             vm: Mutex::new(None),
+            paging: PagingState::default(),
             task_signal: Notify::new(),
             request_signal: Notify::new(),
             access_sampler: AccessSampler::default(),

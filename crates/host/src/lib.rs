@@ -10,10 +10,13 @@ mod coordinators;
 mod heartbeat;
 mod host;
 mod metrics;
+mod paging;
 mod proxy;
 mod registration;
 mod report_schedule;
 mod reporter;
+mod restore;
+mod restore_metrics;
 mod server;
 mod transfers;
 mod upload_metrics;
@@ -28,8 +31,8 @@ use futures::future::Shared;
 use sandplane_lifecycle::{Capacity, CheckpointPolicy, HostId, VmPlatform};
 use sandplane_protocol::TokenSet;
 use sandplane_protocol::node::Fenced;
-use sandplane_runtime::{ObjectStore, Runtime, Task};
-use sandplane_snapshot::EngineConfig;
+use sandplane_runtime::{Disk, ObjectStore, Runtime, Task};
+use sandplane_snapshot::{EngineConfig, ObjectCache};
 use sandplane_vm::{VmDriver, VmError};
 
 use crate::host::Host;
@@ -39,6 +42,20 @@ pub const DEFAULT_EVICTION_GRACE_PERIOD: Duration = Duration::from_secs(5);
 
 /// Default of [`HostConfig::max_requests`].
 pub const DEFAULT_MAX_REQUESTS: usize = 4096;
+
+/// Default of [`HostConfig::cache_bytes`].
+pub const DEFAULT_CACHE_BYTES: u64 = 10 << 30;
+
+/// When a restored VM is activated.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RestoreMode {
+    /// Once its predicted working set is installed. Other pages are loaded while it runs.
+    #[default]
+    Lazy,
+    /// Once every page is installed, so that it never waits for the object store.
+    Eager,
+}
 
 /// Settings of a host agent.
 #[derive(Clone, Debug)]
@@ -64,6 +81,10 @@ pub struct HostConfig {
     pub checkpoints: CheckpointPolicy,
     /// Settings of uploads and restores.
     pub snapshot: EngineConfig,
+    /// When a restored VM is activated.
+    pub restore_mode: RestoreMode,
+    /// Limit on the cache of templates and snapshots. 0 disables the cache.
+    pub cache_bytes: u64,
     /// Open guest requests beyond this many get 429, as do those beyond a quarter of it to one VM.
     pub max_requests: usize,
 }
@@ -96,10 +117,18 @@ impl Agent {
         runtime: Runtime,
         driver: Arc<dyn VmDriver>,
         store: Arc<dyn ObjectStore>,
+        cache_disk: Arc<dyn Disk>,
     ) -> Self {
         let registered = Arc::new(OnceLock::new());
         let router = server::create_router(&config, &runtime, registered.clone());
-        let task = runtime.spawn(run_agent(config, runtime.clone(), driver, store, registered));
+        let task = runtime.spawn(run_agent(
+            config,
+            runtime.clone(),
+            driver,
+            store,
+            cache_disk,
+            registered,
+        ));
         Self { router, task: task.shared() }
     }
 
@@ -119,9 +148,11 @@ async fn run_agent(
     runtime: Runtime,
     driver: Arc<dyn VmDriver>,
     store: Arc<dyn ObjectStore>,
+    cache_disk: Arc<dyn Disk>,
     registered: Arc<OnceLock<Arc<Host>>>,
 ) -> AgentError {
-    let host = match registration::register_host(config, runtime, driver, store).await {
+    let cache = ObjectCache::open(runtime.clone(), cache_disk, config.cache_bytes).await;
+    let host = match registration::register_host(config, runtime, driver, store, cache).await {
         Ok(host) => registered.get_or_init(|| host),
         Err(error) => return error,
     };

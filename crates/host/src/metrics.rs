@@ -36,9 +36,12 @@ pub(crate) fn collect_metrics(host: &Host) -> Registry {
         ("downloaded_bytes", "Bytes read from the object store", stats.downloaded_bytes),
         ("store_requests", "Object store requests, retries included", stats.requests),
         ("store_retries", "Object store requests that failed and were retried", stats.retries),
+        ("hedged_reads", "Object store reads that were sent a second time", stats.hedged_reads),
+        ("cached_bytes", "Bytes that restores read from the cache", stats.cached_bytes),
         ("invalid_reads", "Object store reads that failed verification", stats.invalid_reads),
     ] {
         registry.register(name, help, ConstCounter::new(value));
     }
+    host.restore_metrics.register_histograms(&mut registry);
     registry
 }

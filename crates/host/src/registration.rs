@@ -6,6 +6,7 @@ use std::time::Duration;
 use sandplane_lifecycle::Incarnation;
 use sandplane_protocol::node::{Register, RegisterReply};
 use sandplane_runtime::{ObjectStore, Runtime};
+use sandplane_snapshot::{ObjectCache, SnapshotEngine};
 use sandplane_testpoint::is_bug_planted;
 use sandplane_vm::VmDriver;
 
@@ -23,6 +24,7 @@ pub(crate) async fn register_host(
     runtime: Runtime,
     driver: Arc<dyn VmDriver>,
     store: Arc<dyn ObjectStore>,
+    cache: Arc<ObjectCache>,
 ) -> Result<Arc<Host>, AgentError> {
     let coordinators = Coordinators::new(&config, &runtime)?;
     let listed_vms = driver.list_vms().await.map_err(AgentError::ListVms)?;
@@ -59,8 +61,15 @@ pub(crate) async fn register_host(
     if !foreign_vms.is_empty() {
         tracing::warn!(vm_count = foreign_vms.len(), "leaving the VMs of other clusters untouched");
     }
+    let engine = SnapshotEngine::with_cache(
+        runtime.clone(),
+        store,
+        identity.cluster.clone(),
+        config.snapshot.clone(),
+        Some(cache),
+    );
     let host =
-        Arc::new(Host::new(config, runtime, driver, store, coordinators, identity, timeouts));
+        Arc::new(Host::new(config, runtime, driver, engine, coordinators, identity, timeouts));
     host.load_vms(own_vms, update);
     Ok(host)
 }

@@ -1,58 +1,17 @@
-//! Moving a VM's contents from and to the object store.
+//! Moving a VM's contents to the object store.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use sandplane_lifecycle::{Assignment, Observation, RestoreFailure, SnapshotOrigin, UploadPlan};
-use sandplane_snapshot::{RestoreError, UploadError, UploadOptions, UploadRequest};
-use sandplane_vm::{Capture, Vm};
+use sandplane_lifecycle::{Observation, SnapshotOrigin, UploadPlan};
+use sandplane_snapshot::{UploadError, UploadOptions, UploadRequest};
+use sandplane_vm::Capture;
 
 use crate::access_sampler::create_hint;
 use crate::host::{Host, VmSlot};
 
 /// Delay before a failed upload is reported, which starts the next capture.
 const UPLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
-
-/// Creates the VM and restores the snapshot that its assignment names.
-pub(crate) async fn restore_vm(
-    host: Arc<Host>,
-    slot: Arc<VmSlot>,
-    assignment: Arc<Assignment>,
-) -> Observation {
-    let started_at = host.runtime.now();
-    let (session, epoch) = (&assignment.session, assignment.epoch);
-    match create_restored_vm(&host, &slot, &assignment).await {
-        Ok(vm) => {
-            tracing::info!(%session, %epoch, elapsed = ?(host.runtime.now() - started_at), "VM restored");
-            *slot.vm.lock() = Some(vm);
-            Observation::Restored
-        }
-        Err(error) => {
-            let is_corrupt = matches!(error, RestoreError::Corrupt(_));
-            match is_corrupt {
-                true => tracing::error!(%session, %epoch, %error, "restore failed"),
-                false => tracing::warn!(%session, %epoch, %error, "restore failed"),
-            }
-            Observation::RestoreFailed(RestoreFailure::new(is_corrupt, error.to_string()))
-        }
-    }
-}
-
-async fn create_restored_vm(
-    host: &Host,
-    slot: &VmSlot,
-    assignment: &Assignment,
-) -> Result<Arc<dyn Vm>, RestoreError> {
-    let vm =
-        host.driver.create_vm(&slot.key, assignment.size).await.map_err(RestoreError::Writer)?;
-    let device_state = match assignment.parent() {
-        Some(snapshot) => host.engine.restore(snapshot, vm.geometry(), vm.clone()).await?,
-        None => Bytes::new(),
-    };
-    vm.finish_restore(device_state, assignment.saved_id()).await.map_err(RestoreError::Writer)?;
-    Ok(vm)
-}
 
 /// Uploads `capture`. No timeout applies: the engine retries for as long as the store fails.
 pub(crate) async fn upload_capture(
@@ -74,7 +33,7 @@ pub(crate) async fn upload_capture(
     let options = UploadOptions {
         working_set: create_hint(&host, &slot).await,
         handle: slot.upload_handle.clone(),
-        keeps_damaged_packs: false,
+        keeps_damaged_packs: slot.paging.has_unreadable_pages(),
     };
     match host.engine.upload_with_options(request, options).await {
         Ok(snapshot) => {

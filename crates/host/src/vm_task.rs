@@ -14,6 +14,8 @@ use sandplane_vm::{Vm, VmError, VmLookup};
 
 use crate::access_sampler::run_sampler;
 use crate::host::{Host, VmSlot};
+use crate::paging::start_paging;
+use crate::restore::restore_vm;
 use crate::transfers;
 
 /// After this the task abandons an operation and asks for the next action, so that a VM that
@@ -79,7 +81,7 @@ impl VmTask {
                     Some(_) => VmStart::Resumed,
                     None => VmStart::Created,
                 });
-                self.transfer = transfers::restore_vm(host, slot, assignment).boxed().fuse();
+                self.transfer = restore_vm(host, slot, assignment).boxed().fuse();
                 None
             }
             Action::Run(period) => {
@@ -129,8 +131,10 @@ impl VmTask {
 
     async fn start_upload(&mut self, plan: UploadPlan) -> Option<Observation> {
         let vm = get_vm(&self.slot);
-        let capture = vm.capture(plan.id, plan.assignment.saved_id(), plan.is_full);
+        let is_full = plan.is_full && !self.slot.paging.has_unreadable_pages();
+        let capture = vm.capture(plan.id, plan.assignment.saved_id(), is_full);
         let Some(capture) = self.control("capture", capture).await else {
+            self.slot.paging.request_all_pages();
             return Some(Observation::UploadFailed { is_parent_corrupt: false });
         };
         self.transfer =
@@ -199,7 +203,7 @@ async fn measure_dirty_sizes(
     Ok(DirtySizes { unsaved_bytes: vm.count_dirty_pages(saved).await?.map(to_bytes), total_bytes })
 }
 
-async fn find_vm(host: &Host, slot: &VmSlot) -> Result<Observation, VmError> {
+async fn find_vm(host: &Arc<Host>, slot: &Arc<VmSlot>) -> Result<Observation, VmError> {
     match host.driver.find_vm(&slot.key).await? {
         VmLookup::Alive(vm) => {
             slot.machine.lock().observe(Observation::Located, host.runtime.now());
@@ -209,6 +213,7 @@ async fn find_vm(host: &Host, slot: &VmSlot) -> Result<Observation, VmError> {
                 true => VmContents::Written(vm.geometry().size),
                 false => VmContents::Disposable,
             };
+            start_paging(host, slot, &vm, None);
             *slot.vm.lock() = Some(vm);
             Ok(Observation::Found { is_frozen, contents })
         }

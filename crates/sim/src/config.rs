@@ -34,6 +34,10 @@ pub struct ClusterConfig {
     pub checkpoints: CheckpointPolicy,
     /// Settings of each host's snapshot engine.
     pub engine: EngineConfig,
+    /// When hosts activate a restored VM.
+    pub restore_mode: sandplane_host::RestoreMode,
+    /// Limit on each host's cache.
+    pub cache_bytes: u64,
     /// Page size of every VM.
     pub page_bytes: u32,
     /// Latencies of VM operations.
@@ -71,6 +75,8 @@ impl Default for ClusterConfig {
             },
             eviction_grace_period: sandplane_host::DEFAULT_EVICTION_GRACE_PERIOD,
             checkpoints: CheckpointPolicy::DISABLED,
+            restore_mode: sandplane_host::RestoreMode::Eager,
+            cache_bytes: sandplane_host::DEFAULT_CACHE_BYTES,
             engine: EngineConfig::default(),
             page_bytes: vm.page_bytes,
             vm_latencies: vm.latencies,

@@ -224,11 +224,14 @@ impl Cluster {
             eviction_grace_period: settings.eviction_grace_period,
             checkpoints: settings.checkpoints,
             snapshot: settings.engine.clone(),
+            restore_mode: settings.restore_mode,
+            cache_bytes: settings.cache_bytes,
             max_requests: sandplane_host::DEFAULT_MAX_REQUESTS,
         };
         let driver = self.get_vms(number).create_driver(process.runtime());
         let store = self.store().connect(process.machine());
-        let agent = Agent::start(config, process.runtime(), driver, store);
+        let cache_disk = Arc::new(process.machine().disk());
+        let agent = Agent::start(config, process.runtime(), driver, store, cache_disk);
         process.serve(&url, agent.router());
         let error = agent.wait_for_failure().await;
         let is_expected = match error {

@@ -43,6 +43,17 @@ pub struct EngineConfig {
     pub max_requests: u32,
     /// Maximum number of packs or ranges that one upload or restore processes at a time.
     pub operation_concurrency: usize,
+    /// Size of the parallel range reads that fetch a working set. Reads of up to twice this size
+    /// are hedged.
+    pub range_bytes: u32,
+    /// Hedged reads as a percentage of the reads for which a VM waits, at most. 0 disables them.
+    pub hedge_percent: u32,
+    /// Uncompressed size of the pages that one page fault loads, unless faults are sequential.
+    pub read_around_bytes: u32,
+    /// Memory for the page data that all running VMs load in the background.
+    pub prefetch_buffer_bytes: u32,
+    /// Maximum number of ranges that one VM loads in the background at a time.
+    pub prefetch_concurrency: usize,
     /// Delay before the first retry of a failed request.
     pub initial_retry_delay: Duration,
     /// Maximum delay between retries.
@@ -65,6 +76,11 @@ impl Default for EngineConfig {
             restore_buffer_bytes: 256 << 20,
             max_requests: 128,
             operation_concurrency: 16,
+            range_bytes: 1 << 20,
+            hedge_percent: 30,
+            read_around_bytes: 512 << 10,
+            prefetch_buffer_bytes: 256 << 20,
+            prefetch_concurrency: 24,
             initial_retry_delay: Duration::from_millis(50),
             max_retry_delay: Duration::from_secs(2),
             stall_timeout: Duration::from_secs(30),

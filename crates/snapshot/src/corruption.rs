@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use sandplane_lifecycle::SnapshotOrigin;
 use sandplane_runtime::{CpuWork, StoreError};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
@@ -47,7 +48,20 @@ impl Operation<'_> {
         target: ReadTarget,
         decode: impl Fn(&[u8]) -> Result<T, FormatError> + Send + Sync + 'static,
     ) -> Result<(T, Reservation), RestoreError> {
+        self.read_fetched(target, None, decode).await
+    }
+
+    /// Like [`Self::read_verified`], but first tries `fetched_data`, an earlier read of `target`.
+    pub(crate) async fn read_fetched<T: Send + 'static>(
+        &self,
+        target: ReadTarget,
+        fetched_data: Option<Bytes>,
+        decode: impl Fn(&[u8]) -> Result<T, FormatError> + Send + Sync + 'static,
+    ) -> Result<(T, Reservation), RestoreError> {
         let decode = Arc::new(decode);
+        if let Some(output) = self.read_local_copy(&target, fetched_data, &decode).await {
+            return Ok(output);
+        }
         let mut backoff = self.engine.create_backoff();
         let (mut last_defect, mut observation_count) = (None, 0);
         let mut is_marker_missing = false;
@@ -86,24 +100,74 @@ impl Operation<'_> {
         }
     }
 
+    /// Decodes `fetched_data`, or else the cached bytes of `target`. A failure is only a miss.
+    async fn read_local_copy<T: Send + 'static>(
+        &self,
+        target: &ReadTarget,
+        fetched_data: Option<Bytes>,
+        decode: &Arc<impl Fn(&[u8]) -> Result<T, FormatError> + Send + Sync + 'static>,
+    ) -> Option<(T, Reservation)> {
+        if let Some(data) = fetched_data {
+            let reservation = self.reserve_target_buffer(target).await;
+            let result = self.decode_download(target, data, reservation, decode).await;
+            return result.inspect_err(|_| self.engine.stats.lock().invalid_reads += 1).ok();
+        }
+        let cache = self.cache.filter(|it| it.contains_object(&target.key, target.range.end))?;
+        let reservation = self.reserve_target_buffer(target).await;
+        let data = cache.read_range(&target.key, target.range.clone()).await?;
+        let length = data.len() as u64;
+        let result = self.decode_bytes(target, data, reservation, decode).await;
+        let output = result.inspect_err(|_| record_coverage("cache_read_invalid")).ok()?;
+        record_coverage("cache_read_valid");
+        self.engine.stats.lock().cached_bytes += length;
+        Some(output)
+    }
+
+    async fn reserve_target_buffer(&self, target: &ReadTarget) -> Reservation {
+        self.reserve_read_buffer(target.range.end - target.range.start + target.output_bytes).await
+    }
+
     async fn read_once<T: Send + 'static>(
         &self,
         target: &ReadTarget,
         decode: &Arc<impl Fn(&[u8]) -> Result<T, FormatError> + Send + Sync + 'static>,
     ) -> Result<(T, Reservation), ReadFailure> {
-        let length = target.range.end - target.range.start;
-        let mut reservation = self.reserve_read_buffer(length + target.output_bytes).await;
-        let request = self.engine.store.get(&target.key, Some(target.range.clone()));
-        let data = self.send(request).await.map_err(|error| {
+        let reservation = self.reserve_target_buffer(target).await;
+        let data = self.get_range(&target.key, target.range.clone()).await.map_err(|error| {
             let is_incomplete = matches!(error, StoreError::NotFound | StoreError::InvalidRange);
             let defect = is_incomplete.then_some(Defect::Incomplete);
             ReadFailure { defect, cause: error.to_string() }
         })?;
-        self.engine.stats.lock().downloaded_bytes += data.len() as u64;
-        if data.len() as u64 != length {
+        if data.len() as u64 != target.range.end - target.range.start {
             let cause = format!("read {} bytes of the range {:?}", data.len(), target.range);
             return Err(ReadFailure { defect: Some(Defect::Incomplete), cause });
         }
+        self.decode_download(target, data, reservation, decode).await
+    }
+
+    /// Decodes bytes from the store, and caches them if they are valid.
+    async fn decode_download<T: Send + 'static>(
+        &self,
+        target: &ReadTarget,
+        data: Bytes,
+        reservation: Reservation,
+        decode: &Arc<impl Fn(&[u8]) -> Result<T, FormatError> + Send + Sync + 'static>,
+    ) -> Result<(T, Reservation), ReadFailure> {
+        let cache_write = self.cache.map(|cache| (cache, data.clone()));
+        let output = self.decode_bytes(target, data, reservation, decode).await?;
+        if let Some((cache, data)) = cache_write {
+            cache.write_range(&target.key, target.range.start, data);
+        }
+        Ok(output)
+    }
+
+    async fn decode_bytes<T: Send + 'static>(
+        &self,
+        target: &ReadTarget,
+        data: Bytes,
+        mut reservation: Reservation,
+        decode: &Arc<impl Fn(&[u8]) -> Result<T, FormatError> + Send + Sync + 'static>,
+    ) -> Result<(T, Reservation), ReadFailure> {
         let (decode, output_bytes) = (decode.clone(), target.output_bytes as usize);
         let job = move || {
             let output = decode(&data).map_err(|FormatError(cause)| ReadFailure {

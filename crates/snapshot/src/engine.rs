@@ -4,17 +4,19 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
-use sandplane_lifecycle::ClusterId;
+use sandplane_lifecycle::{ClusterId, SnapshotRef};
 use sandplane_runtime::{Backoff, ObjectStore, Runtime};
 
 use crate::budget::Budget;
 use crate::format::keys::KeySpace;
 use crate::upload::UploadScheduler;
-use crate::{EngineConfig, EngineStats};
+use crate::hedging::HedgePolicy;
+use crate::lazy::TemplateCache;
+use crate::{EngineConfig, EngineStats, ObjectCache};
 
 /// Uploads, restores and collects the snapshots of one cluster. Clones share one set of limits.
 ///
-/// The engine has no tasks of its own: dropping an operation's future stops the operation.
+/// Dropping an operation's future stops the operation. Only writes to the cache outlive it.
 #[derive(Clone)]
 pub struct SnapshotEngine {
     pub(crate) shared: Arc<Shared>,
@@ -32,6 +34,12 @@ pub(crate) struct Shared {
     pub(crate) upload_scheduler: Arc<UploadScheduler>,
     pub(crate) upload_read_budget: Budget,
     pub(crate) restore_budget: Budget,
+    /// A holder of this budget may wait for `restore_budget`, but never the reverse.
+    pub(crate) working_set_budget: Budget,
+    pub(crate) prefetch_budget: Budget,
+    pub(crate) hedge_policy: Mutex<HedgePolicy>,
+    pub(crate) cache: Option<Arc<ObjectCache>>,
+    pub(crate) templates: Mutex<TemplateCache>,
 }
 
 impl SnapshotEngine {
@@ -41,6 +49,17 @@ impl SnapshotEngine {
         store: Arc<dyn ObjectStore>,
         cluster_id: ClusterId,
         config: EngineConfig,
+    ) -> Self {
+        Self::with_cache(runtime, store, cluster_id, config, None)
+    }
+
+    /// Creates an engine that keeps what it uploads and restores in `cache`, and restores from it.
+    pub fn with_cache(
+        runtime: Runtime,
+        store: Arc<dyn ObjectStore>,
+        cluster_id: ClusterId,
+        config: EngineConfig,
+        cache: Option<Arc<ObjectCache>>,
     ) -> Self {
         let create_budget = |bytes| Budget::new(bytes, config.max_requests);
         let shared = Shared {
@@ -52,6 +71,11 @@ impl SnapshotEngine {
             upload_scheduler: UploadScheduler::new(&config),
             upload_read_budget: create_budget(config.upload_buffer_bytes / 4),
             restore_budget: create_budget(config.restore_buffer_bytes),
+            working_set_budget: create_budget(config.restore_buffer_bytes),
+            prefetch_budget: create_budget(config.prefetch_buffer_bytes),
+            hedge_policy: Mutex::default(),
+            cache,
+            templates: Mutex::default(),
             config,
         };
         Self { shared: Arc::new(shared) }
@@ -64,6 +88,18 @@ impl SnapshotEngine {
 }
 
 impl Shared {
+    /// Removes a session's cached objects unless they include the manifest of `snapshot`. The
+    /// session has then run on another host, and its restore here is cold.
+    pub(crate) fn remove_outdated_cache_files(&self, snapshot: &SnapshotRef) {
+        let Some(cache) = self.cache.as_ref().filter(|_| snapshot.snapshot_id().is_some()) else {
+            return;
+        };
+        let key = self.keys.format_manifest_key(snapshot);
+        if !cache.contains_object(&key, snapshot.manifest.length) {
+            cache.remove_owner(&key);
+        }
+    }
+
     pub(crate) fn create_backoff(&self) -> Backoff {
         Backoff::new(self.config.initial_retry_delay, self.config.max_retry_delay)
     }

@@ -4,6 +4,7 @@
 //! template. `docs/snapshot-format.md` specifies the format and the rules for callers.
 
 mod budget;
+mod cache;
 mod collection;
 mod config;
 mod corruption;
@@ -11,7 +12,9 @@ mod discovery;
 mod engine;
 mod error;
 mod format;
+mod hedging;
 mod image;
+mod lazy;
 mod operation;
 mod reader;
 mod restore;
@@ -19,6 +22,7 @@ mod stats;
 mod upload;
 mod verification;
 
+pub use cache::{ObjectCache, format_cache_file_name};
 pub use collection::StoredObject;
 pub use config::{EngineConfig, UploadOrder};
 pub use discovery::ListedSession;
@@ -27,6 +31,7 @@ pub use error::{DeleteError, RestoreError, StallError, UploadError};
 pub use format::keys::format_session_prefix;
 pub use format::pack::count_pack_pages;
 pub use image::{ImageCapture, ImageError};
+pub use lazy::{LoadScope, OpenSnapshot, PageLoader};
 pub use stats::EngineStats;
 pub use upload::{
     AccessLog, UploadHandle, UploadOptions, UploadRequest, UploadStatus, VmStart, WorkingSetHint,

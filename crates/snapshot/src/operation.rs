@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -12,9 +13,9 @@ use parking_lot::Mutex;
 use sandplane_runtime::{Backoff, Instant, StoreError};
 use sandplane_testpoint::record_coverage;
 
-use crate::StallError;
 use crate::budget::{Budget, Reservation};
 use crate::engine::Shared;
+use crate::{ObjectCache, StallError};
 
 #[derive(Default)]
 struct Progress {
@@ -37,6 +38,10 @@ impl Drop for RequestGuard<'_> {
 /// One upload, restore, verification or collection step.
 pub(crate) struct Operation<'a> {
     pub(crate) engine: &'a Shared,
+    /// Whether a VM waits for its reads, which are therefore hedged.
+    pub(crate) is_urgent: bool,
+    /// The cache through which it reads.
+    pub(crate) cache: Option<&'a Arc<ObjectCache>>,
     read_budget: &'a Budget,
     /// Held while waiting for `read_budget`, so that operations are served in rotation.
     read_admission: tokio::sync::Mutex<()>,
@@ -49,11 +54,24 @@ impl<'a> Operation<'a> {
     pub(crate) fn new(engine: &'a Shared) -> Self {
         Self {
             engine,
+            is_urgent: false,
+            cache: None,
             read_budget: &engine.restore_budget,
             read_admission: tokio::sync::Mutex::new(()),
             stall_timeout: engine.config.stall_timeout,
             progress: Mutex::default(),
         }
+    }
+
+    /// Starts an operation that reads through the cache, and for which a VM waits.
+    pub(crate) fn for_urgent_read(engine: &'a Shared) -> Self {
+        Self { is_urgent: true, cache: engine.cache.as_ref(), ..Self::new(engine) }
+    }
+
+    /// Starts an operation that reads through the cache, and shares no budget with urgent reads.
+    pub(crate) fn for_prefetch(engine: &'a Shared) -> Self {
+        let read_budget = &engine.prefetch_budget;
+        Self { read_budget, cache: engine.cache.as_ref(), ..Self::new(engine) }
     }
 
     /// Starts an operation that retries without limit and shares no budget with restores.
@@ -92,8 +110,11 @@ impl<'a> Operation<'a> {
     /// Sends one PUT request.
     pub(crate) async fn put(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
         let length = data.len() as u64;
-        self.send(self.engine.store.put(key, data)).await?;
+        self.send(self.engine.store.put(key, data.clone())).await?;
         self.engine.stats.lock().uploaded_bytes += length;
+        if let Some(cache) = &self.engine.cache {
+            cache.write_range(key, 0, data);
+        }
         Ok(())
     }
 

@@ -41,6 +41,12 @@ impl PackPages {
         manifest.packs.iter().map(convert_entry).collect()
     }
 
+    /// Returns those of these pages that are in `pages`, if there are any.
+    pub(crate) fn select_pages(&self, pages: &RoaringBitmap) -> Option<Self> {
+        let pages = Some(&self.pages & pages).filter(|pages| !pages.is_empty())?;
+        Some(Self { pages, writer: self.writer.clone(), pack: self.pack.clone(), ..*self })
+    }
+
     /// Returns the manifest entry in which exactly these pages are live.
     pub(crate) fn to_entry(&self) -> PackEntry {
         let writer = match self.writer {
@@ -102,12 +108,21 @@ impl Operation<'_> {
         geometry: Geometry,
     ) -> Result<Vec<PackPages>, RestoreError> {
         let Some(template) = template else { return Ok(Vec::new()) };
-        let manifest = self.read_manifest(template, Some(geometry)).await?;
+        let manifest = self.read_template_manifest(template, Some(geometry)).await?;
+        Ok(PackPages::from_manifest(&manifest, &template.origin))
+    }
+
+    pub(crate) async fn read_template_manifest(
+        &self,
+        template: &SnapshotRef,
+        geometry: Option<Geometry>,
+    ) -> Result<Manifest, RestoreError> {
+        let manifest = self.read_manifest(template, geometry).await?;
         if manifest.template.is_some() {
             let key = self.engine.keys.format_manifest_key(template);
             return Err(RestoreError::Incompatible(format!("template {key} has a template")));
         }
-        Ok(PackPages::from_manifest(&manifest, &template.origin))
+        Ok(manifest)
     }
 
     /// Returns the hash of every page of `source`'s pack, in address order.
@@ -150,6 +165,16 @@ impl Operation<'_> {
         source: &PackPages,
         read: &FrameRead,
     ) -> Result<(Bytes, Reservation), RestoreError> {
+        self.read_fetched_pages(source, read, None).await
+    }
+
+    /// Like [`Self::read_pages`], but first tries `fetched_data`, an earlier read of the range.
+    pub(crate) async fn read_fetched_pages(
+        &self,
+        source: &PackPages,
+        read: &FrameRead,
+        fetched_data: Option<Bytes>,
+    ) -> Result<(Bytes, Reservation), RestoreError> {
         let output_bytes = read.pages.len() * u64::from(source.pack.layout.page_bytes);
         let target = ReadTarget {
             writer: source.writer.clone(),
@@ -159,6 +184,6 @@ impl Operation<'_> {
             work: CpuWork::Decompress(output_bytes),
         };
         let (pack, read) = (source.pack.clone(), read.clone());
-        self.read_verified(target, move |data| pack.decode_frames(&read, data)).await
+        self.read_fetched(target, fetched_data, move |data| pack.decode_frames(&read, data)).await
     }
 }

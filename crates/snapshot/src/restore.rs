@@ -27,7 +27,8 @@ impl SnapshotEngine {
         writer: Arc<dyn PageWriter>,
     ) -> Result<Bytes, RestoreError> {
         let _gauge = GaugeGuard::new(&self.shared.stats, |stats| &mut stats.restores_in_flight);
-        let operation = Operation::new(&self.shared);
+        self.shared.remove_outdated_cache_files(snapshot);
+        let operation = Operation::for_urgent_read(&self.shared);
         let manifest = operation.read_manifest(snapshot, Some(geometry)).await?;
         operation.copy_snapshot(snapshot, &manifest, Some(&*writer)).await?;
         Ok(manifest.device_state)
@@ -48,10 +49,7 @@ impl Operation<'_> {
         manifest: &Manifest,
         writer: Option<&dyn PageWriter>,
     ) -> Result<(), RestoreError> {
-        let mut overridden_pages = manifest.compute_stored_pages();
-        if !is_bug_planted("r15_zero_page_reads_template") {
-            overridden_pages |= &manifest.zero_pages;
-        }
+        let overridden_pages = manifest.compute_overridden_pages(&manifest.compute_stored_pages());
         let mut sources =
             self.read_template_packs(manifest.template.as_ref(), manifest.geometry).await?;
         sources.iter_mut().for_each(|source| source.pages -= &overridden_pages);

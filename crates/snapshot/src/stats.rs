@@ -19,6 +19,10 @@ pub struct EngineStats {
     pub retries: u64,
     /// Reads that were truncated or failed verification.
     pub invalid_reads: u64,
+    /// Reads that were sent a second time because they were slow.
+    pub hedged_reads: u64,
+    /// Verified bytes read from the host's cache.
+    pub cached_bytes: u64,
     /// Uploads that have started and have neither ended nor been dropped.
     pub uploads_in_flight: u64,
     /// Restores that have started and have neither ended nor been dropped.

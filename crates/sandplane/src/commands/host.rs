@@ -8,9 +8,13 @@ use std::time::Duration;
 use anyhow::ensure;
 use clap::builder::RangedU64ValueParser;
 use sandplane_client::parse_base_url;
-use sandplane_host::{Agent, DEFAULT_EVICTION_GRACE_PERIOD, DEFAULT_MAX_REQUESTS, HostConfig};
+use sandplane_host::{
+    Agent, DEFAULT_EVICTION_GRACE_PERIOD, DEFAULT_MAX_REQUESTS, HostConfig, RestoreMode,
+};
 use sandplane_lifecycle::{Capacity, CheckpointPolicy, HostId, VmSize};
-use sandplane_runtime_tokio::{S3Store, create_runtime, get_connection_limit, lock_directory};
+use sandplane_runtime_tokio::{
+    DirectoryDisk, S3Store, create_runtime, get_connection_limit, lock_directory,
+};
 use sandplane_snapshot::EngineConfig;
 
 use crate::arguments::{S3Arguments, format_duration, parse_duration, parse_size};
@@ -77,6 +81,13 @@ pub(crate) struct HostArguments {
     #[arg(long, env = "SANDPLANE_MAX_REQUESTS", value_name = "N", default_value_t = DEFAULT_MAX_REQUESTS,
         value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     max_requests: usize,
+    /// Limit on the cache of templates and snapshots in the data directory; 0 disables it
+    #[arg(long, env = "SANDPLANE_CACHE_SIZE", value_name = "SIZE", value_parser = parse_size,
+        default_value = "10GiB")]
+    cache_size: u64,
+    /// Load every page of a VM before it runs, so that it never waits for the object store
+    #[arg(long, env = "SANDPLANE_EAGER_RESTORE")]
+    eager_restore: bool,
     #[command(flatten)]
     s3: S3Arguments,
     #[command(flatten)]
@@ -123,6 +134,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
     let (host_tokens, metrics_tokens) = arguments.tokens.read_tokens(&arguments.id)?;
     let store = Arc::new(S3Store::new(arguments.s3.read_config()?)?);
     let _lock = lock_directory(&arguments.data_dir)?;
+    let cache_disk = Arc::new(DirectoryDisk::open(arguments.data_dir.join("cache"))?);
     let process = NodeProcess::bind(arguments.listen)?;
     let (driver, platform) = arguments.driver.open_driver(arguments.data_dir.clone()).await?;
     let config = HostConfig {
@@ -141,6 +153,8 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
             precopy_min_bytes: arguments.precopy_min_size,
         },
         snapshot: EngineConfig::default(),
+        restore_mode: if arguments.eager_restore { RestoreMode::Eager } else { RestoreMode::Lazy },
+        cache_bytes: arguments.cache_size,
         max_requests: arguments.max_requests.min(get_connection_limit()),
     };
     let process = process.with_reload(move || {
@@ -149,7 +163,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         metrics_tokens.replace(&new_metrics_tokens);
         Ok(())
     });
-    let agent = Agent::start(config, create_runtime(), driver, store);
+    let agent = Agent::start(config, create_runtime(), driver, store, cache_disk);
     let failure = async { agent.wait_for_failure().await.into() };
     // The VMs keep running, and the next agent adopts them.
     process.serve_router(agent.router(), failure, async {}).await

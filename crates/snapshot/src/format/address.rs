@@ -64,12 +64,25 @@ pub(crate) fn join_devices(
 
 /// Converts addresses to the page indexes of each device that has any, in address order.
 pub(crate) fn split_devices(addresses: &RoaringBitmap) -> Vec<(Device, RoaringBitmap)> {
-    let select_pages = |device| {
-        let addresses = addresses.range(get_address_range(device));
-        let pages: RoaringBitmap = addresses.map(|address| address % MAX_DEVICE_PAGES).collect();
-        (!pages.is_empty()).then_some((device, pages))
-    };
-    Device::ALL.into_iter().filter_map(select_pages).collect()
+    let devices = Device::ALL.into_iter().zip(split_page_sets(addresses));
+    devices.filter(|(_, pages)| !pages.is_empty()).collect()
+}
+
+/// Converts addresses to page indexes, in time proportional to the number of runs.
+pub(crate) fn split_page_sets(addresses: &RoaringBitmap) -> PageSets {
+    Device::ALL.map(|device| {
+        let mut pages = RoaringBitmap::new();
+        let mut addresses = addresses.range(get_address_range(device));
+        while let Some(run) = addresses.next_range() {
+            pages.insert_range(run.start() % MAX_DEVICE_PAGES..=run.end() % MAX_DEVICE_PAGES);
+        }
+        pages
+    })
+}
+
+/// Returns the address of a page that exists in a valid geometry.
+pub(crate) fn get_address(device: Device, page: u32) -> u32 {
+    get_address_range(device).start() | page
 }
 
 /// Splits `addresses` into ascending sets of at most `batch_size`.

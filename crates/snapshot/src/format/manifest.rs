@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use sandplane_lifecycle::{ManifestDigest, PackLocation, SnapshotId, SnapshotOrigin, SnapshotRef};
+use sandplane_testpoint::is_bug_planted;
 use sandplane_vm::{Device, Geometry};
 use serde::{Deserialize, Serialize};
 
@@ -114,6 +115,14 @@ impl Manifest {
             .iter()
             .map(PackEntry::compute_live_pages)
             .fold(RoaringBitmap::new(), BitOr::bitor)
+    }
+
+    /// Returns the pages that do not come from the template, given those that are live in a pack.
+    pub(crate) fn compute_overridden_pages(&self, stored_pages: &RoaringBitmap) -> RoaringBitmap {
+        match is_bug_planted("r15_zero_page_reads_template") {
+            true => stored_pages.clone(),
+            false => stored_pages | &self.zero_pages,
+        }
     }
 
     /// Checks that the snapshot can be the contents of a VM with `geometry`, whose devices may be

@@ -1,0 +1,98 @@
+//! Creating a VM from its session's snapshot or template.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::TryFutureExt;
+use futures::future::try_join;
+use sandplane_lifecycle::{Assignment, Observation, RestoreFailure, SnapshotRef};
+use sandplane_snapshot::RestoreError;
+use sandplane_vm::Vm;
+
+use crate::RestoreMode;
+use crate::host::{Host, VmSlot};
+use crate::paging::start_paging;
+use crate::restore_metrics::RestorePhase;
+
+/// Creates the VM and restores the snapshot that its assignment names.
+pub(crate) async fn restore_vm(
+    host: Arc<Host>,
+    slot: Arc<VmSlot>,
+    assignment: Arc<Assignment>,
+) -> Observation {
+    let started_at = host.runtime.now();
+    let (session, epoch) = (&assignment.session, assignment.epoch);
+    let restore = create_restored_vm(&host, &slot, &assignment);
+    match host.measure_phase(RestorePhase::Total, restore).await {
+        Ok(vm) => {
+            tracing::info!(%session, %epoch, elapsed = ?(host.runtime.now() - started_at), "VM restored");
+            *slot.vm.lock() = Some(vm);
+            Observation::Restored
+        }
+        Err(error) => {
+            let is_corrupt = matches!(error, RestoreError::Corrupt(_));
+            match is_corrupt {
+                true => tracing::error!(%session, %epoch, %error, "restore failed"),
+                false => tracing::warn!(%session, %epoch, %error, "restore failed"),
+            }
+            Observation::RestoreFailed(RestoreFailure::new(is_corrupt, error.to_string()))
+        }
+    }
+}
+
+async fn create_restored_vm(
+    host: &Arc<Host>,
+    slot: &Arc<VmSlot>,
+    assignment: &Assignment,
+) -> Result<Arc<dyn Vm>, RestoreError> {
+    let (vm, device_state) = match (assignment.parent(), host.config.restore_mode) {
+        (Some(snapshot), RestoreMode::Lazy) => {
+            restore_lazily(host, slot, assignment, snapshot).await?
+        }
+        (Some(snapshot), RestoreMode::Eager) => {
+            restore_eagerly(host, create_vm(host, slot, assignment).await?, snapshot).await?
+        }
+        (None, _) => (create_vm(host, slot, assignment).await?, Bytes::new()),
+    };
+    let finish = vm.finish_restore(device_state, assignment.saved_id());
+    host.measure_phase(RestorePhase::DeviceState, finish).await.map_err(RestoreError::Writer)?;
+    Ok(vm)
+}
+
+async fn create_vm(
+    host: &Host,
+    slot: &VmSlot,
+    assignment: &Assignment,
+) -> Result<Arc<dyn Vm>, RestoreError> {
+    let create = host.driver.create_vm(&slot.key, assignment.size).map_err(RestoreError::Writer);
+    host.measure_phase(RestorePhase::CreateVm, create).await
+}
+
+async fn restore_eagerly(
+    host: &Host,
+    vm: Arc<dyn Vm>,
+    snapshot: &SnapshotRef,
+) -> Result<(Arc<dyn Vm>, Bytes), RestoreError> {
+    let device_state = host.engine.restore(snapshot, vm.geometry(), vm.clone()).await?;
+    Ok((vm, device_state))
+}
+
+async fn restore_lazily(
+    host: &Arc<Host>,
+    slot: &Arc<VmSlot>,
+    assignment: &Assignment,
+    snapshot: &SnapshotRef,
+) -> Result<(Arc<dyn Vm>, Bytes), RestoreError> {
+    let open = host.engine.open_snapshot(snapshot, assignment.template.as_ref());
+    let open = host.measure_phase(RestorePhase::Manifest, open);
+    let (open_snapshot, vm) = try_join(open, create_vm(host, slot, assignment)).await?;
+    let Some(pager) = vm.get_pager() else {
+        drop(open_snapshot);
+        return restore_eagerly(host, vm, snapshot).await;
+    };
+    let install = open_snapshot.install_working_set(pager, vm.geometry());
+    let (loader, device_state) = host.measure_phase(RestorePhase::WorkingSet, install).await?;
+    // Loading the device state can already fault.
+    start_paging(host, slot, &vm, Some(loader));
+    Ok((vm, device_state))
+}

@@ -1,0 +1,260 @@
+//! Loading the missing pages of one VM.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use roaring::RoaringBitmap;
+use sandplane_lifecycle::SnapshotRef;
+use sandplane_testpoint::record_coverage;
+use sandplane_vm::{Geometry, PageFault, Pager};
+
+use super::source::PageSource;
+use super::working_set::WorkingSetFetch;
+use crate::RestoreError;
+use crate::engine::Shared;
+use crate::format::address::{get_address, join_devices, split_batches, split_devices};
+use crate::format::pack::FrameRead;
+use crate::operation::Operation;
+use crate::reader::PackPages;
+
+/// A background read waits this long for the restores that have yet to activate their VMs.
+const PREFETCH_DELAY: Duration = Duration::from_millis(50);
+/// A template stays in the cache only if this many of its size fit there.
+const MIN_TEMPLATES_PER_CACHE: u64 = 4;
+
+/// Which pages [`PageLoader::load_pages`] installs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LoadScope {
+    /// The session's own pages. Template pages go to the host's cache if they fit there.
+    Session,
+    /// Every missing page.
+    All,
+}
+
+/// The extent of the latest read-around, which doubles while faults are sequential.
+#[derive(Default)]
+struct ReadAround {
+    last_address: Option<u32>,
+    page_count: u32,
+}
+
+/// Installs the missing pages of one VM from one snapshot.
+pub struct PageLoader {
+    engine: Arc<Shared>,
+    source: PageSource,
+    pager: Arc<dyn Pager>,
+    geometry: Geometry,
+    /// A superset of the VM's missing pages. A page leaves it only once it is installed.
+    missing_pages: Mutex<RoaringBitmap>,
+    read_around: Mutex<ReadAround>,
+}
+
+impl PageLoader {
+    pub(super) fn new(
+        engine: Arc<Shared>,
+        source: PageSource,
+        pager: Arc<dyn Pager>,
+        geometry: Geometry,
+    ) -> Self {
+        let missing_pages = Mutex::new(&source.own_pages | &source.template_pages);
+        Self { engine, source, pager, geometry, missing_pages, read_around: Mutex::default() }
+    }
+
+    /// Returns the snapshot from which pages are read.
+    pub fn get_snapshot(&self) -> &SnapshotRef {
+        &self.source.snapshot
+    }
+
+    /// Returns whether the VM may still lack a page.
+    pub fn has_missing_pages(&self) -> bool {
+        !self.missing_pages.lock().is_empty()
+    }
+
+    /// Asks the VM which pages are missing. Those that the guest overwrote need not be readable.
+    pub async fn refresh_missing_pages(&self) -> Result<(), RestoreError> {
+        let missing = self.pager.get_missing_pages().await.map_err(RestoreError::Writer)?;
+        let addresses = join_devices(&missing.pages, self.geometry)
+            .map_err(|cause| RestoreError::Incompatible(cause.to_string()))?;
+        if let Some(address) =
+            (&addresses - &self.source.own_pages - &self.source.template_pages).min()
+        {
+            return Err(self.describe_unknown_page(address));
+        }
+        *self.missing_pages.lock() &= addresses;
+        Ok(())
+    }
+
+    fn describe_unknown_page(&self, address: u32) -> RestoreError {
+        let key = self.engine.keys.format_manifest_key(&self.source.snapshot);
+        RestoreError::Incompatible(format!("manifest {key} lacks the missing page {address}"))
+    }
+
+    /// Installs the working-set packs, and the working set's template pages.
+    pub(super) async fn load_working_set(
+        &self,
+        fetch: &WorkingSetFetch,
+    ) -> Result<(), RestoreError> {
+        let operation = Operation::for_urgent_read(&self.engine);
+        let template_pages = &self.source.working_set & &self.source.template_pages;
+        let template_packs = self.source.get_template_packs().iter();
+        let packs = (self.source.own_packs.iter().filter(|pack| pack.is_working_set).cloned())
+            .chain(template_packs.filter_map(|pack| pack.select_pages(&template_pages)));
+        let batch_size = (self.engine.config.range_bytes / self.geometry.page_bytes).max(1);
+        let split_pack = |pack: PackPages| {
+            split_batches(pack.pages.clone(), batch_size)
+                .map(move |pages| PackPages { pages, ..pack.clone() })
+        };
+        let batches: Vec<_> = packs.flat_map(split_pack).collect();
+        let load_range = |(pack, read): (_, FrameRead)| {
+            let operation = &operation;
+            async move {
+                let key = operation.format_pack_key(pack);
+                let fetched_data = fetch.get_bytes(&key, &read.byte_range).await;
+                self.load_range(operation, pack, &read, fetched_data).await
+            }
+        };
+        let jobs = stream::iter(operation.plan_reads(&batches).map(load_range));
+        let concurrency = self.engine.config.max_requests.max(1) as usize;
+        jobs.buffer_unordered(concurrency).try_collect().boxed().await
+    }
+
+    /// Installs the page of `fault`, and the missing pages that follow it in its pack.
+    pub async fn serve_fault(&self, fault: PageFault) -> Result<(), RestoreError> {
+        record_coverage("page_fault_served");
+        let address = get_address(fault.device, fault.page);
+        let pack = self.source.find_pack(address);
+        let pack = pack.ok_or_else(|| self.describe_unknown_page(address))?;
+        let operation = Operation::for_urgent_read(&self.engine);
+        let load_pages = async |pages: RoaringBitmap| {
+            let reads = pack.pack.plan_reads(&pages, self.engine.config.read_around_bytes.into());
+            let read = reads.into_iter().find(|read| read.pages.contains(address));
+            let read = read.expect("the pages include the fault's");
+            self.read_around.lock().last_address = read.pages.max();
+            self.load_range(&operation, &pack, &read, None).await
+        };
+        match load_pages(self.select_read_around(&pack, address)).await {
+            // The damage may be in a neighbouring frame.
+            Err(RestoreError::Corrupt(_)) => load_pages(RoaringBitmap::from([address])).await,
+            result => result,
+        }
+    }
+
+    fn select_read_around(&self, pack: &PackPages, address: u32) -> RoaringBitmap {
+        let (config, page_bytes) = (&self.engine.config, self.geometry.page_bytes);
+        let mut state = self.read_around.lock();
+        state.page_count = match state.last_address == address.checked_sub(1) {
+            true => (state.page_count * 2).min(config.pages_per_pack(page_bytes)),
+            false => 0,
+        };
+        state.page_count = state.page_count.max(config.read_around_bytes / page_bytes);
+        let candidates = &pack.pages & &*self.missing_pages.lock();
+        let earlier_count = pack.pack.layout.pages_per_frame.min(state.page_count / 4);
+        let earlier = candidates.range(..address).rev().take(earlier_count as usize);
+        let later = candidates.range(address..).take(state.page_count as usize);
+        earlier.chain([address]).chain(later).collect()
+    }
+
+    /// Installs the missing pages of `scope` in order of likely use: the working set, the session's
+    /// packs from the newest to the oldest, and the template.
+    ///
+    /// A corrupt range does not stop the others; its error is returned at the end.
+    pub async fn load_pages(&self, scope: LoadScope) -> Result<(), RestoreError> {
+        let operation = Operation::for_prefetch(&self.engine);
+        let source = &self.source;
+        let is_template_cacheable = self.engine.cache.as_ref().is_some_and(|cache| {
+            let packs = source.get_template_packs().iter();
+            let template_bytes: u64 = packs.map(|pack| pack.pack.length()).sum();
+            template_bytes * MIN_TEMPLATES_PER_CACHE <= cache.get_capacity_bytes()
+        });
+        let keeps_template_in_cache = scope == LoadScope::Session && is_template_cacheable;
+        let template_packs =
+            if keeps_template_in_cache { &[] } else { source.get_template_packs() };
+        let other_pages = &source.own_pages - &source.working_set;
+        let groups = [
+            (&source.own_packs[..], &source.working_set),
+            (&source.own_packs[..], &other_pages),
+            (template_packs, &source.template_pages),
+        ];
+        // Planned as late as possible, so that pages which faults have loaded are skipped.
+        let plan_reads = |(packs, pages): (&[PackPages], &RoaringBitmap), index: usize| {
+            let pack = packs[index].select_pages(pages);
+            let pack = pack.and_then(|pack| pack.select_pages(&self.missing_pages.lock()));
+            let reads = operation.plan_reads(pack.as_slice());
+            reads.map(|(pack, read)| (pack.clone(), read)).collect::<Vec<_>>()
+        };
+        let indexes: Vec<_> = (0..groups.len())
+            .flat_map(|group| (0..groups[group].0.len()).map(move |it| (group, it)))
+            .collect();
+        let reads = indexes.into_iter().flat_map(|(group, index)| plan_reads(groups[group], index));
+        let corruption = Mutex::new(Ok(()));
+        let load_range = |(pack, read): (PackPages, FrameRead)| {
+            let (operation, corruption) = (&operation, &corruption);
+            async move {
+                self.yield_to_restores().await;
+                match self.load_range(operation, &pack, &read, None).await {
+                    Err(error @ RestoreError::Corrupt(_)) => *corruption.lock() = Err(error),
+                    result => result?,
+                }
+                Ok::<_, RestoreError>(())
+            }
+        };
+        let jobs = stream::iter(reads.map(load_range));
+        let concurrency = self.engine.config.prefetch_concurrency.max(1);
+        jobs.buffer_unordered(concurrency).try_collect::<()>().boxed().await?;
+        if keeps_template_in_cache {
+            self.cache_template(&operation).await?;
+        }
+        corruption.into_inner()
+    }
+
+    async fn yield_to_restores(&self) {
+        if self.engine.stats.lock().restores_in_flight > 0 {
+            self.engine.runtime.sleep(PREFETCH_DELAY).await;
+        }
+    }
+
+    /// Copies the template's packs to the cache, unless another loader has started to.
+    async fn cache_template(&self, operation: &Operation<'_>) -> Result<(), RestoreError> {
+        let template = self.source.template.as_ref();
+        let Some(template) =
+            template.filter(|it| !it.is_caching_started.swap(true, Ordering::Relaxed))
+        else {
+            return Ok(());
+        };
+        // The next loader takes over if this one fails or is dropped.
+        let guard = scopeguard::guard(template, |template| {
+            template.is_caching_started.store(false, Ordering::Relaxed);
+        });
+        let cache_range = |(pack, read): (_, FrameRead)| async move {
+            self.yield_to_restores().await;
+            operation.read_pages(pack, &read).await.map(drop)
+        };
+        operation.run_concurrently(operation.plan_reads(&template.packs).map(cache_range)).await?;
+        scopeguard::ScopeGuard::into_inner(guard);
+        Ok(())
+    }
+
+    /// Installs `read.pages`, from `fetched_data` if that passes verification.
+    async fn load_range(
+        &self,
+        operation: &Operation<'_>,
+        pack: &PackPages,
+        read: &FrameRead,
+        fetched_data: Option<Bytes>,
+    ) -> Result<(), RestoreError> {
+        let (mut data, _reservation) =
+            operation.read_fetched_pages(pack, read, fetched_data).await?;
+        for (device, pages) in split_devices(&read.pages) {
+            let length = pages.len() * u64::from(self.geometry.page_bytes);
+            let install = self.pager.install_pages(device, &pages, data.split_to(length as usize));
+            install.await.map_err(RestoreError::Writer)?;
+            self.engine.stats.lock().restored_bytes += length;
+        }
+        *self.missing_pages.lock() -= &read.pages;
+        Ok(())
+    }
+}
