@@ -35,7 +35,7 @@ pub(crate) struct PagingState {
 impl PagingState {
     /// Asks for every missing page to be installed, as a full capture requires.
     pub(crate) fn request_all_pages(&self) {
-        if !is_bug_planted("full_capture_never_loads_pages") {
+        if !is_bug_planted("r15_full_capture_lacks_pages") {
             self.load_all_signal.notify_one();
         }
     }

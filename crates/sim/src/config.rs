@@ -7,6 +7,8 @@ use sandplane_consensus::Tuning;
 use sandplane_lifecycle::{
     Capacity, CheckpointPolicy, MAX_CLOCK_DRIFT_PPM, SessionId, Timeouts, VmSize,
 };
+use sandplane_host::RestoreMode;
+use sandplane_lifecycle::{Capacity, MAX_CLOCK_DRIFT_PPM, SessionId, Timeouts, VmSize};
 use sandplane_runtime_sim::{MachineConfig, NetworkConfig, StoreConfig};
 use sandplane_snapshot::EngineConfig;
 
@@ -35,7 +37,7 @@ pub struct ClusterConfig {
     /// Settings of each host's snapshot engine.
     pub engine: EngineConfig,
     /// When hosts activate a restored VM.
-    pub restore_mode: sandplane_host::RestoreMode,
+    pub restore_mode: RestoreMode,
     /// Limit on each host's cache.
     pub cache_bytes: u64,
     /// Page size of every VM.
@@ -76,6 +78,7 @@ impl Default for ClusterConfig {
             eviction_grace_period: sandplane_host::DEFAULT_EVICTION_GRACE_PERIOD,
             checkpoints: CheckpointPolicy::DISABLED,
             restore_mode: sandplane_host::RestoreMode::Eager,
+            restore_mode: RestoreMode::Lazy,
             cache_bytes: sandplane_host::DEFAULT_CACHE_BYTES,
             engine: EngineConfig::default(),
             page_bytes: vm.page_bytes,

@@ -56,7 +56,9 @@ impl Session {
         }
         let mut roots: Vec<_> =
             self.saved().map(|saved| saved.snapshot.clone()).into_iter().collect();
-        roots.extend(self.activated.as_ref().and_then(|vm| vm.base.clone()));
+        if !is_bug_planted("r16_collects_page_source") {
+            roots.extend(self.activated.as_ref().and_then(|vm| vm.base.clone()));
+        }
         roots.dedup();
         Some(Retention {
             session: self.id.clone(),

@@ -96,6 +96,8 @@ impl<'a> Scale<'a> {
             timeouts: workload.cluster.get_timeouts(),
             sweep_interval: settings.sweep_interval.0,
             capacity: Capacity { max_vms, memory_bytes: max_bytes, disk_bytes: max_bytes },
+            restore_mode: sandplane_host::RestoreMode::Eager,
+            cache_bytes: 0,
             engine: self.create_engine_config(),
             page_bytes: if self.is_scaled() { SCALED_PAGE_BYTES } else { PAGE_BYTES },
             guest_time_per_mib: defaults.guest_time_per_mib * self.factor as u32,

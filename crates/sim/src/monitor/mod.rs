@@ -7,6 +7,7 @@
 
 mod commands;
 mod objects;
+mod paging;
 mod preloaded;
 mod recovery;
 mod restore;

@@ -4,6 +4,7 @@ use sandplane_lifecycle::{SessionId, VmId};
 use sandplane_runtime_sim::{Machine, StoreEvent};
 use sandplane_testpoint::record_coverage;
 
+use super::paging::check_page_source;
 use super::truth::SessionTruth;
 use super::{Finding, Monitor, require};
 use crate::Trigger;
@@ -37,6 +38,14 @@ impl Monitor {
             _ => {}
         }
         self.report_result(session, check_object_change(truth.as_deref(), key, event));
+        if let Some(id) = session
+            && let Some(truth) = state.sessions.get(id)
+            && matches!(event, StoreEvent::Deleted { .. })
+            && state.backup.is_none()
+        {
+            let record = state.committed.get_record(id);
+            self.report_result(session, check_page_source(truth, record, key));
+        }
     }
 }
 

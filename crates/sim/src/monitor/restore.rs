@@ -19,7 +19,7 @@ use sandplane_runtime::{
 use sandplane_runtime_sim::SimStore;
 use sandplane_snapshot::{EngineConfig, SnapshotEngine};
 use sandplane_vm::Geometry;
-use sandplane_vm_sim::{MachineConfig, VmMachine};
+use sandplane_vm_sim::{MachineConfig, SimVm, VmMachine};
 
 use super::truth::Contents;
 use crate::testpoints::suspend_testpoints;
@@ -31,6 +31,17 @@ pub(super) fn restore_snapshot(
     snapshot: &SnapshotRef,
     geometry: Geometry,
 ) -> Result<(Contents, BTreeSet<String>), Box<dyn Error>> {
+    let (vm, keys) = restore_reference_vm(store, cluster, snapshot, geometry)?;
+    Ok((Contents::read(&vm), keys))
+}
+
+/// Returns a VM that has every page of `snapshot`, and the keys of the objects that it needed.
+pub(super) fn restore_reference_vm(
+    store: &SimStore,
+    cluster: &ClusterId,
+    snapshot: &SnapshotRef,
+    geometry: Geometry,
+) -> Result<(Arc<SimVm>, BTreeSet<String>), Box<dyn Error>> {
     let runtime = create_inline_runtime();
     let store = Arc::new(RecordingStore { store: store.clone(), keys: Mutex::default() });
     let config = MachineConfig { page_bytes: geometry.page_bytes, ..MachineConfig::default() };
@@ -48,7 +59,7 @@ pub(super) fn restore_snapshot(
     // Nothing waits for time or I/O, but stream combinators yield after a number of items.
     let vm = suspend_testpoints(|| futures::executor::block_on(&mut restore))?;
     let keys = std::mem::take(&mut *store.keys.lock());
-    Ok((Contents::read(&vm), keys))
+    Ok((vm, keys))
 }
 
 /// Returns a runtime outside the simulated world, whose futures `block_on` completes at once.

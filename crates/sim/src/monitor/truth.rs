@@ -42,6 +42,8 @@ pub(crate) struct VmTruth {
     pub(crate) is_hidden: bool,
     /// The snapshot that it was restored from: `Some(None)` for a template or zeros.
     pub(crate) restored_from: Option<Option<SnapshotId>>,
+    /// A complete copy of what it was restored from, if it started with missing pages.
+    pub(crate) reference: Option<Arc<SimVm>>,
     /// Whether its activation was committed.
     pub(crate) was_activated: bool,
     /// Whether a committed delete or rollback has given up its unsaved writes.

@@ -6,6 +6,7 @@ use sandplane_lifecycle::{
 use sandplane_testpoint::record_coverage;
 use sandplane_vm_sim::{SimVm, VmEvent};
 
+use super::paging::has_missing_pages;
 use super::truth::{Contents, SessionTruth, VmTruth};
 use super::{Finding, Monitor, MonitorState, require};
 use crate::foreign::{check_foreign_vm_event, is_foreign};
@@ -67,6 +68,7 @@ impl Monitor {
             has_crashed: false,
             is_hidden: false,
             restored_from: None,
+            reference: None,
             was_activated: false,
             is_discarded: false,
             answered_sequence: 0,
@@ -99,7 +101,16 @@ impl Monitor {
             VmEvent::Restored { base } => {
                 vm.restored_from = Some(base);
                 self.fire_trigger(Trigger::Restore, vm.host);
+                if has_missing_pages(process) {
+                    vm.reference = self.create_reference(record, process, base);
+                    if vm.reference.is_none() {
+                        return Ok(());
+                    }
+                }
                 return check_restored_contents(truth, process, base);
+            }
+            VmEvent::Installed { device, pages } => {
+                return self.check_installed_pages(vm, process, device, pages);
             }
             VmEvent::RequestSent => {
                 vm.last_use =
@@ -117,6 +128,9 @@ impl Monitor {
             }
             VmEvent::Captured { id, info, .. } => {
                 vm.captured_page_count = info.pages.iter().map(|pages| pages.len()).sum();
+                if has_missing_pages(process) {
+                    record_coverage("partly_loaded_vm_captured");
+                }
                 truth.captures.insert(id, Contents::read(process));
                 self.fire_trigger(Trigger::Capture, vm.host);
             }
@@ -127,7 +141,7 @@ impl Monitor {
                 }
             }
             VmEvent::Destroyed { open_capture, could_run, .. } => {
-                vm.process = None;
+                (vm.process, vm.reference) = (None, None);
                 let result = check_destroy(truth, record, process, open_capture, could_run);
                 if truth.activated_id != Some(id) {
                     truth.vms.remove(&id);

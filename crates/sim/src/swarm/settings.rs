@@ -7,6 +7,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sandplane_consensus::Tuning;
 use sandplane_lifecycle::{CheckpointPolicy, MAX_CLOCK_DRIFT_PPM, TemplateName, Timeouts, VmSize};
+use sandplane_host::RestoreMode;
+use sandplane_lifecycle::{MAX_CLOCK_DRIFT_PPM, TemplateName, Timeouts, VmSize};
 use sandplane_protocol::guest::{ByteRange, Device};
 use sandplane_runtime_sim::{NetworkConfig, StoreConfig};
 use sandplane_snapshot::{EngineConfig, UploadOrder};
@@ -92,6 +94,8 @@ fn generate_cluster(rng: &mut ChaCha8Rng, host_count: usize) -> ClusterConfig {
     }
     config.page_bytes = rng.draw_one(&[512, 4096]);
     config.engine = generate_engine(rng, config.page_bytes);
+    config.restore_mode = rng.draw_one(&[RestoreMode::Lazy, RestoreMode::Lazy, RestoreMode::Eager]);
+    config.cache_bytes = rng.draw_one(&[0, 0, 20_000, config.cache_bytes]);
     config.guest_time_per_mib = rng.draw_one(&[1, 1000, 50_000]) * Duration::from_millis(1);
     config.vm_latencies.control = Duration::from_micros(50)..=rng.draw_millis(1..=32);
     config.vm_latencies.request = Duration::from_micros(100)..=rng.draw_millis(1..=128);
@@ -154,6 +158,11 @@ fn generate_engine(rng: &mut ChaCha8Rng, page_bytes: u32) -> EngineConfig {
         restore_buffer_bytes: pack_bytes * rng.draw_one(&[2, 8, 1024]),
         max_requests: rng.draw_one(&[2, 8, 128]),
         operation_concurrency: rng.draw_one(&[1, 4, 16]),
+        range_bytes: rng.draw_one(&[1000, 1 << 20]),
+        hedge_percent: rng.draw_one(&[0, 30, 100]),
+        read_around_bytes: page_bytes * rng.draw_one(&[0, 4, 128]),
+        prefetch_buffer_bytes: pack_bytes * rng.draw_one(&[1, 1024]),
+        prefetch_concurrency: rng.draw_one(&[1, 24]),
         stall_timeout: rng.draw_millis(2000..=30_000),
         ..EngineConfig::default()
     }
