@@ -22,8 +22,8 @@ use crate::access_sampler::AccessSampler;
 use crate::coordinators::Coordinators;
 use crate::paging::PagingState;
 use crate::report_schedule::ChangedVms;
-use crate::upload_metrics::create_pause_histogram;
 use crate::restore_metrics::RestoreMetrics;
+use crate::upload_metrics::create_pause_histogram;
 use crate::vm_task::run_vm_task;
 
 const MIN_CALL_TIMEOUT: Duration = Duration::from_millis(500);

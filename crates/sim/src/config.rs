@@ -4,11 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sandplane_consensus::Tuning;
+use sandplane_host::RestoreMode;
 use sandplane_lifecycle::{
     Capacity, CheckpointPolicy, MAX_CLOCK_DRIFT_PPM, SessionId, Timeouts, VmSize,
 };
-use sandplane_host::RestoreMode;
-use sandplane_lifecycle::{Capacity, MAX_CLOCK_DRIFT_PPM, SessionId, Timeouts, VmSize};
 use sandplane_runtime_sim::{MachineConfig, NetworkConfig, StoreConfig};
 use sandplane_snapshot::EngineConfig;
 
@@ -77,7 +76,6 @@ impl Default for ClusterConfig {
             },
             eviction_grace_period: sandplane_host::DEFAULT_EVICTION_GRACE_PERIOD,
             checkpoints: CheckpointPolicy::DISABLED,
-            restore_mode: sandplane_host::RestoreMode::Eager,
             restore_mode: RestoreMode::Lazy,
             cache_bytes: sandplane_host::DEFAULT_CACHE_BYTES,
             engine: EngineConfig::default(),

@@ -9,9 +9,9 @@ use sandplane_runtime::{Backoff, ObjectStore, Runtime};
 
 use crate::budget::Budget;
 use crate::format::keys::KeySpace;
-use crate::upload::UploadScheduler;
 use crate::hedging::HedgePolicy;
 use crate::lazy::TemplateCache;
+use crate::upload::UploadScheduler;
 use crate::{EngineConfig, EngineStats, ObjectCache};
 
 /// Uploads, restores and collects the snapshots of one cluster. Clones share one set of limits.

@@ -16,6 +16,7 @@ use sandplane_runtime_tokio::{
     DirectoryDisk, S3Store, create_runtime, get_connection_limit, lock_directory,
 };
 use sandplane_snapshot::EngineConfig;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::arguments::{S3Arguments, format_duration, parse_duration, parse_size};
 use crate::commands::driver::DriverArguments;
@@ -134,6 +135,8 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
     let (host_tokens, metrics_tokens) = arguments.tokens.read_tokens(&arguments.id)?;
     let store = Arc::new(S3Store::new(arguments.s3.read_config()?)?);
     let _lock = lock_directory(&arguments.data_dir)?;
+    // A cache write past the file size limit must fail without ending the agent.
+    let _file_size_signal = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
     let cache_disk = Arc::new(DirectoryDisk::open(arguments.data_dir.join("cache"))?);
     let process = NodeProcess::bind(arguments.listen)?;
     let (driver, platform) = arguments.driver.open_driver(arguments.data_dir.clone()).await?;
