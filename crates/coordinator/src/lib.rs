@@ -7,6 +7,7 @@
 mod api;
 mod changes;
 mod collector;
+mod dashboard;
 mod history;
 mod host_rpc;
 mod initialization;
@@ -107,7 +108,8 @@ impl Coordinator {
         let node = &self.node;
         let router = api::create_router(node)
             .merge(host_rpc::create_router(node))
-            .merge(peers::create_router(node));
+            .merge(peers::create_router(node))
+            .merge(dashboard::create_router());
         finish_router(router.merge(node.replica.router()), node.runtime.clone())
     }
 

@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 use crate::history::TimedEvent;
 use crate::node::Node;
 
-const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Time after which a node counts as silent in an answer that covers many nodes.
+pub(crate) const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A request that a replica answers from its memory.
 pub(crate) trait PeerQuery: Rpc + 'static {
@@ -86,7 +87,7 @@ pub(crate) async fn query_replicas<Q: PeerQuery>(
         if id == config.id {
             return (id, Ok(query.answer(node)));
         }
-        (id, client.call(url, query, PEER_TIMEOUT).await)
+        (id, client.call(url, query, QUERY_TIMEOUT).await)
     }))
     .await
 }

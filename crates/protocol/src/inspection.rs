@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use sandplane_lifecycle::{Epoch, EventCause, HostId, SessionState};
+use sandplane_lifecycle::{Epoch, EventCause, HostId, SessionId, SessionState};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::api::Host;
 
@@ -98,4 +98,43 @@ pub struct ResumePercentiles {
     pub p99_seconds: f64,
     /// The maximum, in seconds.
     pub max_seconds: f64,
+}
+
+/// Query of `GET /v1/uploads`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct UploadQuery {
+    /// Asks only this host.
+    #[param(value_type = Option<String>)]
+    pub host: Option<HostId>,
+}
+
+/// Response of `GET /v1/uploads`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct UploadList {
+    /// The uploads, oldest first.
+    pub uploads: Vec<Upload>,
+    /// The hosts that were asked and did not answer.
+    #[schema(value_type = Vec<String>)]
+    pub silent_hosts: Vec<HostId>,
+    /// Whether the cluster has more hosts than one request asks.
+    pub is_partial: bool,
+}
+
+/// A snapshot between its capture and its record.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Upload {
+    /// The captured session.
+    #[schema(value_type = String)]
+    pub session: SessionId,
+    /// The uploading host.
+    #[schema(value_type = String)]
+    pub host: HostId,
+    /// Uncompressed size of the capture.
+    pub total_bytes: u64,
+    /// The part of `total_bytes` that is stored or was found redundant.
+    pub done_bytes: u64,
+    /// Time since the capture.
+    pub age_seconds: f64,
 }

@@ -8,6 +8,7 @@ mod hosts;
 mod inspection;
 mod resume;
 mod sessions;
+mod uploads;
 pub(crate) mod wait;
 
 use std::sync::Arc;
@@ -40,7 +41,7 @@ const MAX_CONCURRENT_BACKUPS: usize = 2;
         hosts::list_hosts, hosts::drain_host, hosts::undrain_host,
         hosts::confirm_host_lost, cluster::list_templates, cluster::add_template,
         cluster::get_cluster, fleet::export_backup, fleet::compare_vms,
-        inspection::get_session_history, inspection::get_overview,
+        inspection::get_session_history, inspection::get_overview, uploads::list_uploads,
     )
 )]
 struct ApiDocument;
@@ -70,6 +71,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route_layer(require(Role::Client));
     let operator_routes = Router::new()
         .route("/v1/overview", get(inspection::get_overview))
+        .route("/v1/uploads", get(uploads::list_uploads))
         .route("/v1/hosts", get(hosts::list_hosts))
         .route("/v1/hosts/{id}/drain", post(hosts::drain_host))
         .route("/v1/hosts/{id}/undrain", post(hosts::undrain_host))

@@ -17,3 +17,4 @@ mod sim_scenario;
 pub(crate) mod store;
 pub(crate) mod template;
 pub(crate) mod token;
+mod uploads;

@@ -16,6 +16,7 @@ use sandplane_protocol::guest::MAX_TRANSFER_BYTES;
 use serde::de::{DeserializeOwned, IntoDeserializer};
 
 use super::history::show_history;
+use super::uploads::show_upload_progress;
 use crate::arguments::{ConnectionArguments, parse_size};
 use crate::output::{OutputFormat, format_optional, format_table, write_stdout};
 
@@ -195,8 +196,8 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
             let epoch = target.resolve_epoch(&client).await?;
             let mut session = client.evict_session(&target.id, epoch).await?;
             if wait {
-                session = client
-                    .wait_for_eviction(&target.id, epoch)
+                let eviction = client.wait_for_eviction(&target.id, epoch);
+                session = show_upload_progress(&client, &session, eviction)
                     .await
                     .context("the eviction continues")?;
                 require_saved(&session)?;
@@ -204,7 +205,10 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
             session
         }
         SessionCommand::Checkpoint(target) => {
-            client.checkpoint_session(&target.id, target.resolve_epoch(&client).await?).await?
+            let session = client.get_session(&target.id).await?;
+            let checkpoint =
+                client.checkpoint_session(&target.id, target.epoch.unwrap_or(session.epoch));
+            show_upload_progress(&client, &session, checkpoint).await?
         }
         SessionCommand::Delete(Target { id, epoch }) => {
             client.delete_session(&id, epoch).await?;

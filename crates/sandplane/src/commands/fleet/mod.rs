@@ -16,6 +16,7 @@ use sandplane_protocol::api::{Host, HostList};
 use sandplane_runtime_tokio::create_runtime;
 use sandplane_throttle::{Latency, StoreProfile};
 
+use super::uploads::show_uploads;
 use crate::arguments::{
     Bandwidth, ConnectionArguments, ThrottleArguments, format_duration, parse_bandwidth,
     parse_duration,
@@ -38,6 +39,12 @@ enum FleetCommand {
     Status,
     /// List all hosts
     Hosts,
+    /// List the uploads in flight, oldest first
+    Uploads {
+        /// Only this host's [default: those of up to 64 hosts]
+        #[arg(long)]
+        host: Option<HostId>,
+    },
     /// Evict every VM of a host, and place no more on it
     Drain {
         #[command(flatten)]
@@ -109,6 +116,7 @@ pub(crate) async fn run_fleet_command(arguments: FleetArguments) -> anyhow::Resu
         FleetCommand::Roll(arguments) => {
             return roll::roll_fleet(&client, &arguments, format).await;
         }
+        FleetCommand::Uploads { host } => return show_uploads(&client, host, format).await,
         FleetCommand::Hosts => {
             let list = HostList { hosts: client.list_hosts().await? };
             return format.print_result(&list, format_hosts(&list.hosts));
