@@ -189,6 +189,8 @@ fn answering_a_write_after_the_final_capture_breaks_p5() {
 #[test]
 fn erasing_all_replicas_breaks_consensus() {
     let violation = run_script(async |Fixture { cluster, .. }| {
+        // A running agent could be fenced by the empty cluster, and exit before its first commit.
+        cluster.cut_power(HOST);
         for node in cluster.list_replicas() {
             cluster.cut_power(node);
             cluster.get_machine(node).disk().erase();

@@ -14,6 +14,8 @@ fn a_slow_cleanup_and_a_cancelled_call_do_not_affect_the_next_vm() {
     const DESTROY_LATENCY: Duration = Duration::from_secs(8);
     let mut config = create_config();
     config.vm_latencies.destroy = DESTROY_LATENCY..=DESTROY_LATENCY;
+    // Without a cache, the blocked store holds the resume.
+    config.cache_bytes = 0;
     let order = [
         "idle at epoch 1",
         "VM 2: Created",

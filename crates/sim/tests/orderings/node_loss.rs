@@ -97,7 +97,10 @@ fn a_coordinator_that_dies_during_a_resume_does_not_block_the_next() {
     /// Simulated time. It is shorter than each of the cluster's timeouts.
     const RETRY_TIMEOUT: Duration = Duration::from_secs(4);
     let order = ["resuming at epoch 2", "the leader loses power", "Resume(", "VM 2: Answered"];
-    run_script(&create_config(), &order, async |script| {
+    let mut cluster_config = create_config();
+    // Without a cache, the store outage holds the first resume.
+    cluster_config.cache_bytes = 0;
+    run_script(&cluster_config, &order, async |script| {
         let (cluster, runtime) = (&script.cluster, script.cluster.client_runtime());
         script.start_eviction().await;
         script.wait_for_state(SessionState::Idle).await;
