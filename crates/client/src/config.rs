@@ -11,7 +11,7 @@ pub enum InvalidConfig {
     #[error("at least one coordinator URL is required")]
     NoCoordinator,
     /// A base URL is malformed.
-    #[error("invalid URL {0:?}: expected http://HOST:PORT")]
+    #[error("invalid URL {0:?}: expected http[s]://HOST:PORT")]
     InvalidUrl(String),
 }
 

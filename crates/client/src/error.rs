@@ -37,7 +37,9 @@ impl Cause {
     pub(crate) fn get_outcome(&self) -> Outcome {
         match self {
             Self::Api(error) if error.code.status().is_client_error() => Outcome::NotApplied,
-            Self::Transport(TransportError::NotSent(_)) => Outcome::NotApplied,
+            Self::Transport(TransportError::NotSent(_) | TransportError::Insecure(_)) => {
+                Outcome::NotApplied
+            }
             _ => Outcome::Unknown,
         }
     }
@@ -64,11 +66,18 @@ impl ClientError {
 
     /// Returns whether the same call may succeed later.
     pub fn is_transient(&self) -> bool {
-        self.code().is_none_or(ErrorCode::is_transient)
+        !self.is_insecure() && self.code().is_none_or(ErrorCode::is_transient)
+    }
+
+    pub(crate) fn is_insecure(&self) -> bool {
+        matches!(self.cause, Cause::Transport(TransportError::Insecure(_)))
     }
 
     pub(crate) fn is_not_sent(&self) -> bool {
-        matches!(self.cause, Cause::Transport(TransportError::NotSent(_)))
+        matches!(
+            self.cause,
+            Cause::Transport(TransportError::NotSent(_) | TransportError::Insecure(_))
+        )
     }
 
     pub(crate) fn with_outcome(self, outcome: Outcome) -> Self {

@@ -110,7 +110,9 @@ impl Request {
 }
 
 fn add_url(mut error: TransportError, base_url: &str) -> TransportError {
-    let (TransportError::NotSent(cause) | TransportError::Interrupted(cause)) = &mut error;
+    let (TransportError::NotSent(cause)
+    | TransportError::Insecure(cause)
+    | TransportError::Interrupted(cause)) = &mut error;
     *cause = format!("{base_url}: {cause}");
     error
 }

@@ -5,6 +5,7 @@
 //! `hedge_delay`. A paused replica therefore costs `hedge_delay`, and a slow operation keeps its
 //! first attempt open.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use futures::FutureExt;
 use futures::future::select_all;
 use parking_lot::Mutex;
 use sandplane_protocol::ErrorCode;
-use sandplane_runtime::Instant;
+use sandplane_runtime::{Instant, TransportError};
 use sandplane_testpoint::record_coverage;
 use tokio::sync::Notify;
 
@@ -43,6 +44,8 @@ enum LoopState {
 struct Progress {
     /// Indexed by rank, the position of a coordinator in this call's order.
     loops: Vec<LoopState>,
+    /// The coordinators to which the last ended attempt could not connect.
+    unreachable_ranks: BTreeSet<usize>,
     /// Outcome of the attempts that have ended.
     outcome: Outcome,
     last_error: Option<ClientError>,
@@ -77,6 +80,7 @@ impl Client {
             start_signals: (0..coordinator_count).map(|_| Notify::new()).collect(),
             progress: Mutex::new(Progress {
                 loops: vec![LoopState::NotStarted; coordinator_count],
+                unreachable_ranks: BTreeSet::new(),
                 outcome: Outcome::NotApplied,
                 last_error: None,
             }),
@@ -91,7 +95,7 @@ impl Client {
             Ok((Err(error), ..)) => error,
             Err(_) => call.get_timeout_error(timeout),
         };
-        Err(error.with_outcome(call.get_outcome()))
+        Err(call.explain_missing_quorum(error).with_outcome(call.get_outcome()))
     }
 }
 
@@ -123,7 +127,13 @@ impl Call<'_> {
                     Err(failure) => failure,
                 };
             let is_refused_everywhere = self.record_failure(rank, &error);
-            if !error.is_transient() {
+            if is_refused_everywhere
+                && let Some(error) = self.progress.lock().last_error.take_if(|it| it.is_insecure())
+            {
+                return Err(error);
+            }
+            // One replica's bad certificate must not fail a call that another replica can answer.
+            if !error.is_transient() && !error.is_insecure() {
                 preferred_index.store(index, Ordering::Relaxed);
                 return Err(error);
             }
@@ -146,11 +156,15 @@ impl Call<'_> {
         let mut progress = self.progress.lock();
         let is_refused = error.is_not_sent() || error.code() == Some(ErrorCode::NoCapacity);
         progress.loops[rank] = if is_refused { LoopState::Refused } else { LoopState::Failed };
+        if error.is_not_sent() {
+            progress.unreachable_ranks.insert(rank);
+        } else {
+            progress.unreachable_ranks.remove(&rank);
+        }
         progress.outcome = progress.outcome.max(error.outcome);
-        // A server's explanation is more useful than another replica's connection error.
-        if error.code().is_some()
-            || progress.last_error.as_ref().and_then(ClientError::code).is_none()
-        {
+        // A server's explanation or a certificate error is more useful than a connection error.
+        let get_priority = |error: &ClientError| (error.code().is_some(), error.is_insecure());
+        if progress.last_error.as_ref().is_none_or(|it| get_priority(error) >= get_priority(it)) {
             progress.last_error = Some(error.clone());
         }
         progress.loops.iter().all(|&state| state == LoopState::Refused)
@@ -161,6 +175,20 @@ impl Call<'_> {
         last_error
             .filter(|error| !matches!(error.cause, Cause::Timeout(_)))
             .unwrap_or_else(|| Cause::Timeout(timeout).into())
+    }
+
+    /// Prefixes a connection error if it applies to at least half of several coordinators. The
+    /// others then wait for a quorum, and may not have answered yet.
+    fn explain_missing_quorum(&self, mut error: ClientError) -> ClientError {
+        let progress = self.progress.lock();
+        let (count, total) = (progress.unreachable_ranks.len(), progress.loops.len());
+        if let Cause::Transport(TransportError::NotSent(cause)) = &mut error.cause
+            && total > 1
+            && 2 * count >= total
+        {
+            *cause = format!("no quorum: {count} of {total} coordinators are unreachable: {cause}");
+        }
+        error
     }
 
     fn get_outcome(&self) -> Outcome {

@@ -230,3 +230,14 @@ fn handle_reports_a_required_rollback() {
     );
     assert_eq!(fixture.list_servers_called().len(), 1);
 }
+
+#[test]
+fn missing_quorum_is_named_before_the_surviving_replica_answers() {
+    for (dead_servers, expected) in [(&["c1", "c2"][..], true), (&["c1"], false)] {
+        let fixture = Fixture::new(&[Reply::Silence]);
+        fixture.kill_servers(dead_servers);
+        let result = fixture.simulation.block_on(fixture.client.get_session(&get_session_id()));
+        let message = result.unwrap_err().to_string();
+        assert_eq!(message.contains("no quorum: 2 of 3"), expected, "{message}");
+    }
+}

@@ -65,6 +65,8 @@ pub struct StoreAccess {
     pub access_key_id: String,
     /// Holds the S3 secret access key.
     pub secret_key_file: PathBuf,
+    /// Holds the CA certificates of the S3 service, unless they are the system's.
+    pub ca_file: Option<PathBuf>,
     /// Holds the bearer token of the local store's admin routes.
     pub admin_token_file: PathBuf,
 }
@@ -114,7 +116,11 @@ impl ClusterDescription {
             &self.store_access;
         let credentials = S3Credentials::new(access_key_id, read_secret_file(secret_key_file)?);
         let config = S3Config::new(Some(endpoint.clone()), bucket, credentials);
-        Ok(S3Config { region: region.clone(), ..config })
+        Ok(S3Config {
+            region: region.clone(),
+            ca_file: self.store_access.ca_file.clone(),
+            ..config
+        })
     }
 
     /// Returns the local store, or an error if the cluster uses an external one.

@@ -141,12 +141,18 @@ pub(crate) fn write_configuration(
             Some(_) => create_url(Some(id), STORE_ID, store_port)?,
             None => store_access.endpoint.clone(),
         };
-        Ok::<_, ClusterError>(toml! {
+        let mut settings = toml! {
             coordinators = (coordinator_urls)
             metrics_token_file = (metrics_token_file.as_str())
             s3_endpoint = s3_endpoint
             s3_region = (store_access.region.as_str())
-        })
+            // The caller has chosen the endpoint.
+            s3_allow_plaintext = (options.external_store.is_some())
+        };
+        if let Some(ca_file) = &store_access.ca_file {
+            settings.insert("s3_ca_file".to_owned(), convert_path(ca_file)?.into());
+        }
+        Ok::<_, ClusterError>(settings)
     };
     let timeouts = options.timeouts;
     let coordinators = (1_i64..).zip(coordinator_ports).map(|(id, port)| {
@@ -209,10 +215,11 @@ fn write_store_secrets(
         bucket: BUCKET.to_owned(),
         access_key_id: STORE_ACCESS_KEY_ID.to_owned(),
         secret_key_file: root.join("secrets/s3-secret-key"),
+        ca_file: None,
         admin_token_file: root.join("secrets/store-admin-token"),
     };
     create_secret_file(&local_access.admin_token_file)?;
-    let Some(S3Config { endpoint, bucket, region, credentials, .. }) =
+    let Some(S3Config { endpoint, bucket, region, credentials, ca_file, .. }) =
         options.external_store.clone()
     else {
         return create_secret_file(&local_access.secret_key_file).map(|()| local_access);
@@ -222,7 +229,16 @@ fn write_store_secrets(
     let secret_key_file = root.join("secrets/external-s3-secret-key");
     replace_file(&secret_key_file, &credentials.secret_access_key)?;
     let access_key_id = credentials.access_key_id;
-    Ok(StoreAccess { endpoint, region, bucket, access_key_id, secret_key_file, ..local_access })
+    let ca_file = ca_file.map(std::path::absolute).transpose()?;
+    Ok(StoreAccess {
+        endpoint,
+        region,
+        bucket,
+        ca_file,
+        access_key_id,
+        secret_key_file,
+        ..local_access
+    })
 }
 
 /// Converts `path` to text, which TOML and JSON require.

@@ -9,12 +9,14 @@
 mod clock;
 mod connections;
 mod disk;
+mod request_body;
 mod s3;
 mod s3_http;
 mod s3_response;
 mod scheduler;
 mod server;
 mod socket;
+mod tls;
 mod transport;
 
 use std::sync::Arc;
@@ -24,7 +26,12 @@ pub use connections::get_connection_limit;
 pub use disk::{DirectoryDisk, DirectoryLock, lock_directory, run_blocking};
 pub use s3::{InvalidS3Config, S3Config, S3Credentials, S3Store};
 use sandplane_runtime::Runtime;
-pub use server::{ProgressReporter, bind_listener, serve, serve_with_client_runtime};
+pub use server::{
+    DEFAULT_CLIENT_TIMEOUT, ProgressReporter, ServerOptions, bind_listener, serve,
+    serve_with_options,
+};
+pub use tls::{ServerCertificate, TlsError};
+pub use transport::{HttpTransport, TransportConfig, is_plaintext_off_loopback};
 
 /// Creates a runtime whose tasks run on the current tokio runtime.
 ///
@@ -32,8 +39,10 @@ pub use server::{ProgressReporter, bind_listener, serve, serve_with_client_runti
 ///
 /// Panics outside a tokio runtime.
 pub fn create_runtime() -> Runtime {
-    Runtime::new(
-        Arc::new(scheduler::TokioScheduler::new()),
-        Arc::new(transport::HttpTransport::new()),
-    )
+    create_runtime_with_transport(Arc::default())
+}
+
+/// Like [`create_runtime`], with a transport that is not the default.
+pub fn create_runtime_with_transport(transport: Arc<HttpTransport>) -> Runtime {
+    Runtime::new(Arc::new(scheduler::TokioScheduler::new()), transport)
 }

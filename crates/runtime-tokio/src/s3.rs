@@ -3,6 +3,7 @@
 
 use std::fmt;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -17,6 +18,7 @@ use sandplane_runtime::{ObjectInfo, ObjectPage, ObjectStore, StoreError};
 use url::Url;
 
 use crate::s3_http::S3HttpClient;
+use crate::tls::TrustRoots;
 use crate::transport::{format_causes, list_causes};
 
 /// Servers parse offsets as signed 64-bit integers.
@@ -61,6 +63,8 @@ pub struct S3Config {
     pub region: String,
     /// The credentials that requests are signed with.
     pub credentials: S3Credentials,
+    /// PEM file with the CA certificates that verify `endpoint`; `None` uses the system's.
+    pub ca_file: Option<PathBuf>,
     /// A request fails after its connection has moved no data for this long.
     pub stall_timeout: Duration,
 }
@@ -77,6 +81,7 @@ impl S3Config {
             bucket: bucket.into(),
             region: "us-east-1".to_owned(),
             credentials,
+            ca_file: None,
             stall_timeout: Duration::from_secs(20),
         }
     }
@@ -128,7 +133,12 @@ impl S3Store {
     pub fn new(config: S3Config) -> Result<Self, InvalidS3Config> {
         config.validate()?;
         let uses_tls = config.endpoint.as_ref().is_none_or(|url| !url.starts_with("http://"));
-        let http_client = S3HttpClient::new(uses_tls, config.stall_timeout)
+        let roots = match &config.ca_file {
+            Some(path) => TrustRoots::File(path),
+            None if uses_tls => TrustRoots::System,
+            None => TrustRoots::Empty,
+        };
+        let http_client = S3HttpClient::new(roots, config.stall_timeout)
             .map_err(|error| InvalidS3Config(format!("cannot set up TLS: {error}")))?;
         let mut builder = AmazonS3Builder::new()
             .with_bucket_name(config.bucket)

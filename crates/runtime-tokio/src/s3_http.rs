@@ -9,7 +9,6 @@
 //! - It doubles only if the server answers a probe. Otherwise the timeout would grow with the length
 //!   of an outage, and a connection that the outage broke would delay the recovery by as much.
 
-use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +17,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use http::{HeaderValue, Method, Response, Uri};
 use http_body_util::BodyExt;
-use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::{CaptureConnection, capture_connection};
 use object_store::ClientOptions;
@@ -27,11 +26,11 @@ use object_store::client::{
     HttpService,
 };
 use parking_lot::Mutex;
-use rustls::{ClientConfig, RootCertStore};
 use sandplane_runtime::StoreError;
 
 use crate::s3_response::check_response;
 use crate::server::PROGRESS_HEADER;
+use crate::tls::{TlsError, TrustRoots, create_client_config, find_tls_error};
 use crate::transport::{
     Connector, await_response, create_client_builder, create_connector, format_causes, get_socket,
 };
@@ -59,23 +58,12 @@ pub(crate) struct S3HttpClient {
 }
 
 impl S3HttpClient {
-    /// Loads the system's CA certificates only if `uses_tls`.
-    pub(crate) fn new(uses_tls: bool, stall_timeout: Duration) -> io::Result<Self> {
-        #[allow(deprecated, reason = "ring lacks post-quantum key exchange but builds quickly")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let tls_builder = ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()
-            .map_err(io::Error::other)?;
-        let tls_builder = if uses_tls {
-            tls_builder.with_native_roots()?
-        } else {
-            tls_builder.with_root_certificates(RootCertStore::empty())
-        };
+    pub(crate) fn new(roots: TrustRoots<'_>, stall_timeout: Duration) -> Result<Self, TlsError> {
         let connector = HttpsConnectorBuilder::new()
-            .with_tls_config(tls_builder.with_no_client_auth())
+            .with_tls_config(create_client_config(roots)?)
             .https_or_http()
             .enable_http1()
-            .wrap_connector(create_connector(true));
+            .wrap_connector(create_connector());
         Ok(Self {
             client: create_client_builder().build(connector),
             sample_interval: stall_timeout / SAMPLES_PER_TIMEOUT,
@@ -156,8 +144,16 @@ impl S3HttpClient {
         connection: &CaptureConnection,
     ) -> Result<Response<Bytes>, StoreError> {
         let response = await_response(self.client.request(request), connection).await;
-        let (parts, body) =
-            response.map_err(|error| StoreError::Failed(format_causes(&error)))?.into_parts();
+        let (parts, body) = response
+            .map_err(|error| {
+                let is_denied = error.is_connect() && find_tls_error(&error).is_some();
+                if is_denied {
+                    StoreError::Denied(format_causes(&error))
+                } else {
+                    StoreError::Failed(format_causes(&error))
+                }
+            })?
+            .into_parts();
         let body = body.collect().await;
         let body = body.map_err(|error| StoreError::Failed(format_causes(&error)))?.to_bytes();
         Ok(Response::from_parts(parts, body))

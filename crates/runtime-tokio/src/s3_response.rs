@@ -7,6 +7,14 @@ use http::{Method, Response, StatusCode, Uri};
 use sandplane_runtime::StoreError;
 
 const MAX_ERROR_BODY_BYTES: usize = 512;
+/// Errors with a status other than 401 and 403 that a wrong setting causes.
+const DENIAL_CODES: [&str; 5] = [
+    "AuthorizationHeaderMalformed",
+    "ExpiredToken",
+    "InvalidToken",
+    "NoSuchBucket",
+    "PermanentRedirect",
+];
 
 /// Checks the `response` to a request with `method` and `uri`.
 pub(crate) fn check_response(
@@ -36,7 +44,10 @@ fn classify_error_response(response: &Response<Bytes>) -> StoreError {
         _ => {
             let region = response.headers().get("x-amz-bucket-region");
             let hint = region.map(|region| format!(" (the bucket's region is {region:?})"));
-            StoreError::Failed(format!("HTTP status {status}: {body}{}", hint.unwrap_or_default()))
+            let message = format!("HTTP status {status}: {body}{}", hint.unwrap_or_default());
+            let is_denied = matches!(status, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN)
+                || DENIAL_CODES.iter().any(|code| body.contains(&format!("<Code>{code}</Code>")));
+            if is_denied { StoreError::Denied(message) } else { StoreError::Failed(message) }
         }
     }
 }

@@ -3,16 +3,18 @@
 use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
 use axum::serve::Listener;
 use futures::FutureExt;
-use http::HeaderName;
+use http::{HeaderName, StatusCode, header};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -20,16 +22,24 @@ use tokio::task::JoinSet;
 use tower::ServiceExt;
 
 use crate::connections::{ConnectionTable, LastUse, get_connection_limit};
+use crate::request_body::TimedBody;
 use crate::socket::{SharedStream, SocketHandle};
+use crate::tls::{ServerCertificate, is_node_client_hello};
 
 /// A client sends this request header to say that it accepts any number of interim responses.
 pub(crate) const PROGRESS_HEADER: HeaderName = HeaderName::from_static("sandplane-progress");
 
-/// The first bytes of the requests between nodes.
-const NODE_REQUEST_STARTS: [&[u8; 11]; 2] = [b"POST /node/", b"POST /raft/"];
+/// Default of [`ServerOptions::client_timeout`].
+pub const DEFAULT_CLIENT_TIMEOUT: Duration = Duration::from_secs(120);
+
+const NODE_PATH_PREFIXES: [&str; 2] = ["/node/", "/raft/"];
 const LISTEN_BACKLOG: u32 = 4096;
-/// Closes a connection that is idle, or does not complete a request head, for this long.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Holds a node's ClientHello.
+const PEEK_BYTES: usize = 1024;
+/// The content type of the TLS record with which a client begins.
+const TLS_HANDSHAKE_RECORD: u8 = 0x16;
+const TLS_REQUIRED_BODY: &str =
+    r#"{"code":"invalid_request","message":"this port requires TLS; use an https:// URL"}"#;
 /// How long requests in progress may continue after shutdown begins.
 const SHUTDOWN_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
@@ -46,24 +56,42 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     })
 }
 
+/// How a server treats its connections.
+#[derive(Clone)]
+pub struct ServerOptions {
+    /// With a certificate, the server accepts only TLS.
+    pub certificate: Option<ServerCertificate>,
+    /// Limit on the TLS handshake, on an idle connection together with its next request head, on
+    /// each gap in a request body, and on response data that the client does not read.
+    pub client_timeout: Duration,
+    /// Runs every connection that does not begin as a node's.
+    ///
+    /// A runtime polls its tasks in turn, so thousands of client requests on the current one would
+    /// delay heartbeats and Raft messages by seconds. The kernel schedules two runtimes fairly.
+    pub client_runtime: Option<Handle>,
+}
+
+impl Default for ServerOptions {
+    fn default() -> Self {
+        Self { certificate: None, client_timeout: DEFAULT_CLIENT_TIMEOUT, client_runtime: None }
+    }
+}
+
 /// Serves `router` until `shutdown` completes, and then gives running requests 2 seconds.
 ///
 /// Returning, or dropping the future, closes every connection.
 pub async fn serve(listener: TcpListener, router: Router, shutdown: impl Future<Output = ()>) {
-    serve_with_client_runtime(listener, router, None, shutdown).await;
+    serve_with_options(listener, router, ServerOptions::default(), shutdown).await;
 }
 
-/// Like [`serve`], but moves every connection that does not begin with a node's request to
-/// `client_runtime`.
-///
-/// A runtime polls its tasks in turn, so thousands of client requests on the current one would
-/// delay heartbeats and Raft messages by seconds. The kernel schedules two runtimes fairly.
-pub async fn serve_with_client_runtime(
+/// Like [`serve`], with options that are not the default.
+pub async fn serve_with_options(
     mut listener: TcpListener,
     router: Router,
-    client_runtime: Option<Handle>,
+    options: ServerOptions,
     shutdown: impl Future<Output = ()>,
 ) {
+    let options = Arc::new(options);
     let mut table = ConnectionTable::new(get_connection_limit());
     let mut connections = JoinSet::new();
     let mut shutdown = pin!(shutdown);
@@ -77,8 +105,9 @@ pub async fn serve_with_client_runtime(
             () = &mut shutdown => break,
         };
         let (last_use, close_signal) = table.add_connection();
-        let connection = Connection { router: router.clone(), last_use, close_signal };
-        connections.spawn(connection.dispatch(stream, client_runtime.clone()));
+        let connection =
+            Connection { router: router.clone(), options: options.clone(), last_use, close_signal };
+        connections.spawn(connection.dispatch(stream));
     }
     drop((listener, table));
     let join_all = async { while connections.join_next().await.is_some() {} };
@@ -88,51 +117,96 @@ pub async fn serve_with_client_runtime(
     connections.shutdown().await;
 }
 
+pub(crate) fn is_node_path(path: &str) -> bool {
+    NODE_PATH_PREFIXES.iter().any(|prefix| path.starts_with(prefix))
+}
+
+/// Returns whether the first bytes of a connection are a node's request or ClientHello.
+fn is_node_connection(start: &[u8]) -> bool {
+    match start.strip_prefix(b"POST ") {
+        Some(path) => is_node_path(&String::from_utf8_lossy(path)),
+        None => start.first() == Some(&TLS_HANDSHAKE_RECORD) && is_node_client_hello(start),
+    }
+}
+
+/// Answers each plaintext request on a TLS port with an error that names the cause.
+fn create_tls_required_router() -> Router {
+    let headers = [(header::CONTENT_TYPE, "application/json"), (header::CONNECTION, "close")];
+    Router::new().fallback((StatusCode::BAD_REQUEST, headers, TLS_REQUIRED_BODY))
+}
+
 struct Connection {
     router: Router,
+    options: Arc<ServerOptions>,
     last_use: LastUse,
     close_signal: oneshot::Receiver<()>,
 }
 
 impl Connection {
-    async fn dispatch(
-        mut self,
-        stream: TcpStream,
-        client_runtime: Option<Handle>,
-    ) -> io::Result<()> {
+    async fn dispatch(mut self, stream: TcpStream) -> io::Result<()> {
+        let client_timeout = self.options.client_timeout;
         stream.set_nodelay(true)?;
-        let Some(client_runtime) = client_runtime else { return self.serve_requests(stream).await };
-        let mut start = [0; NODE_REQUEST_STARTS[0].len()];
-        tokio::select! {
-            biased;
-            result = tokio::time::timeout(IDLE_TIMEOUT, stream.peek(&mut start)) => result??,
-            _ = &mut self.close_signal => return Ok(()),
+        // The kernel closes the connection when sent data stays unread or unacknowledged.
+        let timeout_millis = client_timeout.as_millis().clamp(1, i32::MAX as u128) as u32;
+        rustix::net::sockopt::set_tcp_user_timeout(&stream, timeout_millis)?;
+        let (is_node, is_tls) = {
+            let mut buffer = vec![0; PEEK_BYTES];
+            let length = tokio::select! {
+                biased;
+                result = tokio::time::timeout(client_timeout, stream.peek(&mut buffer)) => result??,
+                _ = &mut self.close_signal => return Ok(()),
+            };
+            (is_node_connection(&buffer[..length]), buffer[0] == TLS_HANDSHAKE_RECORD)
         };
-        if NODE_REQUEST_STARTS.contains(&&start) {
-            return self.serve_requests(stream).await;
-        }
+        let Some(client_runtime) = self.options.client_runtime.clone().filter(|_| !is_node) else {
+            return self.serve_stream(stream, is_tls).await;
+        };
         let stream = stream.into_std()?;
-        let serve = async { self.serve_requests(TcpStream::from_std(stream)?).await };
+        let serve = async move { self.serve_stream(TcpStream::from_std(stream)?, is_tls).await };
         // Dropping `result` cancels the task.
         let (task, result) = serve.remote_handle();
         client_runtime.spawn(task);
         result.await
     }
 
-    async fn serve_requests(self, stream: TcpStream) -> io::Result<()> {
-        let Self { router, last_use, close_signal } = self;
-        let stream = SharedStream::new(stream);
-        let socket = stream.create_handle();
+    async fn serve_stream(mut self, stream: TcpStream, is_tls: bool) -> io::Result<()> {
+        let Some(certificate) = &self.options.certificate else {
+            let stream = SharedStream::new(stream);
+            let reporter = ProgressReporter(stream.create_handle());
+            return self.serve_requests(stream, Some(reporter)).await;
+        };
+        if !is_tls {
+            self.router = create_tls_required_router();
+            return self.serve_requests(stream, None).await;
+        }
+        let handshake = certificate.create_acceptor().accept(stream);
+        let stream = tokio::select! {
+            biased;
+            result = tokio::time::timeout(self.options.client_timeout, handshake) => result??,
+            _ = &mut self.close_signal => return Ok(()),
+        };
+        Box::pin(self.serve_requests(stream, None)).await
+    }
+
+    async fn serve_requests(
+        self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        reporter: Option<ProgressReporter>,
+    ) -> io::Result<()> {
+        let Self { router, options, last_use, close_signal } = self;
+        let client_timeout = options.client_timeout;
         let service = service_fn(move |mut request: http::Request<Incoming>| {
             last_use.update();
-            if request.headers().contains_key(PROGRESS_HEADER) {
-                request.extensions_mut().insert(ProgressReporter(socket.clone()));
+            if let Some(reporter) = &reporter
+                && request.headers().contains_key(PROGRESS_HEADER)
+            {
+                request.extensions_mut().insert(reporter.clone());
             }
-            router.clone().oneshot(request)
+            router.clone().oneshot(request.map(|body| TimedBody::new(body, client_timeout)))
         });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
-            .header_read_timeout(IDLE_TIMEOUT)
+            .header_read_timeout(client_timeout)
             .serve_connection(TokioIo::new(stream), service)
             .with_upgrades();
         let mut connection = pin!(connection);
@@ -145,7 +219,7 @@ impl Connection {
     }
 }
 
-/// Request extension, present if the client asked for progress reports.
+/// Request extension, present if the client asked for progress reports on a plaintext connection.
 ///
 /// A client cannot see a server consume an upload that already sits in socket buffers. The
 /// reports let it tell a slow server from a stalled one.

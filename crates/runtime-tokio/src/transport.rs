@@ -1,51 +1,189 @@
 //! The pooled HTTP/1.1 client. It uses no proxy and follows no redirect.
 
 use std::error::Error;
-use std::time::Duration;
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
-use http::Extensions;
+use http::{Extensions, Uri};
 use hyper::body::Incoming;
+use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::{
-    CaptureConnection, Connected, HttpConnector, capture_connection,
+    CaptureConnection, Connect, Connected, HttpConnector, capture_connection,
 };
 use hyper_util::client::legacy::{self, Builder, Client, ResponseFuture};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use parking_lot::Mutex;
+use rustls::CertificateError;
 use sandplane_runtime::{Body, Request, Response, Transport, TransportError};
 use tokio::net::TcpStream;
 use tower::ServiceExt;
 use tower::util::MapResponse;
 
+use crate::server::is_node_path;
 use crate::socket::{SharedStream, SocketHandle};
+use crate::tls::{
+    HTTP_PROTOCOL, NODE_PROTOCOL, TlsError, TrustRoots, create_client_config, find_tls_error,
+};
 
 /// Shorter than the idle timeouts of our servers and of Amazon S3 (about 20 s), so that a server
 /// does not close a connection just as a request is sent on it.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) type Connector =
     MapResponse<HttpConnector, fn(TokioIo<TcpStream>) -> TokioIo<SharedStream>>;
 
-pub(crate) struct HttpTransport(Client<Connector, Body>);
+/// How an [`HttpTransport`] secures its connections.
+#[derive(Clone, Debug, Default)]
+pub struct TransportConfig {
+    /// PEM file with the CA certificates that verify servers; `None` uses the system's.
+    pub ca_file: Option<PathBuf>,
+    /// Permits `http://` URLs of hosts other than loopback.
+    pub allows_plaintext: bool,
+}
+
+/// Two connection pools, for requests between nodes and for all others. A server schedules a
+/// connection by how it begins, so a heartbeat must not reuse the connection of a guest request.
+struct Pools<C> {
+    node: Client<C, Body>,
+    other: Client<C, Body>,
+}
+
+impl<C: Connect + Clone + Send + Sync + 'static> Pools<C> {
+    fn new(node: C, other: C) -> Self {
+        let builder = create_client_builder();
+        Self { node: builder.build(node), other: builder.build(other) }
+    }
+
+    fn start_request(&self, request: Request) -> ResponseFuture {
+        let pool = if is_node_path(request.uri().path()) { &self.node } else { &self.other };
+        pool.request(request)
+    }
+}
+
+/// The HTTP and HTTPS client of a runtime. The default trusts the system's CA certificates, and
+/// uses plaintext only on loopback.
+pub struct HttpTransport {
+    config: TransportConfig,
+    plaintext_pools: Pools<Connector>,
+    /// `None` until the system's CA certificates are needed.
+    tls_pools: Mutex<Option<Pools<HttpsConnector<Connector>>>>,
+    last_logged_failure: Mutex<Option<Instant>>,
+}
+
+impl Default for HttpTransport {
+    fn default() -> Self {
+        Self {
+            config: TransportConfig::default(),
+            plaintext_pools: Pools::new(create_connector(), create_connector()),
+            tls_pools: Mutex::default(),
+            last_logged_failure: Mutex::default(),
+        }
+    }
+}
 
 impl HttpTransport {
-    pub(crate) fn new() -> Self {
-        Self(create_client_builder().build(create_connector(false)))
+    /// Creates a client, and reads `config.ca_file`.
+    pub fn new(config: TransportConfig) -> Result<Self, TlsError> {
+        let transport = Self { config, ..Self::default() };
+        transport.reload_roots().map(|()| transport)
+    }
+
+    /// Reads the CA certificates again for later requests. After an error nothing has changed.
+    pub fn reload_roots(&self) -> Result<(), TlsError> {
+        let roots = self.config.ca_file.as_deref().map(TrustRoots::File);
+        *self.tls_pools.lock() = roots.map(create_tls_pools).transpose()?;
+        Ok(())
+    }
+
+    fn start_request(&self, request: Request) -> Result<ResponseFuture, TransportError> {
+        let uri = request.uri();
+        match uri.scheme_str() {
+            Some("https") => match &mut *self.tls_pools.lock() {
+                Some(pools) => Ok(pools.start_request(request)),
+                pools @ None => {
+                    let system_pools = create_tls_pools(TrustRoots::System)
+                        .map_err(|error| TransportError::Insecure(error.to_string()))?;
+                    Ok(pools.insert(system_pools).start_request(request))
+                }
+            },
+            Some("http") if self.config.allows_plaintext || !is_plaintext_off_loopback(uri) => {
+                Ok(self.plaintext_pools.start_request(request))
+            }
+            Some("http") => Err(TransportError::Insecure(
+                "plaintext HTTP to a host other than loopback needs --allow-plaintext".to_owned(),
+            )),
+            _ => Err(TransportError::NotSent(format!("URL {uri} is not an absolute HTTP URL"))),
+        }
+    }
+
+    async fn send_request(&self, mut request: Request) -> Result<Response, TransportError> {
+        let connection = capture_connection(&mut request);
+        let result = await_response(self.start_request(request)?, &connection).await;
+        result.map(|response| response.map(Body::new)).map_err(|error| {
+            match find_tls_error(&error) {
+                _ if !error.is_connect() => TransportError::Interrupted(format_causes(&error)),
+                Some(cause) => TransportError::Insecure(describe_handshake_error(cause)),
+                None => TransportError::NotSent(format_causes(&error)),
+            }
+        })
+    }
+
+    /// Nodes retry for ever, so the cause would otherwise appear in no log.
+    fn log_insecure_peer(&self, uri: &Uri, cause: &str) {
+        let mut last_logged = self.last_logged_failure.lock();
+        if last_logged.is_none_or(|time| time.elapsed() >= FAILURE_LOG_INTERVAL) {
+            *last_logged = Some(Instant::now());
+            tracing::error!(url = %uri, cause, "no secure connection to a node");
+        }
     }
 }
 
 #[async_trait]
 impl Transport for HttpTransport {
-    async fn send(&self, mut request: Request) -> Result<Response, TransportError> {
-        if request.uri().authority().is_none() {
-            return Err(TransportError::NotSent(format!("URL {} is not absolute", request.uri())));
+    async fn send(&self, request: Request) -> Result<Response, TransportError> {
+        let node_uri = is_node_path(request.uri().path()).then(|| request.uri().clone());
+        let result = self.send_request(request).await;
+        if let (Some(uri), Err(TransportError::Insecure(cause))) = (node_uri, &result) {
+            self.log_insecure_peer(&uri, cause);
         }
-        let connection = capture_connection(&mut request);
-        match await_response(self.0.request(request), &connection).await {
-            Ok(response) => Ok(response.map(Body::new)),
-            Err(error) if error.is_connect() => Err(TransportError::NotSent(format_causes(&error))),
-            Err(error) => Err(TransportError::Interrupted(format_causes(&error))),
-        }
+        result
     }
+}
+
+/// Returns whether `uri` is `http://` with a host other than `localhost` or a loopback address.
+pub fn is_plaintext_off_loopback(uri: &Uri) -> bool {
+    let host = uri.host().unwrap_or_default();
+    let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    let is_loopback = host.eq_ignore_ascii_case("localhost")
+        || address.is_ok_and(|address| address.to_canonical().is_loopback());
+    uri.scheme_str() == Some("http") && !is_loopback
+}
+
+fn describe_handshake_error(error: &rustls::Error) -> String {
+    let hint = match error {
+        rustls::Error::InvalidCertificate(CertificateError::UnknownIssuer) => {
+            "; --tls-ca-file must hold the CA that issued it"
+        }
+        rustls::Error::InvalidMessage(_) => "; the server may not use TLS on this port",
+        _ => "",
+    };
+    format!("the TLS handshake failed: {error}{hint}")
+}
+
+fn create_tls_pools(roots: TrustRoots<'_>) -> Result<Pools<HttpsConnector<Connector>>, TlsError> {
+    let config = create_client_config(roots)?;
+    let create_tls_connector = |protocols: &[&[u8]]| {
+        let mut config = config.clone();
+        config.alpn_protocols = protocols.iter().map(|name| name.to_vec()).collect();
+        HttpsConnector::from((create_connector(), config))
+    };
+    Ok(Pools::new(
+        create_tls_connector(&[HTTP_PROTOCOL, NODE_PROTOCOL]),
+        create_tls_connector(&[HTTP_PROTOCOL]),
+    ))
 }
 
 /// The client moves a request to another connection only if none of it was written.
@@ -55,10 +193,10 @@ pub(crate) fn create_client_builder() -> Builder {
     builder
 }
 
-pub(crate) fn create_connector(allows_https: bool) -> Connector {
+pub(crate) fn create_connector() -> Connector {
     let mut connector = HttpConnector::new();
     connector.set_nodelay(true);
-    connector.enforce_http(!allows_https);
+    connector.enforce_http(false);
     connector.map_response(|stream| TokioIo::new(SharedStream::new(stream.into_inner())))
 }
 

@@ -141,9 +141,11 @@ async fn errors_name_the_region_and_omit_echoed_credentials() {
 
 #[tokio::test]
 async fn error_responses_are_classified_and_not_retried() {
+    let deny = |status_and_body| Some(StoreError::Denied(format!("HTTP status {status_and_body}")));
     for (status, body, expected) in [
         (404, "<Error><Code>NoSuchKey</Code></Error>", Some(StoreError::NotFound)),
-        (404, "<Error><Code>NoSuchBucket</Code></Error>", None),
+        (404, "<Code>NoSuchBucket</Code>", deny("404 Not Found: <Code>NoSuchBucket</Code>")),
+        (403, "", deny("403 Forbidden: ")),
         (404, "", None),
         (416, "", Some(StoreError::InvalidRange)),
         (503, "", Some(StoreError::Throttled)),

@@ -17,6 +17,10 @@ pub enum StoreError {
     /// The store asked the client to slow down (503).
     #[error("object store is throttling requests")]
     Throttled,
+    /// The store rejected the credentials, the permissions, the bucket or the region, or its
+    /// certificate is not trusted. Nothing was applied.
+    #[error("object store access denied: {0}")]
+    Denied(String),
     /// The request transferred no data for the stall timeout, or failed otherwise. A write or
     /// delete may have been applied, or may be applied later.
     #[error("object store request failed: {0}")]

@@ -14,6 +14,10 @@ pub enum TransportError {
     /// No connection could be made, so the server never sees the request.
     #[error("cannot connect: {0}")]
     NotSent(String),
+    /// The request was not sent, because the TLS handshake failed or plaintext is not permitted.
+    /// A retry cannot succeed until a certificate or a setting changes.
+    #[error("no secure connection: {0}")]
+    Insecure(String),
     /// The connection failed, and the server may have processed the request or may still do so.
     #[error("connection failed: {0}")]
     Interrupted(String),

@@ -2,9 +2,10 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use sandplane_client::{Client, ClientConfig, parse_base_url};
@@ -13,8 +14,12 @@ use sandplane_local_cluster::{
     BUCKET, ClusterDescription, ClusterError, REGION, STORE_ACCESS_KEY_ID, read_secret_file,
 };
 use sandplane_protocol::{Token, TokenSet};
-use sandplane_runtime_tokio::{S3Config, S3Credentials, create_runtime};
+use sandplane_runtime_tokio::{
+    S3Config, S3Credentials, create_runtime_with_transport, is_plaintext_off_loopback,
+};
 use sandplane_throttle::{Latency, StoreProfile};
+
+use crate::network_arguments::TransportArguments;
 
 /// Where `dev` keeps its files, and where client commands look for `cluster.json`.
 pub(crate) const DEFAULT_CLUSTER_DIRECTORY: &str = "sandplane-data";
@@ -217,6 +222,12 @@ pub(crate) struct S3Arguments {
     /// Region that S3 requests are signed for
     #[arg(long, env = "SANDPLANE_S3_REGION", value_name = "NAME", default_value = REGION)]
     s3_region: String,
+    /// PEM file with the CA certificates that verify the S3 service [default: the system's]
+    #[arg(long, env = "SANDPLANE_S3_CA_FILE", value_name = "FILE")]
+    s3_ca_file: Option<PathBuf>,
+    /// Permit an http:// --s3-endpoint other than loopback; snapshots are exposed
+    #[arg(long, env = "SANDPLANE_S3_ALLOW_PLAINTEXT")]
+    s3_allow_plaintext: bool,
     #[command(flatten)]
     bucket: BucketArguments,
 }
@@ -224,9 +235,13 @@ pub(crate) struct S3Arguments {
 impl S3Arguments {
     pub(crate) fn read_config(&self) -> anyhow::Result<S3Config> {
         let endpoint = self.s3_endpoint.clone().context("--s3-endpoint is required")?;
+        ensure!(
+            self.s3_allow_plaintext || !is_plaintext_off_loopback(&endpoint.parse()?),
+            "--s3-endpoint is the plaintext URL {endpoint}; use https:// or set --s3-allow-plaintext"
+        );
         let config =
             S3Config::new(Some(endpoint), &self.bucket.s3_bucket, self.bucket.read_credentials()?);
-        Ok(S3Config { region: self.s3_region.clone(), ..config })
+        Ok(S3Config { region: self.s3_region.clone(), ca_file: self.s3_ca_file.clone(), ..config })
     }
 }
 
@@ -252,6 +267,8 @@ pub(crate) struct ConnectionArguments {
     /// Limit on each request and wait [default: 30s, or 15m while a snapshot is transferred]
     #[arg(long, global = true, env = "SANDPLANE_TIMEOUT", value_name = "DURATION", value_parser = parse_positive_duration)]
     timeout: Option<Duration>,
+    #[command(flatten)]
+    pub(crate) transport: TransportArguments,
 }
 
 impl ConnectionArguments {
@@ -289,7 +306,9 @@ impl ConnectionArguments {
             (config.timeout, config.transfer_timeout, config.guest_timeout) =
                 (timeout, timeout, timeout);
         }
-        Ok(Client::new(create_runtime(), config)?)
+        self.transport.check_urls("--coordinators", &config.coordinator_urls)?;
+        let transport = Arc::new(self.transport.create_transport()?);
+        Ok(Client::new(create_runtime_with_transport(transport), config)?)
     }
 
     /// Returns the store of `--cluster`, or with `--coordinators` the one that `s3` names.

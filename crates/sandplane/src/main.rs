@@ -10,25 +10,27 @@ mod allocator;
 mod arguments;
 mod commands;
 mod credentials;
+mod logging;
+mod network_arguments;
 mod node;
 mod output;
 mod settings;
 mod signals;
+mod store_access;
 
 use std::ffi::OsString;
-use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sandplane_client::{ClientError, Outcome};
-use tracing_subscriber::EnvFilter;
 
 use crate::commands::{
     bench, chaos, check, coordinator, demo, dev, e2b, fleet, host, session, sim, store, template,
     token,
 };
+use crate::logging::LogArguments;
 
 /// Exit code of a request that may have been applied. 1 is any other failure, and 2 a usage error.
 const EXIT_OUTCOME_UNKNOWN: u8 = 3;
@@ -45,17 +47,8 @@ struct Cli {
     /// Take no settings from SANDPLANE_* environment variables
     #[arg(long, global = true, help_heading = "Global options")]
     ignore_environment: bool,
-    /// Log filter, such as `debug` or `info,openraft=debug`
-    #[arg(
-        long,
-        global = true,
-        env = "SANDPLANE_LOG",
-        value_name = "FILTER",
-        default_value = "info,openraft=error,s3s=off",
-        value_parser = |text: &str| EnvFilter::try_new(text).map(|_| text.to_owned()),
-        help_heading = "Global options"
-    )]
-    log: String,
+    #[command(flatten)]
+    log: LogArguments,
 }
 
 #[derive(Subcommand)]
@@ -122,7 +115,7 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
             host::limit_malloc_arenas();
             run(Box::pin(chaos::run_chaos(arguments)))
         }
-        Command::Dev(arguments) => run(Box::pin(dev::run_dev(arguments, cli.log.clone()))),
+        Command::Dev(arguments) => run(Box::pin(dev::run_dev(arguments, &cli.log))),
         Command::Session(arguments) => run(Box::pin(session::run_session_command(arguments))),
         Command::Fleet(arguments) => run(Box::pin(fleet::run_fleet_command(arguments))),
         Command::Template(arguments) => run(Box::pin(template::run_template_command(arguments))),
@@ -157,15 +150,10 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
 
 /// Runs a command on the main thread of a tokio runtime, with logging to standard error.
 fn run_async(
-    log_filter: &str,
+    log: &LogArguments,
     command: futures::future::LocalBoxFuture<'_, anyhow::Result<()>>,
 ) -> anyhow::Result<ExitCode> {
-    tracing_subscriber::fmt()
-        .with_env_filter(log_filter)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        .log_internal_errors(false)
-        .init();
+    log.install_subscriber();
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the open-file limit");

@@ -1,12 +1,17 @@
 //! What the coordinator, host and store processes have in common.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use axum::Router;
-use sandplane_runtime_tokio::{bind_listener, serve_with_client_runtime};
+use sandplane_runtime::Runtime;
+use sandplane_runtime_tokio::{
+    ServerOptions, bind_listener, create_runtime_with_transport, serve_with_options,
+};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+use crate::network_arguments::{ServerArguments, TransportArguments};
 use crate::signals::StopSignals;
 
 /// Reads files again. After an error the previous contents stay in effect.
@@ -15,6 +20,8 @@ type Reload = Box<dyn Fn() -> anyhow::Result<()>>;
 /// A node process that has bound its address.
 pub(crate) struct NodeProcess {
     listener: TcpListener,
+    options: ServerOptions,
+    runtime: Runtime,
     signals: StopSignals,
     hangup: Signal,
     reloads: Vec<Reload>,
@@ -23,7 +30,18 @@ pub(crate) struct NodeProcess {
 impl NodeProcess {
     /// Binds `address`, and makes any panic abort the process: a node whose task has died would
     /// otherwise keep answering with a broken invariant.
-    pub(crate) fn bind(address: SocketAddr) -> anyhow::Result<Self> {
+    pub(crate) fn bind(
+        address: SocketAddr,
+        server: &ServerArguments,
+        transport: &TransportArguments,
+    ) -> anyhow::Result<Self> {
+        let options = server.read_options(address, transport)?;
+        let transport = Arc::new(transport.create_transport()?);
+        let runtime = create_runtime_with_transport(transport.clone());
+        let mut reloads: Vec<Reload> = vec![Box::new(move || Ok(transport.reload_roots()?))];
+        if let Some(certificate) = options.certificate.clone() {
+            reloads.push(Box::new(move || Ok(certificate.reload()?)));
+        }
         let print_panic = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |info| {
             print_panic(info);
@@ -33,7 +51,9 @@ impl NodeProcess {
             listener: bind_listener(address)?,
             signals: StopSignals::install()?,
             hangup: signal(SignalKind::hangup())?,
-            reloads: Vec::new(),
+            reloads,
+            options,
+            runtime,
         })
     }
 
@@ -47,6 +67,17 @@ impl NodeProcess {
         self.listener.local_addr()
     }
 
+    /// Returns the base URL of the bound address.
+    pub(crate) fn get_url(&self) -> std::io::Result<String> {
+        let scheme = if self.options.certificate.is_some() { "https" } else { "http" };
+        Ok(format!("{scheme}://{}", self.get_address()?))
+    }
+
+    /// Returns a runtime that connects with the node's CA certificates and plaintext setting.
+    pub(crate) fn get_runtime(&self) -> Runtime {
+        self.runtime.clone()
+    }
+
     /// Serves `router` until `failure` completes, or until a signal arrives and `shut_down`
     /// completes. A second signal skips `shut_down`.
     pub(crate) async fn serve_router(
@@ -56,7 +87,7 @@ impl NodeProcess {
         shut_down: impl Future<Output = ()>,
     ) -> anyhow::Result<()> {
         tracing::info!(address = %self.get_address()?, "listening");
-        let Self { listener, mut signals, hangup, reloads } = self;
+        let Self { listener, mut signals, hangup, reloads, mut options, .. } = self;
         let mut error = None;
         let stop = async {
             error = signals.run_until_signal(failure).await;
@@ -69,8 +100,9 @@ impl NodeProcess {
             .thread_name("client")
             .enable_all()
             .build()?;
+        options.client_runtime = Some(clients.handle().clone());
         tokio::select! {
-            () = serve_with_client_runtime(listener, router, Some(clients.handle().clone()), stop) => {}
+            () = serve_with_options(listener, router, options, stop) => {}
             () = reload_on_hangup(hangup, reloads) => {}
         }
         clients.shutdown_background();

@@ -14,10 +14,11 @@ use sandplane_consensus::{ReplicaConfig, Tuning};
 use sandplane_coordinator::{
     Coordinator, CoordinatorConfig, DEFAULT_MAX_REQUESTS, DEFAULT_SWEEP_INTERVAL,
 };
-use sandplane_runtime_tokio::{DirectoryDisk, S3Store, create_runtime, get_connection_limit};
+use sandplane_runtime_tokio::{DirectoryDisk, S3Store, get_connection_limit};
 
 use crate::arguments::{S3Arguments, TimeoutArguments, format_duration, parse_positive_duration};
 use crate::credentials::CoordinatorTokenArguments;
+use crate::network_arguments::NetworkArguments;
 use crate::node::NodeProcess;
 
 #[derive(clap::Args)]
@@ -65,9 +66,12 @@ pub(crate) struct CoordinatorArguments {
     s3: S3Arguments,
     #[command(flatten)]
     tokens: CoordinatorTokenArguments,
+    #[command(flatten)]
+    network: NetworkArguments,
 }
 
 pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::Result<()> {
+    arguments.network.transport.check_urls("--coordinators", &arguments.coordinators)?;
     let id = arguments.id;
     let peers: BTreeMap<u64, String> = (1..).zip(arguments.coordinators).collect();
     ensure!(
@@ -98,13 +102,18 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
     };
     let store = Arc::new(S3Store::new(s3_config)?);
     let disk = Arc::new(DirectoryDisk::open(&arguments.data_dir)?);
-    let process = NodeProcess::bind(arguments.listen)?.with_reload(move || {
+    let process = NodeProcess::bind(
+        arguments.listen,
+        &arguments.network.server,
+        &arguments.network.transport,
+    )?
+    .with_reload(move || {
         let (new_api_tokens, new_node_tokens) = arguments.tokens.read_tokens()?;
         api_tokens.replace(&new_api_tokens);
         node_tokens.replace(&new_node_tokens);
         Ok(())
     });
-    let coordinator = Coordinator::start(config, create_runtime(), disk, store).await?;
+    let coordinator = Coordinator::start(config, process.get_runtime(), disk, store).await?;
     let failure = async { coordinator.wait_for_failure().await.into() };
     process.serve_router(coordinator.router(), failure, coordinator.shut_down()).await
 }

@@ -14,6 +14,7 @@ use crate::arguments::{
     DEFAULT_CLUSTER_DIRECTORY, S3Arguments, ThrottleArguments, TimeoutArguments, parse_duration,
 };
 use crate::commands::driver::DriverArguments;
+use crate::logging::LogArguments;
 use crate::output::{format_table, print_diagnostic};
 use crate::signals::StopSignals;
 
@@ -71,7 +72,7 @@ pub(crate) fn create_default_options(
     Ok(ClusterOptions { external_store, store_profile, ..ClusterOptions::new(program, data_dir) })
 }
 
-pub(crate) async fn run_dev(arguments: DevArguments, log_filter: String) -> anyhow::Result<()> {
+pub(crate) async fn run_dev(arguments: DevArguments, log: &LogArguments) -> anyhow::Result<()> {
     let mut options = create_default_options(&arguments.data_dir, &arguments.s3)?;
     ensure!(
         options.external_store.is_none() || arguments.throttle.is_empty(),
@@ -86,7 +87,7 @@ pub(crate) async fn run_dev(arguments: DevArguments, log_filter: String) -> anyh
         .extend(arguments.max_vms.map(|count| ("max_vms".to_owned(), count.into())));
     options.host_settings.extend(arguments.driver.to_host_settings()?);
     for settings in [&mut options.coordinator_settings, &mut options.host_settings] {
-        settings.insert("log".to_owned(), log_filter.as_str().into());
+        settings.extend(log.to_settings());
     }
 
     let mut signals = StopSignals::install()?;

@@ -2,9 +2,8 @@
 
 use std::net::SocketAddr;
 
-use sandplane_runtime_tokio::create_runtime;
-
 use crate::arguments::ConnectionArguments;
+use crate::network_arguments::ServerArguments;
 use crate::node::NodeProcess;
 
 #[derive(clap::Args)]
@@ -21,14 +20,18 @@ pub(crate) struct E2bArguments {
     #[arg(long, env = "SANDPLANE_DOMAIN", value_name = "DOMAIN")]
     domain: Option<String>,
     #[command(flatten)]
+    server: ServerArguments,
+    #[command(flatten)]
     connection: ConnectionArguments,
 }
 
 pub(crate) async fn run_adapter(arguments: E2bArguments) -> anyhow::Result<()> {
     let config = arguments.connection.create_unprivileged_config()?;
-    let process = NodeProcess::bind(arguments.listen)?;
+    let transport = &arguments.connection.transport;
+    transport.check_urls("--coordinators", &config.coordinator_urls)?;
+    let process = NodeProcess::bind(arguments.listen, &arguments.server, transport)?;
     let port = process.get_address()?.port();
     let domain = arguments.domain.unwrap_or_else(|| format!("localhost:{port}"));
-    let router = sandplane_e2b::create_router(create_runtime(), config, domain)?;
+    let router = sandplane_e2b::create_router(process.get_runtime(), config, domain)?;
     process.serve_router(router, std::future::pending(), async {}).await
 }

@@ -5,23 +5,23 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use clap::builder::RangedU64ValueParser;
 use sandplane_client::parse_base_url;
 use sandplane_host::{
     Agent, DEFAULT_EVICTION_GRACE_PERIOD, DEFAULT_MAX_REQUESTS, HostConfig, RestoreMode,
 };
 use sandplane_lifecycle::{Capacity, CheckpointPolicy, HostId, VmSize};
-use sandplane_runtime_tokio::{
-    DirectoryDisk, S3Store, create_runtime, get_connection_limit, lock_directory,
-};
+use sandplane_runtime_tokio::{DirectoryDisk, S3Store, get_connection_limit, lock_directory};
 use sandplane_snapshot::EngineConfig;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::arguments::{S3Arguments, format_duration, parse_duration, parse_size};
 use crate::commands::driver::DriverArguments;
 use crate::credentials::HostTokenArguments;
+use crate::network_arguments::NetworkArguments;
 use crate::node::NodeProcess;
+use crate::store_access::StoreAccess;
 
 #[derive(clap::Args)]
 pub(crate) struct HostArguments {
@@ -95,6 +95,8 @@ pub(crate) struct HostArguments {
     tokens: HostTokenArguments,
     #[command(flatten, next_help_heading = "VM driver")]
     driver: DriverArguments,
+    #[command(flatten)]
+    network: NetworkArguments,
 }
 
 impl HostArguments {
@@ -131,6 +133,9 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         "--advertise-url is required with --listen {}",
         arguments.listen
     );
+    let transport = &arguments.network.transport;
+    transport.check_urls("--coordinators", &arguments.coordinators)?;
+    transport.check_urls("--advertise-url", &arguments.advertise_url)?;
     let capacity = arguments.get_capacity()?;
     let (host_tokens, metrics_tokens) = arguments.tokens.read_tokens(&arguments.id)?;
     let store = Arc::new(S3Store::new(arguments.s3.read_config()?)?);
@@ -138,11 +143,20 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
     // A cache write past the file size limit must fail without ending the agent.
     let _file_size_signal = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
     let cache_disk = Arc::new(DirectoryDisk::open(arguments.data_dir.join("cache"))?);
-    let process = NodeProcess::bind(arguments.listen)?;
+    let process = NodeProcess::bind(
+        arguments.listen,
+        &arguments.network.server,
+        &arguments.network.transport,
+    )?;
     let (driver, platform) = arguments.driver.open_driver(arguments.data_dir.clone()).await?;
+    let (store_access, first_probe) = StoreAccess::watch(store.clone());
+    // With VMs to keep running, the lease must not wait for a store that may be stalled.
+    if driver.list_vms().await?.is_empty() {
+        first_probe.await?.context("check the --s3-* settings")?;
+    }
     let config = HostConfig {
         id: arguments.id.clone(),
-        url: arguments.advertise_url.unwrap_or(format!("http://{}", process.get_address()?)),
+        url: arguments.advertise_url.unwrap_or(process.get_url()?),
         coordinator_urls: arguments.coordinators,
         host_tokens: host_tokens.clone(),
         metrics_tokens: metrics_tokens.clone(),
@@ -166,8 +180,8 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         metrics_tokens.replace(&new_metrics_tokens);
         Ok(())
     });
-    let agent = Agent::start(config, create_runtime(), driver, store, cache_disk);
+    let agent = Agent::start(config, process.get_runtime(), driver, store, cache_disk);
     let failure = async { agent.wait_for_failure().await.into() };
     // The VMs keep running, and the next agent adopts them.
-    process.serve_router(agent.router(), failure, async {}).await
+    process.serve_router(store_access.add_readiness_check(agent.router()), failure, async {}).await
 }

@@ -7,6 +7,7 @@ use sandplane_runtime_tokio::create_runtime;
 use sandplane_store::{Store, StoreConfig};
 
 use crate::arguments::{BucketArguments, STORE_ADMIN_TOKEN, ThrottleArguments};
+use crate::network_arguments::NetworkArguments;
 use crate::node::NodeProcess;
 use crate::settings::read_toml_file;
 
@@ -33,6 +34,8 @@ pub(crate) struct StoreArguments {
     profile_file: Option<PathBuf>,
     #[command(flatten)]
     throttle: ThrottleArguments,
+    #[command(flatten)]
+    network: NetworkArguments,
 }
 
 pub(crate) async fn run_store(arguments: StoreArguments) -> anyhow::Result<()> {
@@ -45,6 +48,10 @@ pub(crate) async fn run_store(arguments: StoreArguments) -> anyhow::Result<()> {
         profile: arguments.throttle.update_profile(profile.unwrap_or_default()),
     };
     let store = Store::open(config, create_runtime()).await?;
-    let process = NodeProcess::bind(arguments.listen)?;
+    let process = NodeProcess::bind(
+        arguments.listen,
+        &arguments.network.server,
+        &arguments.network.transport,
+    )?;
     process.serve_router(store.router(), std::future::pending(), async {}).await
 }

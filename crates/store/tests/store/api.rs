@@ -14,8 +14,7 @@ use crate::fixture::{BUCKET, TestStore, generate_data};
 
 #[track_caller]
 fn assert_failure<T: std::fmt::Debug>(result: Result<T, StoreError>, expected_cause: &str) {
-    let has_cause =
-        matches!(&result, Err(StoreError::Failed(cause)) if cause.contains(expected_cause));
+    let has_cause = matches!(&result, Err(StoreError::Failed(cause) | StoreError::Denied(cause)) if cause.contains(expected_cause));
     assert!(has_cause, "expected {expected_cause}, got {result:?}");
 }
 

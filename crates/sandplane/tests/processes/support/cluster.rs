@@ -41,14 +41,12 @@ impl TestCluster {
         options.set_checkpoint_policy(CheckpointPolicy::DISABLED);
         configure(&mut options);
         let cluster = LocalCluster::start(&options).await.unwrap();
-        let config = ClientConfig {
-            timeout: WAIT_TIMEOUT,
-            transfer_timeout: WAIT_TIMEOUT,
-            hedge_delay: WAIT_TIMEOUT,
-            attempt_timeout: WAIT_TIMEOUT,
-            ..cluster.get_description().create_client_config()
-        };
+        let config = create_client_config(&cluster);
         Self { client: Client::new(create_runtime(), config).unwrap(), cluster, directory }
+    }
+
+    pub(crate) fn create_client_config(&self) -> ClientConfig {
+        create_client_config(&self.cluster)
     }
 
     pub(crate) fn get_directory(&self) -> &Path {
@@ -169,6 +167,16 @@ impl TestCluster {
     /// Fails if a node has exited by itself.
     pub(crate) fn assert_nodes_running(&self) {
         assert_eq!(self.reap_exited_nodes().unwrap(), []);
+    }
+}
+
+fn create_client_config(cluster: &LocalCluster) -> ClientConfig {
+    ClientConfig {
+        timeout: WAIT_TIMEOUT,
+        transfer_timeout: WAIT_TIMEOUT,
+        hedge_delay: WAIT_TIMEOUT,
+        attempt_timeout: WAIT_TIMEOUT,
+        ..cluster.get_description().create_client_config()
     }
 }
 
