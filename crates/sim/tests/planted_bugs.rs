@@ -13,34 +13,30 @@ use sandplane_sim::{
     Detection, Invariant, PLANTED_BUGS, PlantedBug, RunOptions, RunReport, run_sweep,
 };
 
-/// Returns the first seed in which bug `name` causes the `expected` first violation.
-fn find_catching_seed(name: &str, expected: (Invariant, &str), seed_bound: u64) -> u64 {
+/// Returns a seed below the bound in which `swarm` catches `bug`, if it is one that `swarm` must catch.
+fn find_catching_seed(bug: &PlantedBug) -> Option<u64> {
+    let PlantedBug { name, detection: Detection::Swarm { invariant, check, seed_bound } } = *bug
+    else {
+        return None;
+    };
     let options = RunOptions { planted_bug: Some(name.to_owned()), ..RunOptions::default() };
-    for seed in 0..seed_bound {
-        let report = Plan::generate(seed).run(&options);
-        if let Some(violation) = report.violations.first()
-            && (violation.invariant, violation.rule) == expected
-        {
-            println!("{name}: seed {seed}: {violation}");
-            return seed;
+    let find_catch = |report: RunReport| match report.violations.first() {
+        Some(violation) if (violation.invariant, violation.rule) == (invariant, check) => {
+            println!("{name}: seed {}: {violation}", report.seed);
+            ControlFlow::Break(report.seed)
         }
-    }
-    panic!("{name} does not cause {expected:?} in seeds 0..{seed_bound}");
+        _ => ControlFlow::Continue(()),
+    };
+    let run_seed = |seed| Plan::generate(seed).run(&options);
+    let thread_count = thread::available_parallelism().unwrap();
+    let seed = run_sweep(0..seed_bound, thread_count, run_seed, find_catch).break_value();
+    assert!(seed.is_some(), "{name} does not cause {invariant:?} {check} in seeds 0..{seed_bound}");
+    seed
 }
 
 #[test]
 fn swarm_catches_each_bug_in_a_seed_that_passes_without_it() {
-    // One thread for each bug. A parallel sweep would run seeds past the first catch.
-    let last_seed = thread::scope(|scope| {
-        let spawn_search = |bug: &'static PlantedBug| {
-            let Detection::Swarm { invariant, check, seed_bound } = bug.detection else {
-                return None;
-            };
-            Some(scope.spawn(move || find_catching_seed(bug.name, (invariant, check), seed_bound)))
-        };
-        let searches: Vec<_> = PLANTED_BUGS.iter().filter_map(spawn_search).collect();
-        searches.into_iter().map(|search| search.join().unwrap()).max().unwrap()
-    });
+    let last_seed = PLANTED_BUGS.iter().filter_map(find_catching_seed).max().unwrap();
     let run_seed = |seed| Plan::generate(seed).run(&RunOptions::default());
     let find_failure = |report: RunReport| match report.violations.first() {
         Some(violation) => ControlFlow::Break(format!("seed {}: {violation}", report.seed)),
