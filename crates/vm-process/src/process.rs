@@ -86,7 +86,10 @@ fn read_vm_name(pid: Pid) -> io::Result<Option<VmName>> {
     };
     let status = read_process_file(pid.as_raw_pid(), "status")?.unwrap_or_default();
     let uid_prefix = format!("Uid:\t{}\t", rustix::process::getuid().as_raw());
-    Ok(status.lines().any(|line| line.starts_with(&uid_prefix)).then_some(name))
+    // A monitor's child has its parent's command line until it has executed its own program.
+    let parent = status.lines().find_map(|line| line.strip_prefix("PPid:\t")?.parse().ok());
+    let is_fork = read_process_file(parent.unwrap_or(0), "cmdline")? == Some(command_line);
+    Ok((!is_fork && status.lines().any(|line| line.starts_with(&uid_prefix))).then_some(name))
 }
 
 /// Returns every VM process of `host`.

@@ -70,6 +70,7 @@ fn create_arguments(config: &MachineConfig<'_>, sockets: [RawFd; 3]) -> Vec<OsSt
     // These are descriptor paths, which contain no space and no comma.
     let [memory, disk] = config.device_paths.each_ref().map(|path| path.display());
     let [monitor, control, data] = sockets;
+    // Without a geometry QEMU reads the disk while it starts, before the disk has been restored.
     let common = format!(
         "-accel {accelerator} -cpu {cpu_model} -smp {cpu_count} -m {memory_bytes}B -S \
          -machine {machine_type},memory-backend=ram,sata=off,smbus=off,smm=off,vmport=off \
@@ -77,7 +78,8 @@ fn create_arguments(config: &MachineConfig<'_>, sockets: [RawFd; 3]) -> Vec<OsSt
          -sandbox on,obsolete=deny,elevateprivileges=deny,spawn=deny \
          -object memory-backend-file,id=ram,size={memory_bytes},mem-path={memory},share=on \
          -drive if=none,id=disk,format=raw,cache=unsafe,file={disk},file.locking=off,file.drop-cache=off \
-         -device virtio-blk-pci,drive=disk -device virtio-serial-pci,max_ports=3 \
+         -device virtio-blk-pci,drive=disk,cyls=16383,heads=16,secs=63 \
+         -device virtio-serial-pci,max_ports=3 \
          -chardev socket,id=monitor,fd={monitor} -mon chardev=monitor,mode=control \
          -chardev socket,id=control,fd={control} -device virtserialport,chardev=control,name={CONTROL_PORT_NAME} \
          -chardev socket,id=data,fd={data} -device virtserialport,chardev=data,name={DATA_PORT_NAME}"
