@@ -32,6 +32,7 @@ pub(crate) fn collect_metrics(host: &Host) -> Registry {
         registry.register(name, help, ConstGauge::new(value));
     }
     for (name, help, value) in [
+        ("captured_bytes", "Bytes that uploads read from captures", stats.captured_bytes),
         ("uploaded_bytes", "Bytes written to the object store", stats.uploaded_bytes),
         ("downloaded_bytes", "Bytes read from the object store", stats.downloaded_bytes),
         ("store_requests", "Object store requests, retries included", stats.requests),
