@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, State};
 use http::{HeaderMap, StatusCode};
+use sandplane_client::ClientError;
 use sandplane_lifecycle::{SessionId, SessionState};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{CreateSession, ResumeSession, Session};
@@ -17,6 +18,8 @@ use crate::Adapter;
 use crate::error::E2bError;
 use crate::options::{CreateOptions, Timeout, TimeoutOptions, TransitionOptions};
 use crate::sandbox::{OPTIONS_HASH_KEY, PUBLIC_PORTS_KEY, STARTED_AT_KEY, SandboxState, get_state};
+
+const MAX_PAUSE_STEPS: usize = 8;
 
 async fn read_options<T: DeserializeOwned>(body: Body) -> Result<T, E2bError> {
     Ok(parse_json(&read_body(body, MAX_JSON_BYTES).await?)?)
@@ -95,30 +98,29 @@ pub(crate) async fn pause_sandbox(
     body: Body,
 ) -> Result<StatusCode, E2bError> {
     read_options::<TransitionOptions>(body).await?.validate()?;
-    let (id, client) = (parse_id(&id)?, &adapter.client);
+    let id = parse_id(&id)?;
     let mut session = adapter.find_live_session(&id).await?;
-    if session.state == SessionState::Resuming {
-        session = client.wait_for_session(&id, |it| it.state != SessionState::Resuming).await?;
+    if session.state == SessionState::Idle && !session.rollback_required {
+        return Err(E2bError::AlreadyPaused(id));
     }
-    let was_running = get_state(&session) == Some(SandboxState::Running);
     let rollback_count = session.rollback_count;
-    if was_running {
-        client.evict_session(&id, session.epoch).await?;
-        session = client.wait_for_eviction(&id, session.epoch).await?;
+    // A concurrent request, or a late duplicate of an earlier resume, cancels an eviction.
+    for _ in 0..MAX_PAUSE_STEPS {
+        if get_state(&session) != Some(SandboxState::Running) {
+            break;
+        }
+        session = adapter.advance_eviction(&session).await?;
     }
     if session.rollback_required || session.rollback_count != rollback_count {
         let message =
-            format!("sandbox {id} lost its host before it was saved; a resume needs a rollback");
+            format!("sandbox {id} lost its VM before it was saved; a resume needs a rollback");
         return Err(ErrorCode::RollbackRequired.with_message(message).into());
     }
-    match session.state {
-        SessionState::Idle if was_running => Ok(StatusCode::NO_CONTENT),
-        SessionState::Idle => Err(E2bError::AlreadyPaused(id)),
-        state => {
-            let message = format!("sandbox {id} became {state} during the pause");
-            Err(ErrorCode::InvalidState.with_message(message).into())
-        }
+    if session.state != SessionState::Idle {
+        let message = format!("sandbox {id} became {} during the pause", session.state);
+        return Err(ErrorCode::InvalidState.with_message(message).into());
     }
+    Ok(StatusCode::NO_CONTENT)
 }
 
 pub(crate) async fn kill_sandbox(
@@ -161,6 +163,18 @@ impl Adapter {
             return Err(ErrorCode::AlreadyExists.with_message(message).into());
         }
         Ok(session)
+    }
+
+    /// Waits for the end of a running session's resume, or evicts it. Returns its next state.
+    async fn advance_eviction(&self, session: &Session) -> Result<Session, ClientError> {
+        let (client, id) = (&self.client, &session.id);
+        if session.state == SessionState::Resuming {
+            return client.wait_for_session(id, |it| it.state != SessionState::Resuming).await;
+        }
+        match client.evict_session(id, session.epoch).await {
+            Err(error) if error.code() != Some(ErrorCode::StaleEpoch) => Err(error),
+            _ => client.wait_for_eviction(id, session.epoch).await,
+        }
     }
 
     /// Never allows a rollback.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jiff::Timestamp;
+use sandplane_client::ClientError;
 use sandplane_guest_agent::PROTOCOL_VERSION;
 use sandplane_lifecycle::{DeadReason, SessionId, SessionState};
 use sandplane_protocol::ErrorCode;
@@ -70,11 +71,7 @@ impl Adapter {
     }
 
     /// Explains a native refusal with the sandbox's state, so that a killed one is "not found".
-    pub(crate) async fn explain_failure(
-        &self,
-        id: &SessionId,
-        error: sandplane_client::ClientError,
-    ) -> E2bError {
+    pub(crate) async fn explain_failure(&self, id: &SessionId, error: ClientError) -> E2bError {
         if matches!(error.code(), Some(ErrorCode::NotFound | ErrorCode::SessionDead))
             && let Err(not_found @ E2bError::SandboxNotFound(_)) = self.find_session(id).await
         {
