@@ -1,0 +1,139 @@
+"""Tests the SDK's other calls against a real guest. `run --test` provides the cluster."""
+
+import io
+import os
+import socket
+import time
+import unittest
+from urllib.parse import urlsplit
+
+import httpx
+from e2b import (
+    CommandExitException,
+    FileNotFoundException,
+    FileType,
+    PtySize,
+    Sandbox,
+    SandboxException,
+    SandboxNotFoundException,
+    SandboxQuery,
+    SandboxState,
+    TimeoutException,
+)
+from websockets.exceptions import ConnectionClosed
+from websockets.sync.client import ClientConnection, connect
+
+from cluster import TIMEOUT, wait_until
+from resume import read_line, run_command, start_script, write_project
+
+LONG_IDLE_TIMEOUT = 3600
+
+
+class SdkTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.sandbox = Sandbox.create(
+            timeout=LONG_IDLE_TIMEOUT,
+            request_timeout=TIMEOUT,
+            envs={"GREETING": "hello"},
+            metadata={"test name": self.id()},
+            network={"allow_public_traffic": True},
+        )
+        self.addCleanup(self.sandbox.kill)
+        write_project(self.sandbox)
+
+    def open_websocket(self) -> ClientConnection:
+        read_line(start_script(self.sandbox, "server.py"))
+        adapter = urlsplit(os.environ["E2B_SANDBOX_URL"])
+        return connect(
+            f"ws://{self.sandbox.get_host(8000)}/echo",
+            sock=socket.create_connection((adapter.hostname, adapter.port or 80)),
+            open_timeout=TIMEOUT,
+            ping_interval=None,
+        )
+
+    def assert_not_evicted(self) -> None:
+        """Lets a short idle timeout pass. A slow machine can only lengthen this wait."""
+        self.sandbox.set_timeout(1)
+        time.sleep(3)
+        self.assertTrue(self.sandbox.is_running())
+        self.sandbox.set_timeout(LONG_IDLE_TIMEOUT)
+
+    def test_commands(self) -> None:
+        commands = self.sandbox.commands
+        self.assertEqual(run_command(self.sandbox, "echo $GREETING $(id -un)"), "hello user")
+        self.assertEqual(commands.run("id -u", user="root", timeout=TIMEOUT).stdout, "0\n")
+        with self.assertRaises(CommandExitException) as failure:
+            run_command(self.sandbox, "echo failed >&2; exit 3")
+        self.assertEqual((failure.exception.exit_code, failure.exception.stderr), (3, "failed\n"))
+
+        handle = commands.run("cat", background=True, stdin=True, timeout=0)
+        self.assert_not_evicted()
+        commands.stream_input(handle.pid, ["a", "b"], timeout=TIMEOUT)
+        handle.close_stdin()
+        self.assertEqual(handle.wait().stdout, "ab")
+
+        handle = commands.run("sleep 100000; true", background=True, timeout=0)
+        self.assertEqual([process.pid for process in commands.list()], [handle.pid])
+        self.assertTrue(handle.kill())
+        self.assertRaises(CommandExitException, handle.wait)
+        self.assertFalse(handle.kill())
+
+        terminal = self.sandbox.pty.create(PtySize(rows=31, cols=97), timeout=0)
+        self.sandbox.pty.send_stdin(terminal.pid, b"stty size; exit\n")
+        chunks: list[bytes] = []
+        terminal.wait(on_pty=chunks.append)
+        self.assertIn(b"31 97", b"".join(chunks))
+        self.assertRaises(TimeoutException, commands.run, "sleep 100000", timeout=1)
+
+    def test_files(self) -> None:
+        files, data = self.sandbox.files, os.urandom(3 << 20)
+        files.write("a/multipart", data)
+        files.write("/opt/streamed", io.BytesIO(data), user="root")
+        self.assertEqual(files.rename("/opt/streamed", "a/b/moved").owner, "root")
+        for path in ["a/multipart", "~/a/b/moved"]:
+            self.assertEqual(files.read(path, format="bytes"), data)
+        self.assertEqual(
+            [(entry.path, entry.type, entry.owner) for entry in files.list("a")],
+            [
+                ("/home/user/a/b", FileType.DIR, "user"),
+                ("/home/user/a/multipart", FileType.FILE, "user"),
+            ],
+        )
+        self.assertEqual([files.make_dir("a/c"), files.make_dir("a/c")], [True, False])
+        files.remove("a")
+        self.assertFalse(files.exists("a"))
+        self.assertRaises(FileNotFoundException, files.read, "a")
+        self.assertRaisesRegex(SandboxException, "does not support", files.watch_dir, "project")
+
+    def test_websocket_is_activity_and_a_pause_closes_it(self) -> None:
+        with self.open_websocket() as websocket:
+            self.assert_not_evicted()
+            websocket.send("ping")
+            self.assertEqual(websocket.recv(TIMEOUT), "ping")
+            self.assertTrue(self.sandbox.pause())
+            self.assertRaises(ConnectionClosed, websocket.recv, TIMEOUT)
+        url = f"{os.environ['E2B_SANDBOX_URL']}/counter.py"
+        for port, expected_status in [(8000, 200), (8001, 502)]:
+            response = httpx.get(
+                url, headers={"Host": self.sandbox.get_host(port)}, timeout=TIMEOUT
+            )
+            self.assertEqual(response.status_code, expected_status, response.text)
+
+    def test_lifecycle(self) -> None:
+        sandbox = self.sandbox
+        sandbox.set_timeout(1)
+        wait_until("it is evicted", lambda: not sandbox.is_running())
+        self.assertFalse(sandbox.pause())
+        query = SandboxQuery(metadata={"test name": self.id()}, state=[SandboxState.PAUSED])
+        listed = Sandbox.list(query, request_timeout=TIMEOUT).next_items()
+        self.assertEqual([info.sandbox_id for info in listed], [sandbox.sandbox_id])
+        sandbox.set_timeout(LONG_IDLE_TIMEOUT)
+        self.assertEqual(run_command(sandbox, "echo $GREETING"), "hello")
+        self.assertRaisesRegex(SandboxException, "does not support", sandbox.create_snapshot)
+        self.assertEqual([sandbox.kill(), sandbox.kill()], [True, False])
+        self.assertRaises(SandboxNotFoundException, sandbox.connect)
+        self.assertRaisesRegex(Exception, "was not found", sandbox.files.exists, "project")
+
+
+if __name__ == "__main__":
+    unittest.main(verbosity=2)
