@@ -29,7 +29,7 @@ pub use discovery::ListedSession;
 pub use engine::SnapshotEngine;
 pub use error::{DeleteError, RestoreError, StallError, UploadError};
 pub use format::keys::format_session_prefix;
-pub use format::pack::count_pack_pages;
+pub use format::pack::{count_pack_pages, measure_pack_range};
 pub use image::{ImageCapture, ImageError};
 pub use lazy::{LoadScope, OpenSnapshot, PageLoader};
 pub use stats::EngineStats;

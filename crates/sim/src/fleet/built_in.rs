@@ -10,6 +10,7 @@ macro_rules! embed_scenarios {
 pub const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "combined",
     "fleet-roll",
+    "fleet-roll-congested",
     "fleet-roll-full",
     "heartbeat-partition",
     "heartbeat-partition-dead-hosts",

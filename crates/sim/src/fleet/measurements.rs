@@ -67,15 +67,30 @@ const MEASUREMENTS: &[(&str, Measure)] = &[
         Some(compute_quantile(earlier, 1.0)?.as_secs_f64())
     }),
     ("wave_seconds", |run| {
-        let wave = run.find_last_wave()?;
-        let evictions = run.report.metrics.evictions.iter().filter(|it| wave.contains(&it.start));
-        Some((evictions.map(|it| it.start + it.duration).max()? - *wave.start()).as_secs_f64())
+        let end = run.list_wave_evictions().iter().map(|it| it.start + it.duration).max()?;
+        Some((end - *run.find_last_wave()?.start()).as_secs_f64())
     }),
+    ("wave_evictions", |run| Some(run.list_wave_evictions().len() as f64)),
+    ("wave_eviction_p99_seconds", |run| compute_seconds(&run.list_wave_evictions(), 0.99)),
     ("uploaded_gigabytes", |run| run.measure_gigabytes(|sample| sample.uploaded_bytes)),
     ("downloaded_gigabytes", |run| run.measure_gigabytes(|sample| sample.downloaded_bytes)),
     ("resumes", |run| Some(run.report.metrics.returns.len() as f64)),
     ("resume_p50_seconds", |run| compute_seconds(&run.report.metrics.returns, 0.5)),
     ("resume_p99_seconds", |run| compute_seconds(&run.report.metrics.returns, 0.99)),
+    ("cold_resumes", |run| run.count_samples(LatencyKind::ColdResume)),
+    ("cold_resume_p50_seconds", |run| run.measure_latency(LatencyKind::ColdResume, 0.5)),
+    ("cold_resume_p99_seconds", |run| run.measure_latency(LatencyKind::ColdResume, 0.99)),
+    ("cached_resumes", |run| run.count_samples(LatencyKind::SameHostResume)),
+    ("cached_resume_p50_seconds", |run| run.measure_latency(LatencyKind::SameHostResume, 0.5)),
+    ("cached_resume_p99_seconds", |run| run.measure_latency(LatencyKind::SameHostResume, 0.99)),
+    ("first_resumes", |run| run.count_samples(LatencyKind::FirstResume)),
+    ("first_resume_p50_seconds", |run| run.measure_latency(LatencyKind::FirstResume, 0.5)),
+    ("first_resume_p99_seconds", |run| run.measure_latency(LatencyKind::FirstResume, 0.99)),
+    ("upload_return_p99_seconds", |run| run.measure_latency(LatencyKind::ReturnDuringUpload, 0.99)),
+    ("running_vm_p99_seconds", |run| run.measure_latency(LatencyKind::RunningVm, 0.99)),
+    ("first_minute_p99_seconds", |run| run.measure_latency(LatencyKind::FirstMinuteReads, 0.99)),
+    ("activation_p50_seconds", |run| compute_seconds(&run.report.metrics.restores, 0.5)),
+    ("activation_p99_seconds", |run| compute_seconds(&run.report.metrics.restores, 0.99)),
     ("missed_resumes", |run| run.count_misses(&RETURN_KINDS)),
     ("missed_requests", |run| run.count_misses(&[LatencyKind::Request, LatencyKind::RunningVm])),
     ("returns_during_upload", |run| run.read_coverage("return_during_upload")),
@@ -128,6 +143,20 @@ impl Run<'_> {
         Some(summaries.map(|summary| summary.miss_count).sum::<u64>() as f64)
     }
 
+    fn count_samples(&self, kind: LatencyKind) -> Option<f64> {
+        Some(self.get_load()?.samples.get(&kind).map_or(0, Vec::len) as f64)
+    }
+
+    fn measure_latency(&self, kind: LatencyKind, quantile: f64) -> Option<f64> {
+        compute_seconds(&self.scenario.list_latencies(self.observations, &[kind]), quantile)
+    }
+
+    fn list_wave_evictions(&self) -> Vec<Span> {
+        let Some(wave) = self.find_last_wave() else { return Vec::new() };
+        let evictions = self.report.metrics.evictions.iter();
+        evictions.filter(|it| wave.contains(&it.start)).copied().collect()
+    }
+
     /// Returns the interval in which the evictions of the latest wave or drain begin.
     fn find_last_wave(&self) -> Option<RangeInclusive<Duration>> {
         let intervals = self.scenario.workload.timeline.iter().filter_map(|entry| {
@@ -147,7 +176,7 @@ impl Scenario {
     /// Adds the measurements to `report`, and a violation for each unmet expectation of a run that
     /// completed.
     pub(super) fn evaluate_run(&self, observations: Observations, report: &mut RunReport) {
-        report.metrics.returns = self.list_returns(&observations);
+        report.metrics.returns = self.list_latencies(&observations, &RETURN_KINDS);
         let run = Run { scenario: self, observations: &observations, report };
         let measure = |&(name, measure): &(&'static str, Measure)| Some((name, measure(&run)?));
         report.measurements = MEASUREMENTS.iter().filter_map(measure).collect();
@@ -176,9 +205,9 @@ impl Scenario {
     }
 
     /// A miss counts as `request_timeout`, which is a lower bound of its latency.
-    fn list_returns(&self, observations: &Observations) -> Vec<Span> {
+    fn list_latencies(&self, observations: &Observations, kinds: &[LatencyKind]) -> Vec<Span> {
         let Some(load) = &observations.load else { return Vec::new() };
-        let samples = RETURN_KINDS.iter().filter_map(|kind| load.samples.get(kind)).flatten();
+        let samples = kinds.iter().filter_map(|kind| load.samples.get(kind)).flatten();
         let to_span = |sample: &sandplane_workload::report::Sample| Span {
             start: observations.start + Duration::from_millis(sample.start_ms.into()),
             duration: match sample.get_latency_ms() {

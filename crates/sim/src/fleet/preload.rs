@@ -16,10 +16,15 @@ use sandplane_lifecycle::{
     NewSession, Outcome, Registration, SnapshotId, SnapshotOrigin, SnapshotPurpose, SnapshotRef,
     StoredSnapshot, Template, Term, VmEvent, VmId, VmReport,
 };
+use sandplane_protocol::guest::ByteRange;
 use sandplane_protocol::rpc::encode_message;
 use sandplane_runtime::Runtime;
 use sandplane_runtime_sim::SimStore;
-use sandplane_snapshot::{SnapshotEngine, UploadRequest, format_session_prefix};
+use sandplane_snapshot::{
+    EngineConfig, SnapshotEngine, UploadOptions, UploadRequest, WorkingSetHint,
+    format_session_prefix,
+};
+use sandplane_vm::PageSets;
 use sandplane_workload::{EnvironmentError, GeneratedCapture, InitialSession, TemplateImage};
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +62,8 @@ pub(super) struct Preloader {
     index: LogIndex,
     runtime: Runtime,
     engine: SnapshotEngine,
+    /// Writes one frame for each scaled pack, which the monitor restores faster.
+    template_engine: SnapshotEngine,
     store: SimStore,
     /// By encoded contents.
     snapshots: BTreeMap<Vec<u8>, SharedSnapshot>,
@@ -69,7 +76,11 @@ impl Preloader {
         let id: ClusterId = format!("{:016x}", cluster.world().seed()).parse()?;
         let (runtime, config) = (create_inline_runtime(), cluster.config());
         let store = Arc::new(cluster.store().clone());
-        let engine = SnapshotEngine::new(runtime.clone(), store, id.clone(), config.engine.clone());
+        let create_engine =
+            |config| SnapshotEngine::new(runtime.clone(), store.clone(), id.clone(), config);
+        let engine = create_engine(config.engine.clone());
+        let frame_bytes = EngineConfig::default().frame_bytes.min(config.engine.pack_bytes);
+        let template_engine = create_engine(EngineConfig { frame_bytes, ..config.engine.clone() });
         block_on(engine.write_cluster_marker())?;
         let (state, index, host) = (Default::default(), LogIndex(0), cluster.get_host_id(1));
         let mut preloader = Self {
@@ -77,6 +88,7 @@ impl Preloader {
             index,
             runtime,
             engine,
+            template_engine,
             store: cluster.store().clone(),
             snapshots: BTreeMap::new(),
             host: host.clone(),
@@ -105,7 +117,12 @@ impl Preloader {
         origin: SnapshotOrigin,
         capture: GeneratedCapture,
         template: Option<&Template>,
+        working_set: WorkingSetHint,
     ) -> Result<SnapshotRef, EnvironmentError> {
+        let engine = match origin {
+            SnapshotOrigin::Template { .. } => &self.template_engine,
+            SnapshotOrigin::Session { .. } => &self.engine,
+        };
         let template = template.map(|template| template.snapshot.clone());
         let request = UploadRequest {
             origin,
@@ -114,14 +131,15 @@ impl Preloader {
             template,
             reuse_stored_packs: false,
         };
-        Ok(suspend_testpoints(|| block_on(self.engine.upload(request)))?)
+        let options = UploadOptions { working_set, ..UploadOptions::default() };
+        Ok(suspend_testpoints(|| block_on(engine.upload_with_options(request, options)))?)
     }
 
     pub(super) fn add_template(&mut self, image: &TemplateImage) -> Result<(), EnvironmentError> {
         let TemplateImage { name, geometry, extents } = image;
         let origin = SnapshotOrigin::Template { name: name.clone(), upload_id: 0, platform: None };
         let capture = GeneratedCapture::new(self.runtime.clone(), *geometry, extents);
-        let snapshot = self.upload(origin, capture, None)?;
+        let snapshot = self.upload(origin, capture, None, WorkingSetHint::default())?;
         self.apply(Command::AddTemplate(Template {
             name: name.clone(),
             size: geometry.size,
@@ -129,7 +147,11 @@ impl Preloader {
         }))
     }
 
-    pub(super) fn add_session(&mut self, session: InitialSession) -> Result<(), EnvironmentError> {
+    pub(super) fn add_session(
+        &mut self,
+        session: InitialSession,
+        working_set: &[ByteRange],
+    ) -> Result<(), EnvironmentError> {
         let (id, size) = (&session.id, session.geometry.size);
         self.apply(Command::CreateSession(NewSession {
             id: id.clone(),
@@ -140,7 +162,7 @@ impl Preloader {
         }))?;
         let stored = StoredSnapshot {
             id: FIRST_SNAPSHOT,
-            manifest: self.store_snapshot(&session)?,
+            manifest: self.store_snapshot(&session, working_set)?,
             parent: None,
             is_full: false,
             checkpoint: None,
@@ -164,10 +186,12 @@ impl Preloader {
     fn store_snapshot(
         &mut self,
         session: &InitialSession,
+        working_set: &[ByteRange],
     ) -> Result<ManifestDigest, EnvironmentError> {
         let InitialSession { id, geometry, template, extents, .. } = session;
         let prefix = format_session_prefix(self.state.id().ok_or("the cluster has no id")?, id);
-        let contents = encode_message(&(geometry, template.as_ref().map(|it| &it.name), extents));
+        let contents =
+            encode_message(&(geometry, template.as_ref().map(|it| &it.name), extents, working_set));
         if let Some((manifest, objects)) = self.snapshots.get(&contents[..]) {
             for (name, data) in objects {
                 self.store.insert_object(&[prefix.as_str(), name].concat(), data.clone());
@@ -177,8 +201,14 @@ impl Preloader {
         let template = self.state.require_session(id)?.spec().template.clone();
         let origin = SnapshotOrigin::Session { session: id.clone(), id: FIRST_SNAPSHOT };
         let capture = GeneratedCapture::new(self.runtime.clone(), *geometry, extents);
+        let (mut pages, page_bytes) = (PageSets::default(), u64::from(geometry.page_bytes));
+        for &ByteRange { device, offset, length } in working_set {
+            let [start, end] = [offset, offset + length].map(|it| (it / page_bytes) as u32);
+            pages[device as usize].insert_range(start..end);
+        }
+        let hint = WorkingSetHint { pages: vec![pages], retained_pages: None };
         let manifest =
-            self.upload(origin, capture.into_incremental(), template.as_deref())?.manifest;
+            self.upload(origin, capture.into_incremental(), template.as_deref(), hint)?.manifest;
         let objects =
             block_on(self.engine.list_session_objects(id))?.into_iter().filter_map(|it| {
                 Some((it.key.strip_prefix(&prefix)?.to_owned(), self.store.get_object(&it.key)?))

@@ -3,6 +3,7 @@
 //! A simulated page of 64 bytes stands for `bytes_per_page` bytes. The engine runs one request at a
 //! time, which stands for the `operation_concurrency` parallel requests of a real host: it gets
 //! that many connections and cores, and is charged the latency of each round of real requests.
+//! Only the range reads of a working set, which decide a resume's latency, are sent one by one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use sandplane_runtime_sim::{
     CpuConfig, DiskConfig, MachineConfig, NetworkConfig, StoreConfig, StoreTransfer, TransferCost,
     World,
 };
-use sandplane_snapshot::{EngineConfig, count_pack_pages};
+use sandplane_snapshot::{EngineConfig, measure_pack_range};
 use sandplane_throttle::{ByteSize, RequestKind, StoreProfile};
 use sandplane_vm::PAGE_BYTES;
 use sandplane_workload::DataScale;
@@ -26,8 +27,12 @@ use super::{SESSION_PREFIX, Scenario};
 use crate::{Cluster, ClusterConfig};
 
 const SCALED_PAGE_BYTES: u32 = 64;
-const INITIAL_VERSION_COUNT: u64 = 32;
+const INITIAL_VERSION_COUNT: u64 = 64;
 const PAGES_PER_SCALED_PACK: u32 = 32;
+/// Approximate length of the frame of one scaled page, which zstd cannot shrink, with its checksum.
+const SCALED_FRAME_BYTES: f64 = 80.0;
+/// Requests of this duration at a prefix's rate pass at once.
+const PREFIX_BURST_DURATION: Duration = Duration::from_secs(1);
 
 /// Converts between a scenario's sizes and the simulated ones.
 #[derive(Clone, Copy)]
@@ -75,7 +80,8 @@ impl<'a> Scale<'a> {
         let Scenario { workload, settings } = self.scenario;
         let (host, defaults) = (&workload.host, ClusterConfig::default());
         let core_count = u64::from(host.core_count.get());
-        let cores_per_job = core_count.min(self.lane_count);
+        // With two jobs at a time, a working set seldom waits for a whole pack of another VM.
+        let cores_per_job = core_count.div_ceil(2).min(self.lane_count);
         let scale_rate = |rate: ByteSize| rate.0 as f64 * cores_per_job as f64 / self.factor as f64;
         let cpu = CpuConfig {
             core_count: (core_count / cores_per_job) as usize,
@@ -99,6 +105,7 @@ impl<'a> Scale<'a> {
             restore_mode: sandplane_host::RestoreMode::Eager,
             cache_bytes: 0,
             engine: self.create_engine_config(),
+            cache_bytes: self.to_stored_bytes(host.cache_size.0),
             page_bytes: if self.is_scaled() { SCALED_PAGE_BYTES } else { PAGE_BYTES },
             guest_time_per_mib: defaults.guest_time_per_mib * self.factor as u32,
             machine: MachineConfig {
@@ -118,16 +125,32 @@ impl<'a> Scale<'a> {
         }
     }
 
+    /// Converts a size of compressed data, at the default compression ratio.
+    fn to_stored_bytes(self, byte_count: u64) -> u64 {
+        if !self.is_scaled() {
+            return byte_count;
+        }
+        let page_count = byte_count as f64 * Content::default().compression_ratio.get()
+            / self.get_data_scale().bytes_per_page as f64;
+        (page_count * SCALED_FRAME_BYTES).round() as u64
+    }
+
     fn create_engine_config(self) -> EngineConfig {
-        let pack_bytes = PAGES_PER_SCALED_PACK * SCALED_PAGE_BYTES;
-        match self.is_scaled() {
-            false => EngineConfig::default(),
-            true => EngineConfig {
-                frame_bytes: pack_bytes,
-                pack_bytes,
-                operation_concurrency: 1,
-                ..EngineConfig::default()
-            },
+        let defaults = EngineConfig::default();
+        if !self.is_scaled() {
+            return defaults;
+        }
+        let scale_size = |byte_count: u32| self.to_simulated_bytes(byte_count.into()) as u32;
+        EngineConfig {
+            frame_bytes: SCALED_PAGE_BYTES,
+            pack_bytes: PAGES_PER_SCALED_PACK * SCALED_PAGE_BYTES,
+            operation_concurrency: 1,
+            prefetch_concurrency: 1,
+            range_bytes: self.to_stored_bytes(defaults.range_bytes.into()).max(1) as u32,
+            read_around_bytes: scale_size(defaults.read_around_bytes),
+            working_set_bytes: scale_size(defaults.working_set_bytes),
+            working_set_slack_bytes: scale_size(defaults.working_set_slack_bytes),
+            ..defaults
         }
     }
 
@@ -154,11 +177,15 @@ impl<'a> Scale<'a> {
     pub(super) fn charge_disks(self, cluster: &Cluster) {
         let bandwidth = self.scenario.workload.host.disk_bandwidth.0 as f64;
         let (factor, lane_count) = (self.factor as f64, self.lane_count as u32);
+        let working_set_bytes = u64::from(cluster.config().engine.working_set_bytes);
         for number in 1..=cluster.config().host_count {
             let (world, queue) = (cluster.world().clone(), Mutex::new(Queue::default()));
             cluster.get_vms(number).set_disk_model(Arc::new(move |byte_count| {
                 let service_time = Duration::from_secs_f64(byte_count as f64 * factor / bandwidth);
                 let wait = queue.lock().enqueue(world.now(), service_time);
+                // A real disk interleaves the small writes of a working set with larger transfers.
+                let is_small = factor > 1.0 && byte_count <= working_set_bytes;
+                let wait = if is_small { Duration::ZERO } else { wait };
                 // All but one lane's share overlaps the network transfer of the other lanes.
                 world.sleep(wait + service_time / lane_count).boxed()
             }));
@@ -196,12 +223,11 @@ struct PackCostModel {
 impl PackCostModel {
     fn compute_cost(&mut self, transfer: &StoreTransfer<'_>) -> TransferCost {
         let StoreTransfer { kind, key, object, ref range } = *transfer;
-        // A scaled pack has one frame, so a read that reaches its end reads all of its pages.
-        let Some(page_count) = count_pack_pages(object).filter(|_| range.end == object.len())
-        else {
+        let page_count = measure_pack_range(object, range.clone()).unwrap_or(0.0);
+        let full_bytes = (page_count * self.bytes_per_page as f64) as u64;
+        if full_bytes == 0 {
             return TransferCost { delay: Duration::ZERO, byte_count: range.len() as u64 };
-        };
-        let full_bytes = page_count * self.bytes_per_page;
+        }
         let ratio = find_content(&self.workload, key).compression_ratio.get();
         let stored_bytes = full_bytes as f64 / ratio;
         let request_count = full_bytes.div_ceil(EngineConfig::default().pack_bytes.into());
@@ -227,7 +253,8 @@ impl PackCostModel {
         if let (Some(rate), Some((prefix, _))) = (rate, key.split_once('/')) {
             let service_time = Duration::from_secs_f64(request_count as f64 / f64::from(rate));
             let queue = queues.entry(prefix.to_owned()).or_default();
-            delay = delay.max(queue.enqueue(self.world.now(), service_time));
+            let wait = queue.enqueue(self.world.now(), service_time);
+            delay = delay.max(wait.saturating_sub(PREFIX_BURST_DURATION));
         }
         TransferCost { delay, byte_count: stored_bytes as u64 }
     }

@@ -130,6 +130,16 @@ pub fn count_pack_pages(object: &[u8]) -> Option<u64> {
     Some(decode_record::<Layout>(MAGIC, object).ok()?.0.pages.len())
 }
 
+/// Returns the share of the pages of the pack `object` that its bytes in `range` hold, as a number
+/// of pages, or `None` if it is not a pack. Nothing is verified.
+pub fn measure_pack_range(object: &[u8], range: Range<usize>) -> Option<f64> {
+    let (layout, _) = decode_record::<Layout>(MAGIC, object).ok()?;
+    let frame_bytes: usize = layout.frame_lengths.iter().map(|&length| length as usize).sum();
+    let frames_start = object.len().checked_sub(frame_bytes)?;
+    let covered_bytes = range.end.saturating_sub(range.start.max(frames_start));
+    Some(layout.pages.len() as f64 * covered_bytes as f64 / frame_bytes.max(1) as f64)
+}
+
 /// Verifies every byte of the complete pack `data`, and returns its description.
 pub(crate) fn verify_pack(id: Hash, data: &[u8]) -> Result<Pack, FormatError> {
     let (pack, _) = decode_index(id, data)?;

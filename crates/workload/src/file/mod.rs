@@ -221,6 +221,8 @@ pub struct HostModel {
     pub disk_bandwidth: ByteSize,
     /// Duration of one fsync.
     pub fsync_latency: Time,
+    /// Limit on the cache of templates and snapshots.
+    pub cache_size: ByteSize,
 }
 
 impl Default for HostModel {
@@ -234,6 +236,7 @@ impl Default for HostModel {
             decompress_rate: ByteSize::mb(900),
             disk_bandwidth: ByteSize::gb(2),
             fsync_latency: Time(Duration::from_millis(1)),
+            cache_size: ByteSize::gb(200),
         }
     }
 }

@@ -82,6 +82,7 @@ impl SessionDriver<'_> {
             self.state.recent_runs = sample.map(|extent| extent.range).collect();
         }
 
+        let mut deferred_read = self.get_last_write_range().filter(|_| self.defers_last_write());
         let (write_count, read_count) = (writes.len(), reads.len());
         let work_duration = period.end - period.start;
         let mut read_time = Some(Duration::ZERO);
@@ -100,7 +101,8 @@ impl SessionDriver<'_> {
             runtime.sleep_until(origin + time).await;
 
             let mut attempt = self.start_attempt(origin + time);
-            let result = self.send_request(nonce, &due_reads, &due_writes, &mut attempt).await;
+            let ranges: Vec<_> = due_reads.iter().copied().chain(deferred_read.take()).collect();
+            let result = self.send_request(nonce, &ranges, &due_writes, &mut attempt).await;
             let latency = result.is_ok().then(|| attempt.get_latency(runtime.now()));
             let mut measurements = self.generator.measurements.lock();
             measurements.add_sample(LatencyKind::Request, Sample::new(time, latency));

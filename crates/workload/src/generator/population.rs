@@ -54,6 +54,8 @@ pub struct InitialSession {
     /// Number of times that it was resumed before.
     pub resume_count: u64,
     pub(super) layouts: [DeviceLayout; 2],
+    /// Selects its data and its working set; below [`DataScale::initial_version_count`].
+    version: u64,
 }
 
 impl InitialSession {
@@ -116,7 +118,8 @@ impl Population {
             let rank = draw_zipf_rank(family.count.get(), family.popularity_skew, &mut rng);
             self.create_template(class, family_index, rank)
         });
-        let key = mix(self.workload.seed, rng.random::<u64>() % scale.initial_version_count);
+        let version = rng.random::<u64>() % scale.initial_version_count;
+        let key = mix(self.workload.seed, version);
         let fill = Fill { key, entropy: scale.to_entropy(sandbox.content) };
         let layouts = Device::ALL.map(|device| {
             let usable_end = self.get_usable_pages(class, device);
@@ -136,15 +139,17 @@ impl Population {
             extents: self.create_extents(fill, layouts.map(|it| it.template_end..it.resident_end)),
             resume_count: round_randomly(sandbox.snapshot_history.draw(&mut rng), &mut rng),
             layouts,
+            version,
         }
     }
 
     /// Returns the working set that the session with `index` read at its earlier resumes.
     pub fn get_initial_working_set(&self, index: u32) -> Vec<ByteRange> {
-        let mut rng = self.create_rng(index, Stream::WorkingSet, 0);
+        let InitialSession { layouts, version, .. } = self.describe_session(index);
+        let mut rng = self.create_rng(0, Stream::WorkingSet, version);
         let size = self.get_class(index).working_set.size.draw(&mut rng);
         let page_count = self.scale.draw_pages(size, &mut rng);
-        self.draw_reads(index, self.describe_session(index).layouts, page_count, &mut rng)
+        self.draw_reads(index, layouts, page_count, &mut rng)
     }
 
     /// Draws runs of `page_count` pages in total from the session's own resident data.

@@ -147,6 +147,9 @@ impl SessionDriver<'_> {
         let mut rng = population.create_rng(self.index, Stream::History, 0);
         self.resume(&mut attempt).await?;
         self.state.was_resumed = true;
+        // The host records these pages as the working set of the session's next snapshot.
+        let working_set = self.state.working_set.clone();
+        self.read(0, &working_set, &mut attempt).await?;
         for extent in population.draw_writes(self.index, self.state.layouts, &mut rng) {
             self.write(extent, &mut attempt).await?;
         }
@@ -184,9 +187,7 @@ impl SessionDriver<'_> {
         attempt: &mut Attempt,
     ) -> Result<(), ClientError> {
         let population = &self.generator.population;
-        let max_length = MAX_LAST_WRITE_PAGES * u64::from(population.scale.page_bytes);
-        let last_write =
-            self.state.last_write.map(|it| ByteRange { length: it.length.min(max_length), ..it });
+        let last_write = self.get_last_write_range().filter(|_| !self.defers_last_write());
         let ranges: Vec<_> = self.state.working_set.iter().copied().chain(last_write).collect();
         let request_count = population.get_class(self.index).working_set.dependent_reads.get();
         let nonce = rng.random();
@@ -197,6 +198,20 @@ impl SessionDriver<'_> {
             self.read(nonce, ranges, attempt).await?;
         }
         Ok(())
+    }
+
+    /// Returns the part of the last write that the next period reads.
+    pub(super) fn get_last_write_range(&self) -> Option<ByteRange> {
+        let max_length =
+            MAX_LAST_WRITE_PAGES * u64::from(self.generator.population.scale.page_bytes);
+        self.state.last_write.map(|it| ByteRange { length: it.length.min(max_length), ..it })
+    }
+
+    /// Returns whether the last write is read after the first answer. Scaled pages would multiply
+    /// the size of that answer's working set.
+    pub(super) fn defers_last_write(&self) -> bool {
+        let scale = self.generator.population.scale;
+        scale.bytes_per_page > scale.page_bytes.into()
     }
 
     /// Has the guest hash `ranges`.
