@@ -161,7 +161,10 @@ impl Executor {
     }
 
     pub(crate) fn allocate_id(&self) -> u64 {
-        self.next_id.fetch_add(1, Relaxed)
+        // Only one thread runs a simulation, and a locked increment is slower.
+        let id = self.next_id.load(Relaxed);
+        self.next_id.store(id + 1, Relaxed);
+        id
     }
 
     pub(crate) fn push_event(&self, event: Event) {
@@ -312,14 +315,17 @@ impl Future for Sleep {
             *key = None;
             return Poll::Ready(());
         }
-        let timer = Timer::Wake(context.waker().clone());
+        let create_timer = || Timer::Wake(context.waker().clone());
         let mut timers = executor.timers.lock();
         match key.and_then(|key| timers.get_mut(key)) {
+            Some(Timer::Wake(waker)) if waker.will_wake(context.waker()) => {}
             Some(registered) => {
-                let _previous = mem::replace(registered, timer);
+                let _previous = mem::replace(registered, create_timer());
                 drop(timers);
             }
-            None => *key = Some(timers.insert(*deadline_nanos, executor.allocate_id(), timer)),
+            None => {
+                *key = Some(timers.insert(*deadline_nanos, executor.allocate_id(), create_timer()))
+            }
         }
         Poll::Pending
     }

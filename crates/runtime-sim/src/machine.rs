@@ -2,6 +2,7 @@
 
 use std::mem;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use jiff::{SignedDuration, Timestamp};
@@ -71,15 +72,16 @@ pub(crate) struct MachineCore {
     pub(crate) network: Network,
     name: String,
     disk: SimDisk,
+    // Nearly every event reads these three, so they are outside the lock.
+    is_powered: AtomicBool,
+    /// True time of the last boot.
+    boot_nanos: AtomicU64,
+    /// Reading of the boot clock at `boot_nanos`.
+    clock_offset_nanos: AtomicU64,
     state: Mutex<MachineState>,
 }
 
 struct MachineState {
-    is_powered: bool,
-    /// True time of the last boot.
-    boot_nanos: u64,
-    /// Reading of the boot clock at `boot_nanos`.
-    clock_offset_nanos: u64,
     wall_offset: SignedDuration,
     /// True time at which each core becomes free.
     core_free_nanos: Vec<u64>,
@@ -99,17 +101,25 @@ impl Machine {
         let mut rng = create_stream(seed, &format!("machine/{name}"));
         let disk_rng = create_stream(seed, &format!("disk/{name}"));
         let disk = SimDisk::new(executor.clone(), config.disk.clone(), disk_rng);
+        let clock_offset_nanos = rng.random_range(1_000_000_000..1_000_000_000_000_000);
         let state = Mutex::new(MachineState {
-            is_powered: true,
-            boot_nanos: executor.now_nanos(),
-            clock_offset_nanos: rng.random_range(1_000_000_000..1_000_000_000_000_000),
             wall_offset: SignedDuration::ZERO,
             core_free_nanos: vec![0; config.cpu.core_count.max(1)],
             processes: Vec::new(),
             rng,
         });
-        let name = name.to_owned();
-        Self(Arc::new(MachineCore { index, config, executor, network, name, disk, state }))
+        Self(Arc::new(MachineCore {
+            is_powered: AtomicBool::new(true),
+            boot_nanos: AtomicU64::new(executor.now_nanos()),
+            clock_offset_nanos: AtomicU64::new(clock_offset_nanos),
+            index,
+            config,
+            executor,
+            network,
+            name: name.to_owned(),
+            disk,
+            state,
+        }))
     }
 
     /// Returns the name given to `add_machine`.
@@ -127,9 +137,10 @@ impl Machine {
     pub fn start_process(&self) -> Process {
         let group = Arc::new(TaskGroup::new(self.0.index));
         let mut state = self.0.state.lock();
-        if !mem::replace(&mut state.is_powered, true) {
-            state.boot_nanos = self.0.executor.now_nanos();
-            state.clock_offset_nanos = state.rng.random_range(1_000_000_000..10_000_000_000);
+        if !self.0.is_powered.swap(true, Relaxed) {
+            self.0.boot_nanos.store(self.0.executor.now_nanos(), Relaxed);
+            let offset_nanos = state.rng.random_range(1_000_000_000..10_000_000_000);
+            self.0.clock_offset_nanos.store(offset_nanos, Relaxed);
         }
         state.processes.retain(|process| process.is_alive());
         state.processes.push(group.clone());
@@ -140,14 +151,14 @@ impl Machine {
     /// Kills all processes without closing their connections, and drops or tears unsynced writes.
     /// The machine answers nothing until the next [`Self::start_process`].
     pub fn lose_power(&self) {
-        self.0.state.lock().is_powered = false;
+        self.0.is_powered.store(false, Relaxed);
         self.kill_processes();
         self.0.disk.lose_power();
     }
 
     /// Returns `false` between [`Self::lose_power`] and the next [`Self::start_process`].
     pub fn is_powered(&self) -> bool {
-        self.0.state.lock().is_powered
+        self.0.is_powered.load(Relaxed)
     }
 
     /// Moves the wall clock. The boot clock is unaffected.
@@ -157,13 +168,12 @@ impl Machine {
 
     /// Reads the boot clock.
     pub fn now(&self) -> Instant {
-        let state = self.0.state.lock();
-        let elapsed = self.0.executor.now_nanos() - state.boot_nanos;
+        let elapsed = self.0.executor.now_nanos() - self.0.boot_nanos.load(Relaxed);
         let scaled = match self.0.config.clock_drift_ppm {
             0 => elapsed,
             _ => (u128::from(elapsed) * self.clock_rate_ppm() / MILLION) as u64,
         };
-        Instant::from_nanos(state.clock_offset_nanos + scaled)
+        Instant::from_nanos(self.0.clock_offset_nanos.load(Relaxed) + scaled)
     }
 
     pub(crate) fn wall_time(&self) -> Timestamp {
@@ -177,15 +187,14 @@ impl Machine {
 
     /// Returns the first true time at which the boot clock reads at least `deadline`.
     pub(crate) fn to_true_nanos(&self, deadline: Instant) -> u64 {
-        let state = self.0.state.lock();
-        let scaled = deadline.as_nanos().saturating_sub(state.clock_offset_nanos);
+        let scaled = deadline.as_nanos().saturating_sub(self.0.clock_offset_nanos.load(Relaxed));
         let elapsed = match self.0.config.clock_drift_ppm {
             _ if deadline.as_nanos() == u64::MAX => u64::MAX,
             0 => scaled,
             _ => u64::try_from((u128::from(scaled) * MILLION).div_ceil(self.clock_rate_ppm()))
                 .unwrap_or(u64::MAX),
         };
-        state.boot_nanos.saturating_add(elapsed)
+        self.0.boot_nanos.load(Relaxed).saturating_add(elapsed)
     }
 
     /// Queues `work` on the first free core, and returns the true time of its completion.
