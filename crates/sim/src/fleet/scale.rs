@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use rand_chacha::ChaCha8Rng;
-use sandplane_lifecycle::{Capacity, VmSize};
+use sandplane_lifecycle::{Capacity, CheckpointPolicy, VmSize};
 use sandplane_runtime_sim::{
     CpuConfig, DiskConfig, MachineConfig, NetworkConfig, StoreConfig, StoreTransfer, TransferCost,
     World,
@@ -94,6 +94,7 @@ impl<'a> Scale<'a> {
             bandwidth: host.disk_bandwidth.0,
             ..DiskConfig::default()
         };
+        let checkpoints = workload.cluster.get_checkpoint_policy();
         let max_vms = host.max_vms.get();
         let max_bytes = u64::from(max_vms).saturating_mul(VmSize::MAX_BYTES);
         ClusterConfig {
@@ -102,8 +103,10 @@ impl<'a> Scale<'a> {
             timeouts: workload.cluster.get_timeouts(),
             sweep_interval: settings.sweep_interval.0,
             capacity: Capacity { max_vms, memory_bytes: max_bytes, disk_bytes: max_bytes },
-            restore_mode: sandplane_host::RestoreMode::Eager,
-            cache_bytes: 0,
+            checkpoints: CheckpointPolicy {
+                precopy_min_bytes: self.to_simulated_bytes(checkpoints.precopy_min_bytes),
+                ..checkpoints
+            },
             engine: self.create_engine_config(),
             cache_bytes: self.to_stored_bytes(host.cache_size.0),
             page_bytes: if self.is_scaled() { SCALED_PAGE_BYTES } else { PAGE_BYTES },

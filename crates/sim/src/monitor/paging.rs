@@ -6,6 +6,7 @@ use sandplane_lifecycle::{Session, SnapshotId};
 use sandplane_vm::{Device, Geometry, RoaringBitmap};
 use sandplane_vm_sim::SimVm;
 
+use super::preloaded::PreloadedSnapshots;
 use super::restore::restore_reference_vm;
 use super::truth::{SessionTruth, VmTruth};
 use super::{Finding, Monitor, require};
@@ -19,6 +20,7 @@ impl Monitor {
     /// the template. `None` means that `base` is outdated, so that the VM cannot be activated.
     pub(super) fn create_reference(
         &self,
+        preloaded: &PreloadedSnapshots,
         record: Option<&Session>,
         process: &SimVm,
         base: Option<SnapshotId>,
@@ -30,7 +32,10 @@ impl Monitor {
         };
         let geometry = Geometry { size: record.spec().size, page_bytes: self.page_bytes };
         let cluster = &process.key().cluster;
-        let (reference, _) = restore_reference_vm(&self.store, cluster, snapshot, geometry).ok()?;
+        let reference = match preloaded.get(&snapshot.manifest) {
+            Some(shared) => shared.vm.clone(),
+            None => restore_reference_vm(&self.store, cluster, snapshot, geometry).ok()?.0,
+        };
         process.set_reference(reference.clone());
         Some(reference)
     }

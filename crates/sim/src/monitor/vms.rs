@@ -7,6 +7,7 @@ use sandplane_testpoint::record_coverage;
 use sandplane_vm_sim::{SimVm, VmEvent};
 
 use super::paging::has_missing_pages;
+use super::preloaded::PreloadedSnapshots;
 use super::truth::{Contents, SessionTruth, VmTruth};
 use super::{Finding, Monitor, MonitorState, require};
 use crate::foreign::{check_foreign_vm_event, is_foreign};
@@ -24,14 +25,15 @@ impl Monitor {
             VmEvent::CaptureReleased { id } => recorder.end_upload(now, vm.key(), id),
             _ => {}
         });
-        let MonitorState { committed, sessions, undisturbed, .. } = &mut *self.state.lock();
+        let MonitorState { committed, sessions, preloaded, undisturbed, .. } =
+            &mut *self.state.lock();
         self.report_result(Some(id), super::undisturbed::check_vm(undisturbed, vm, event));
         let (truth, record) = (sessions.entry(id.clone()).or_default(), committed.get_record(id));
         // After a restore, hosts still follow the lost cluster's leases and assignments.
         let record = record.filter(|_| committed.recovery_phase().is_none());
         let result = match event {
             VmEvent::Created => self.add_vm(truth, host, vm),
-            event => self.update_vm(truth, record, vm, event),
+            event => self.update_vm(preloaded, truth, record, vm, event),
         };
         self.report_result(Some(id), result);
         if matches!(event, VmEvent::Ran { .. } | VmEvent::Wrote { .. } | VmEvent::Answered) {
@@ -89,6 +91,7 @@ impl Monitor {
 
     fn update_vm(
         &self,
+        preloaded: &PreloadedSnapshots,
         truth: &mut SessionTruth,
         record: Option<&Session>,
         process: &SimVm,
@@ -102,7 +105,7 @@ impl Monitor {
                 vm.restored_from = Some(base);
                 self.fire_trigger(Trigger::Restore, vm.host);
                 if has_missing_pages(process) {
-                    vm.reference = self.create_reference(record, process, base);
+                    vm.reference = self.create_reference(preloaded, record, process, base);
                     if vm.reference.is_none() {
                         return Ok(());
                     }
