@@ -6,6 +6,8 @@ use std::num::NonZeroU32;
 use std::str::FromStr;
 use std::time::Duration;
 
+use sandplane_host::RestoreMode;
+use sandplane_snapshot::EngineConfig;
 use sandplane_throttle::ByteSize;
 use sandplane_vm::PAGE_BYTES;
 use sandplane_workload::file::{InvalidWorkload, Share, Time, Workload, parse_document, require};
@@ -33,6 +35,9 @@ pub struct Scenario {
 pub(super) struct Settings {
     /// Number of the workload's bytes that one simulated page stands for.
     pub(super) bytes_per_page: Option<ByteSize>,
+    pub(super) restore_mode: RestoreMode,
+    /// See [`EngineConfig::hedge_percent`].
+    pub(super) hedge_percent: u32,
     pub(super) sweep_interval: Time,
     /// Limit on the delay of late messages, duplicates and late store writes.
     pub(super) max_late_delay: Time,
@@ -48,6 +53,8 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             bytes_per_page: None,
+            restore_mode: RestoreMode::default(),
+            hedge_percent: EngineConfig::default().hedge_percent,
             sweep_interval: Time(Duration::from_secs(3600)),
             max_late_delay: Time(Duration::from_secs(10)),
             message_faults: Vec::new(),
@@ -154,6 +161,7 @@ impl Scenario {
             "simulation.bytes_per_page",
             "be omitted with `random_operations`",
         )?;
+        require(settings.hedge_percent <= 100, "simulation.hedge_percent", "be at most 100")?;
         for (index, entry) in workload.timeline.iter().enumerate() {
             if let Err(requirement) = check_action(&entry.action) {
                 require(false, format_args!("timeline[{index}]"), requirement)?;

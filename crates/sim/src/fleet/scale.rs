@@ -107,6 +107,7 @@ impl<'a> Scale<'a> {
                 precopy_min_bytes: self.to_simulated_bytes(checkpoints.precopy_min_bytes),
                 ..checkpoints
             },
+            restore_mode: settings.restore_mode,
             engine: self.create_engine_config(),
             cache_bytes: self.to_stored_bytes(host.cache_size.0),
             page_bytes: if self.is_scaled() { SCALED_PAGE_BYTES } else { PAGE_BYTES },
@@ -139,7 +140,8 @@ impl<'a> Scale<'a> {
     }
 
     fn create_engine_config(self) -> EngineConfig {
-        let defaults = EngineConfig::default();
+        let hedge_percent = self.scenario.settings.hedge_percent;
+        let defaults = EngineConfig { hedge_percent, ..EngineConfig::default() };
         if !self.is_scaled() {
             return defaults;
         }
