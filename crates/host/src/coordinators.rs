@@ -9,7 +9,7 @@ use sandplane_protocol::rpc::{Rpc, RpcClient, RpcError};
 use sandplane_runtime::{Backoff, Runtime};
 use sandplane_testpoint::buggify;
 
-use crate::{AgentError, HostConfig};
+use crate::AgentError;
 
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// Far above a commit's latency, and short enough that an election and one report to the failed
@@ -18,7 +18,7 @@ const HEDGE_DELAY: Duration = Duration::from_millis(150);
 
 /// Sends messages to one coordinator until it fails, and then to the next. Hosts start at random
 /// ones, which spreads them over the replicas.
-pub(crate) struct Coordinators {
+pub struct Coordinators {
     runtime: Runtime,
     rpc: RpcClient,
     urls: Vec<String>,
@@ -26,29 +26,24 @@ pub(crate) struct Coordinators {
 }
 
 impl Coordinators {
-    pub(crate) fn new(config: &HostConfig, runtime: &Runtime) -> Result<Self, AgentError> {
-        let urls = config.coordinator_urls.clone();
+    /// Starts at a random one of the base URLs `urls`.
+    pub fn new(runtime: &Runtime, rpc: RpcClient, urls: Vec<String>) -> Result<Self, AgentError> {
         let first_index = runtime
             .random_u64()
             .checked_rem(urls.len() as u64)
             .ok_or(AgentError::NoCoordinators)?;
-        let rpc = RpcClient::new(runtime.clone(), config.host_tokens.clone());
         let current_index = AtomicUsize::new(first_index as usize);
         Ok(Self { runtime: runtime.clone(), rpc, urls, current_index })
     }
 
     /// Sends `message` once.
-    pub(crate) async fn call<M: Rpc>(
-        &self,
-        message: &M,
-        timeout: Duration,
-    ) -> Result<M::Reply, RpcError> {
+    pub async fn call<M: Rpc>(&self, message: &M, timeout: Duration) -> Result<M::Reply, RpcError> {
         self.call_replica(self.current_index.load(Ordering::Relaxed), message, timeout).await
     }
 
     /// Like [`Self::call`], but after `HEDGE_DELAY` without a reply also sends `message` to the
     /// next coordinator, and continues with the one that answers first.
-    pub(crate) async fn call_with_hedging<M: Rpc>(
+    pub async fn call_with_hedging<M: Rpc>(
         &self,
         message: &M,
         timeout: Duration,
@@ -92,6 +87,6 @@ impl Coordinators {
 }
 
 /// Returns the delays between failed calls to the coordinators.
-pub(crate) fn create_backoff(max_delay: Duration) -> Backoff {
+pub fn create_backoff(max_delay: Duration) -> Backoff {
     Backoff::new(INITIAL_RETRY_DELAY, max_delay)
 }

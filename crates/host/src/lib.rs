@@ -35,6 +35,7 @@ use sandplane_runtime::{Disk, ObjectStore, Runtime, Task};
 use sandplane_snapshot::{EngineConfig, ObjectCache};
 use sandplane_vm::{VmDriver, VmError};
 
+pub use crate::coordinators::{Coordinators, create_backoff};
 use crate::host::Host;
 
 /// Default of [`HostConfig::eviction_grace_period`].

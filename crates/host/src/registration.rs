@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use sandplane_lifecycle::Incarnation;
 use sandplane_protocol::node::{Register, RegisterReply};
+use sandplane_protocol::rpc::RpcClient;
 use sandplane_runtime::{ObjectStore, Runtime};
 use sandplane_snapshot::{ObjectCache, SnapshotEngine};
 use sandplane_testpoint::is_bug_planted;
@@ -26,7 +27,8 @@ pub(crate) async fn register_host(
     store: Arc<dyn ObjectStore>,
     cache: Arc<ObjectCache>,
 ) -> Result<Arc<Host>, AgentError> {
-    let coordinators = Coordinators::new(&config, &runtime)?;
+    let rpc = RpcClient::new(runtime.clone(), config.host_tokens.clone());
+    let coordinators = Coordinators::new(&runtime, rpc, config.coordinator_urls.clone())?;
     let listed_vms = driver.list_vms().await.map_err(AgentError::ListVms)?;
     let mut request = Register {
         host: config.id.clone(),

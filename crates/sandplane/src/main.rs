@@ -27,7 +27,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sandplane_client::{ClientError, Outcome};
 
 use crate::commands::{
-    bench, chaos, check, coordinator, demo, dev, e2b, fleet, host, session, sim, store, template,
+    bench, chaos, check, coordinator, demo, dev, e2b, fleet, host, load, session, sim, store, template,
     token,
 };
 use crate::logging::LogArguments;
@@ -69,6 +69,8 @@ enum Command {
     Sim(sim::SimArguments),
     /// Run a workload on a real cluster, verify every answer and report latencies
     Bench(bench::BenchArguments),
+    /// Measure the coordinators with synthetic hosts
+    Load(load::LoadArguments),
     /// Check a recorded history against the promises
     Check(check::CheckArguments),
     /// Inject faults into a local cluster under load, and check its promises
@@ -131,6 +133,7 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
         }
         Command::Sim(arguments) => sim::run_sim(&arguments),
         Command::Bench(arguments) => run(Box::pin(bench::run_bench(arguments))),
+        Command::Load(arguments) => run(Box::pin(load::run_load(arguments))),
         Command::Check(arguments) => check::run_check(&arguments),
         Command::Completions { shell } => {
             let mut script = Vec::new();

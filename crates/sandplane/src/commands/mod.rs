@@ -11,6 +11,7 @@ pub(crate) mod e2b;
 pub(crate) mod fleet;
 mod history;
 pub(crate) mod host;
+pub(crate) mod load;
 pub(crate) mod session;
 pub(crate) mod sim;
 mod sim_scenario;

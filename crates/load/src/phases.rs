@@ -1,0 +1,362 @@
+//! The clients' requests. Every phase works on sessions whose ids follow from their numbers.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use http::header;
+use sandplane_client::{Client, ClientConfig};
+use sandplane_lifecycle::{Epoch, SessionId, SessionState, TemplateName};
+use sandplane_protocol::api::{CreateSession, ResumeSession, Session};
+use sandplane_protocol::json::read_body;
+use sandplane_runtime::{Body, Runtime};
+use serde::Serialize;
+
+use crate::{LoadError, Measurement, Summary, require_synthetic_cluster};
+
+const MAX_METRICS_BYTES: usize = 1 << 20;
+const METRICS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// One kind of load.
+#[derive(Clone, Debug)]
+pub enum Phase {
+    /// Creates the sessions from `template`, and evicts all but the active ones.
+    Populate {
+        /// The sessions' base image.
+        template: Option<TemplateName>,
+    },
+    /// Each client checkpoints an idle session of its own, which compares the epoch and commits one
+    /// change without involving a host.
+    Commit,
+    /// Each client resumes and evicts idle sessions in turn, which takes six commands.
+    Cycle,
+    /// All clients resume one idle session at once, and it is evicted again, round after round.
+    Contend,
+    /// Resumes idle sessions at a fixed rate. After a third of the duration it evicts active ones.
+    /// Afterwards it restores the population.
+    Wave {
+        /// Resumes per second.
+        resume_rate: u32,
+        /// Number of evictions.
+        eviction_count: u32,
+        /// The time over which the evictions are spread.
+        eviction_spread: Duration,
+    },
+}
+
+/// The population and the clients of a phase.
+#[derive(Clone, Debug)]
+pub struct PhaseConfig {
+    /// The coordinators and an operator token.
+    pub client: ClientConfig,
+    /// Processes with different shards use different sessions.
+    pub shard: u32,
+    /// Number of active sessions.
+    pub active_count: u32,
+    /// Number of idle sessions.
+    pub idle_count: u32,
+    /// Number of closed-loop clients.
+    pub client_count: std::num::NonZeroU32,
+    /// Length of any phase but [`Phase::Populate`].
+    pub duration: Duration,
+}
+
+/// The result of a phase.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct PhaseReport {
+    /// Log entries that the cluster committed per second, those of other processes included.
+    pub commands_per_second: f64,
+    /// The outcomes of each kind of operation.
+    pub operations: BTreeMap<&'static str, Summary>,
+}
+
+impl fmt::Display for PhaseReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "commands: {:.0}/s", self.commands_per_second)?;
+        self.operations.iter().try_for_each(|(name, it)| write!(formatter, "\n{name}: {it}"))
+    }
+}
+
+struct Load {
+    runtime: Runtime,
+    config: PhaseConfig,
+    /// Each prefers a random coordinator.
+    clients: Vec<Client>,
+}
+
+/// Runs one phase against a cluster of synthetic hosts.
+pub async fn run_phase(
+    runtime: &Runtime,
+    config: PhaseConfig,
+    phase: &Phase,
+) -> Result<PhaseReport, LoadError> {
+    let create_client = |_| Client::new(runtime.clone(), config.client.clone());
+    let clients = (0..config.client_count.get()).map(create_client).collect::<Result<_, _>>()?;
+    let load = Arc::new(Load { runtime: runtime.clone(), config, clients });
+    let (active_count, idle_count) = load.count_required_sessions(phase);
+    for (kind, expected, actual) in [
+        ("active", active_count, load.config.active_count.into()),
+        ("idle", idle_count, load.config.idle_count.into()),
+    ] {
+        if actual < expected {
+            return Err(LoadError::TooFewSessions { kind, expected, actual });
+        }
+    }
+    require_synthetic_cluster(&load.clients[0]).await?;
+    let (first_index, started_at) = (load.read_applied_index().await?, runtime.now());
+    let operations = match phase {
+        Phase::Populate { template } => vec![("create", load.populate(template).await)],
+        Phase::Commit => vec![("checkpoint", load.commit_checkpoints().await?)],
+        Phase::Cycle => vec![("resume", load.cycle_sessions().await)],
+        Phase::Contend => vec![("resume", load.contend_for_session().await?)],
+        Phase::Wave { eviction_spread, .. } => {
+            load.run_wave(idle_count, active_count, *eviction_spread).await
+        }
+    };
+    let seconds = (runtime.now() - started_at).as_secs_f64();
+    let command_count = load.read_applied_index().await?.saturating_sub(first_index);
+    if let Phase::Wave { .. } = phase {
+        load.undo_wave(idle_count, active_count).await?;
+    }
+    let operations = operations.into_iter().collect();
+    Ok(PhaseReport { commands_per_second: command_count as f64 / seconds, operations })
+}
+
+impl Load {
+    /// Returns the numbers of active and of idle sessions that `phase` uses.
+    fn count_required_sessions(&self, phase: &Phase) -> (u64, u64) {
+        match *phase {
+            Phase::Populate { .. } => (0, 0),
+            Phase::Commit | Phase::Cycle => (0, self.clients.len() as u64),
+            Phase::Contend => (0, 1),
+            Phase::Wave { resume_rate, eviction_count, .. } => {
+                let resume_count = self.config.duration.as_secs_f64() * f64::from(resume_rate);
+                (eviction_count.into(), resume_count as u64)
+            }
+        }
+    }
+
+    /// Returns the numbers of the idle sessions. Those below are active.
+    fn get_idle_numbers(&self) -> Range<u64> {
+        let start = u64::from(self.config.active_count);
+        start..start + u64::from(self.config.idle_count)
+    }
+
+    /// Returns an id with the length and the distribution of the client's generated ids.
+    fn get_session_id(&self, number: u64) -> SessionId {
+        let scattered = number.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        format!("s-{scattered:016x}{:016x}", self.config.shard).parse().expect("the id is valid")
+    }
+
+    fn get_client(&self, number: u64) -> &Client {
+        &self.clients[number as usize % self.clients.len()]
+    }
+
+    /// Runs one task for each client index, and returns their results.
+    async fn run_clients<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        self: &Arc<Self>,
+        create_task: impl Fn(Arc<Self>, usize) -> F,
+    ) -> Vec<T> {
+        let spawn_task = |index| self.runtime.spawn(create_task(self.clone(), index));
+        join_all((0..self.clients.len()).map(spawn_task)).await
+    }
+
+    /// Returns the share of `numbers` of the client at `index`.
+    fn select_numbers(
+        &self,
+        numbers: Range<u64>,
+        index: usize,
+    ) -> impl Iterator<Item = u64> + Clone + use<> {
+        numbers.skip(index).step_by(self.clients.len())
+    }
+
+    async fn resume_session(&self, client: &Client, number: u64) -> Result<Epoch, LoadError> {
+        let id = self.get_session_id(number);
+        require_binding(&id, client.resume_session(&id, &ResumeSession::default()).await?)
+    }
+
+    async fn get_epoch(&self, number: u64) -> Result<Epoch, LoadError> {
+        Ok(self.get_client(number).get_session(&self.get_session_id(number)).await?.epoch)
+    }
+
+    async fn start_eviction(&self, number: u64, epoch: Epoch) -> Result<(), LoadError> {
+        self.get_client(number).evict_session(&self.get_session_id(number), epoch).await?;
+        Ok(())
+    }
+
+    /// Evicts a session, and waits until its final snapshot is recorded.
+    async fn evict_completely(&self, number: u64) -> Result<(), LoadError> {
+        let (id, epoch) = (self.get_session_id(number), self.get_epoch(number).await?);
+        self.start_eviction(number, epoch).await?;
+        // A checkpoint of an evicting session returns with the final snapshot.
+        match self.get_client(number).checkpoint_session(&id, epoch).await?.state {
+            SessionState::Idle => Ok(()),
+            _ => Err(LoadError::WrongAnswer(id)),
+        }
+    }
+
+    async fn populate(self: &Arc<Self>, template: &Option<TemplateName>) -> Summary {
+        let measurement = Measurement::start(&self.runtime);
+        let idle_numbers = self.get_idle_numbers();
+        // The idle sessions come first, while the hosts have free slots.
+        for numbers in [idle_numbers.clone(), 0..idle_numbers.start] {
+            self.run_clients(|load, index| {
+                let (measurement, template) = (measurement.clone(), template.clone());
+                let numbers = load.select_numbers(numbers.clone(), index);
+                async move {
+                    for number in numbers {
+                        let create = load.create_session(number, template.clone());
+                        if measurement.measure(create).await.is_none() {
+                            return;
+                        }
+                    }
+                }
+            })
+            .await;
+        }
+        measurement.summarize()
+    }
+
+    async fn create_session(
+        &self,
+        number: u64,
+        template: Option<TemplateName>,
+    ) -> Result<(), LoadError> {
+        let request = CreateSession { template, ..CreateSession::new(self.get_session_id(number)) };
+        let session = self.get_client(number).create_session(&request).await?;
+        if session.state == SessionState::Active && self.get_idle_numbers().contains(&number) {
+            self.start_eviction(number, session.epoch).await?;
+        }
+        Ok(())
+    }
+
+    async fn commit_checkpoints(self: &Arc<Self>) -> Result<Summary, LoadError> {
+        let measurement = Measurement::start(&self.runtime);
+        let results = self.run_clients(|load, index| {
+            let measurement = measurement.clone();
+            async move {
+                let number = load.get_idle_numbers().start + index as u64;
+                let (id, epoch) = (load.get_session_id(number), load.get_epoch(number).await?);
+                while measurement.get_elapsed_time() < load.config.duration {
+                    measurement.measure(load.clients[index].checkpoint_session(&id, epoch)).await;
+                }
+                Ok(())
+            }
+        });
+        results.await.into_iter().collect::<Result<(), LoadError>>()?;
+        Ok(measurement.summarize())
+    }
+
+    async fn cycle_sessions(self: &Arc<Self>) -> Summary {
+        let measurement = Measurement::start(&self.runtime);
+        self.run_clients(|load, index| {
+            let measurement = measurement.clone();
+            async move {
+                let mut numbers = load.select_numbers(load.get_idle_numbers(), index).cycle();
+                while measurement.get_elapsed_time() < load.config.duration
+                    && let Some(number) = numbers.next()
+                {
+                    let resume = load.resume_session(&load.clients[index], number);
+                    if let Some(epoch) = measurement.measure(resume).await
+                        && let Err(error) = load.start_eviction(number, epoch).await
+                    {
+                        measurement.measure(async { Err::<(), _>(error) }).await;
+                    }
+                }
+            }
+        })
+        .await;
+        measurement.summarize()
+    }
+
+    async fn contend_for_session(self: &Arc<Self>) -> Result<Summary, LoadError> {
+        let measurement = Measurement::start(&self.runtime);
+        let number = self.get_idle_numbers().start;
+        while measurement.get_elapsed_time() < self.config.duration {
+            let epochs = self.run_clients(|load, index| {
+                let measurement = measurement.clone();
+                async move {
+                    measurement.measure(load.resume_session(&load.clients[index], number)).await
+                }
+            });
+            let mut epochs: Vec<_> = epochs.await.into_iter().flatten().collect();
+            epochs.dedup();
+            if epochs.len() > 1 {
+                return Err(LoadError::WrongAnswer(self.get_session_id(number)));
+            }
+            self.evict_completely(number).await?;
+        }
+        Ok(measurement.summarize())
+    }
+
+    async fn run_wave(
+        self: &Arc<Self>,
+        resume_count: u64,
+        eviction_count: u64,
+        eviction_spread: Duration,
+    ) -> Vec<(&'static str, Summary)> {
+        let (runtime, duration) = (&self.runtime, self.config.duration);
+        let resumes = Measurement::start(runtime).run_open_loop(resume_count, duration, |index| {
+            let (load, number) = (self.clone(), self.get_idle_numbers().start + index);
+            async move { load.resume_session(load.get_client(number), number).await.map(drop) }
+        });
+        let evictions = async {
+            runtime.sleep(duration / 3).await;
+            let evict = |number| {
+                let load = self.clone();
+                async move { load.evict_completely(number).await }
+            };
+            Measurement::start(runtime).run_open_loop(eviction_count, eviction_spread, evict).await
+        };
+        let (resumes, evictions) = futures::join!(resumes, evictions);
+        vec![("resume", resumes), ("evict_to_idle", evictions)]
+    }
+
+    async fn undo_wave(
+        self: &Arc<Self>,
+        resume_count: u64,
+        eviction_count: u64,
+    ) -> Result<(), LoadError> {
+        let results = self.run_clients(|load, index| async move {
+            let start = load.get_idle_numbers().start;
+            for number in load.select_numbers(start..start + resume_count, index) {
+                load.evict_completely(number).await?;
+            }
+            for number in load.select_numbers(0..eviction_count, index) {
+                load.resume_session(&load.clients[index], number).await?;
+            }
+            Ok(())
+        });
+        results.await.into_iter().collect()
+    }
+
+    /// Returns the highest applied index among the replicas that answer.
+    async fn read_applied_index(&self) -> Result<u64, LoadError> {
+        let ClientConfig { coordinator_urls, api_token, .. } = &self.config.client;
+        let read_index = async |url: &String| {
+            let request = http::Request::get(format!("{url}/metrics"))
+                .header(header::AUTHORIZATION, api_token.to_header_value());
+            let response = self.runtime.send(request.body(Body::empty()).ok()?).await.ok()?;
+            let body = read_body(response.into_body(), MAX_METRICS_BYTES).await.ok()?;
+            let mut lines = str::from_utf8(&body).ok()?.lines();
+            lines
+                .find_map(|line| line.strip_prefix("sandplane_replica_applied_index "))?
+                .parse()
+                .ok()
+        };
+        let reads = coordinator_urls
+            .iter()
+            .map(|url| self.runtime.timeout(METRICS_TIMEOUT, read_index(url)));
+        join_all(reads).await.into_iter().flatten().flatten().max().ok_or(LoadError::NoMetrics)
+    }
+}
+
+fn require_binding(id: &SessionId, session: Session) -> Result<Epoch, LoadError> {
+    let is_bound = session.state == SessionState::Active && session.binding.is_some();
+    (is_bound && session.id == *id)
+        .then_some(session.epoch)
+        .ok_or(LoadError::WrongAnswer(session.id))
+}
