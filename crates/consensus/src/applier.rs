@@ -3,10 +3,11 @@
 use std::io;
 use std::sync::Arc;
 
-use futures::{Stream, TryStreamExt};
+use futures::{Stream, StreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::{EntryPayload, Membership, RaftSnapshotBuilder, StoredMembership};
+use parking_lot::RwLockWriteGuard;
 use sandplane_lifecycle::{LogIndex, Term};
 use sandplane_testpoint::record_coverage;
 
@@ -15,6 +16,9 @@ use crate::image::Snapshot;
 use crate::node::Node;
 use crate::types::{LogId, Operation, Position, Types};
 use crate::{Applied, StateMachine};
+
+/// Limits the time for which readers of the state wait.
+const MAX_ENTRIES_PER_LOCK: usize = 64;
 
 /// The local state, and the position of the last entry that it includes.
 #[derive(Clone, Default)]
@@ -55,29 +59,32 @@ impl<M: StateMachine> Node<M> {
         Ok(())
     }
 
-    async fn apply_entry(
-        &self,
-        position: Position,
-        operation: Option<Operation>,
-    ) -> io::Result<()> {
-        match operation {
-            Some(Operation::Apply { id, command }) => {
-                let Position { term, index } = position;
-                let command = postcard::from_bytes_exact(&command).map_err(|error| {
+    /// Applies `entries` under one lock, and then announces their results. A reader that got the
+    /// lock between any two entries would make this thread sleep for each.
+    async fn apply_entries(&self, entries: Vec<EntryResponder<Types>>) -> io::Result<()> {
+        let mut results = Vec::new();
+        for (entry, _) in &entries {
+            if let EntryPayload::Normal(Operation::SetGroupId(id)) = entry.payload {
+                self.log.adopt_group_id(Some(id)).await?;
+            }
+        }
+        let mut state = self.state.write();
+        for (entry, _) in &entries {
+            let position @ Position { term, index } = entry.log_id.into();
+            if let EntryPayload::Normal(Operation::Apply { id, command }) = &entry.payload {
+                let command = postcard::from_bytes_exact(command).map_err(|error| {
                     io::Error::other(format!("cannot decode the command at index {index}: {error}"))
                 })?;
-                let mut state = self.state.write();
-                let (output, effect) = state.machine.apply(Term(term), LogIndex(index), command);
-                state.position = Some(position);
-                drop(state);
-                (self.on_apply)(Applied::Entry(effect));
-                self.proposals.complete(id, output);
-                return Ok(());
+                results.push((*id, state.machine.apply(Term(term), LogIndex(index), command)));
             }
-            Some(Operation::SetGroupId(id)) => self.log.adopt_group_id(Some(id)).await?,
-            None => {}
+            state.position = Some(position);
         }
-        self.state.write().position = Some(position);
+        RwLockWriteGuard::unlock_fair(state);
+        for (id, (output, effect)) in results {
+            (self.on_apply)(Applied::Entry(effect));
+            self.proposals.complete(id, output);
+        }
+        entries.into_iter().filter_map(|(_, responder)| responder).for_each(|it| it.send(()));
         Ok(())
     }
 }
@@ -95,19 +102,13 @@ impl<M: StateMachine> RaftStateMachine<Types> for Applier<M> {
         Ok((self.0.state.read().position.map(Into::into), membership))
     }
 
-    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        while let Some((entry, responder)) = entries.try_next().await? {
-            let operation = match entry.payload {
-                EntryPayload::Normal(operation) => Some(operation),
-                EntryPayload::Blank | EntryPayload::Membership(_) => None,
-            };
-            self.0.apply_entry(entry.log_id.into(), operation).await?;
-            if let Some(responder) = responder {
-                responder.send(());
-            }
+        let mut batches = entries.ready_chunks(MAX_ENTRIES_PER_LOCK);
+        while let Some(batch) = batches.next().await {
+            self.0.apply_entries(batch.into_iter().collect::<io::Result<_>>()?).await?;
         }
         let position = self.0.state.read().position;
         self.0.applied_position.set(position);

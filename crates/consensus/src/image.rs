@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::types::Position;
 use crate::{FormatError, StateMachine};
 
-const SNAPSHOT_FORMAT: Format = Format { magic: b"SPRAFTSN", version: 1 };
-const BACKUP_FORMAT: Format = Format { magic: b"SPBACKUP", version: 1 };
+const SNAPSHOT_FORMAT: Format = Format { magic: b"SPRAFTSN", version: 2 };
+const BACKUP_FORMAT: Format = Format { magic: b"SPBACKUP", version: 2 };
 
 /// The prefix that identifies a stored format.
 pub(crate) struct Format {
@@ -76,8 +76,17 @@ pub(crate) struct Snapshot<M> {
 }
 
 impl<M: StateMachine> Snapshot<M> {
-    pub(crate) fn encode(&self) -> Bytes {
-        SNAPSHOT_FORMAT.encode(self)
+    /// Returns the encoding in consecutive parts.
+    pub(crate) fn encode_in_parts(self) -> impl Iterator<Item = Vec<u8>> + Send + 'static {
+        let Self { position, members, group_id, state } = self;
+        let mut header = SNAPSHOT_FORMAT.encode_prefix();
+        append_encoded(&mut header, &Snapshot { position, members, group_id, state: () });
+        let parts = std::iter::once(header).chain(state.encode_in_parts());
+        parts.map(Some).chain([None]).scan(blake3::Hasher::new(), |hasher, part| {
+            let part = part.unwrap_or_else(|| hasher.finalize().as_bytes().to_vec());
+            hasher.update(&part);
+            Some(part)
+        })
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, FormatError> {

@@ -50,6 +50,10 @@ fn create_snapshot(rng: &mut ChaCha8Rng) -> Snapshot<Blobs> {
     }
 }
 
+fn encode_snapshot(snapshot: Snapshot<Blobs>) -> Vec<u8> {
+    snapshot.encode_in_parts().flatten().collect()
+}
+
 fn append_hash(bytes: &[u8]) -> Vec<u8> {
     [bytes, blake3::hash(bytes).as_bytes()].concat()
 }
@@ -59,7 +63,7 @@ fn every_change_of_a_snapshot_is_detected() {
     let rng = &mut ChaCha8Rng::seed_from_u64(1);
     for _ in 0..5000 {
         let snapshot = create_snapshot(rng);
-        let mut bytes = snapshot.encode().to_vec();
+        let mut bytes = encode_snapshot(snapshot.clone());
         assert_eq!(Snapshot::decode(&bytes), Ok(snapshot));
         mutate(rng, &mut bytes);
         assert!(Snapshot::<Blobs>::decode(&bytes).is_err());
@@ -70,7 +74,7 @@ fn every_change_of_a_snapshot_is_detected() {
 fn arbitrary_payloads_with_valid_checksums_do_not_panic() {
     let rng = &mut ChaCha8Rng::seed_from_u64(2);
     for _ in 0..scale_count(10_000) {
-        let mut bytes = create_snapshot(rng).encode().to_vec();
+        let mut bytes = encode_snapshot(create_snapshot(rng));
         bytes.truncate(bytes.len() - blake3::OUT_LEN);
         mutate(rng, &mut bytes);
         match assert_bounded_allocation(&append_hash(&bytes), Snapshot::<Blobs>::decode) {
@@ -81,9 +85,9 @@ fn arbitrary_payloads_with_valid_checksums_do_not_panic() {
 }
 
 #[test]
-fn version_1_is_read_and_other_formats_are_refused() {
+fn version_2_is_read_and_other_formats_are_refused() {
     let state = Blobs(vec![b"x".to_vec()]);
-    let snapshot = append_hash(b"SPRAFTSN\x01\0\0\0\x02\x03\x01\x07\x01\x09\x01\x01x");
+    let snapshot = append_hash(b"SPRAFTSN\x02\0\0\0\x02\x03\x01\x07\x01\x09\x01\x01x");
     let position = Position { term: 2, index: 3 };
     let expected =
         Snapshot { position, members: [7].into(), group_id: Some(9), state: state.clone() };
@@ -91,10 +95,10 @@ fn version_1_is_read_and_other_formats_are_refused() {
 
     let decode = Backup::<Blobs>::decode;
     let expected = Backup { term: Term(2), index: LogIndex(3), state };
-    assert_eq!(decode(&append_hash(b"SPBACKUP\x01\0\0\0\x02\x03\x01\x01x")), Ok(expected));
+    assert_eq!(decode(&append_hash(b"SPBACKUP\x02\0\0\0\x02\x03\x01\x01x")), Ok(expected));
     assert_eq!(
-        decode(&append_hash(b"SPBACKUP\x02\0\0\0")),
-        Err(FormatError::UnsupportedVersion(2))
+        decode(&append_hash(b"SPBACKUP\x01\0\0\0")),
+        Err(FormatError::UnsupportedVersion(1))
     );
     assert_eq!(decode(&snapshot), Err(FormatError::WrongMagic));
 }

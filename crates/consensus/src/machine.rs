@@ -1,6 +1,7 @@
 //! The interface of the replicated state.
 
 use sandplane_lifecycle::{LogIndex, Term};
+use sandplane_protocol::rpc::encode_message;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -26,6 +27,12 @@ pub trait StateMachine:
         index: LogIndex,
         command: Self::Command,
     ) -> (Self::Output, Self::Effect);
+
+    /// Returns the state's `postcard` encoding in consecutive parts. A large state encodes each
+    /// part on demand, so that a snapshot is never in memory as a whole.
+    fn encode_in_parts(self) -> impl Iterator<Item = Vec<u8>> + Send + 'static {
+        std::iter::once_with(move || encode_message(&self))
+    }
 }
 
 /// A change of the local state.

@@ -8,6 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
 use sandplane_runtime::{CpuWork, Disk, Runtime};
 
@@ -18,9 +20,21 @@ use crate::{FormatError, StartError, StateMachine};
 
 pub(crate) const FILE_NAME: &str = "snapshot";
 const TEMPORARY_FILE_NAME: &str = "snapshot.tmp";
-/// The file is synced after each part of this length, because a sync of the log can have to wait
-/// for all the dirty data of its file system.
-const SYNC_INTERVAL_BYTES: usize = 8 << 20;
+/// A snapshot is encoded in blocks of about this length. The file is synced after each, because a
+/// sync of the log can have to wait for all the dirty data of its file system.
+const BLOCK_BYTES: usize = 4 << 20;
+
+type Parts = Box<dyn Iterator<Item = Vec<u8>> + Send>;
+
+/// Returns the next block, and `parts` unless they have ended.
+fn take_block(mut parts: Parts) -> (Bytes, Option<Parts>) {
+    let mut block = Vec::new();
+    while block.len() < BLOCK_BYTES {
+        let Some(part) = parts.next() else { return (block.into(), None) };
+        block.extend(part);
+    }
+    (block.into(), Some(parts))
+}
 
 pub(crate) struct SnapshotStore<M> {
     runtime: Runtime,
@@ -56,11 +70,21 @@ impl<M: StateMachine> SnapshotStore<M> {
         self.encoded_length.load(Ordering::Relaxed)
     }
 
-    pub(crate) async fn encode(&self, snapshot: Snapshot<M>) -> Bytes {
-        let work = CpuWork::Serialize(self.estimate_encoded_length());
-        let bytes = self.runtime.compute(work, move || snapshot.encode()).await;
-        self.encoded_length.store(bytes.len() as u64, Ordering::Relaxed);
-        bytes
+    /// Encodes `snapshot` off the I/O threads, and yields each block with its offset.
+    pub(crate) fn encode(&self, snapshot: Snapshot<M>) -> BoxStream<'_, (u64, Bytes)> {
+        let encode_block = move |remainder: Option<(u64, _)>| async move {
+            let (offset, parts) = remainder?;
+            let length = self.estimate_encoded_length().saturating_sub(offset);
+            let work = CpuWork::Serialize(length.min(BLOCK_BYTES as u64));
+            let (block, parts) = self.runtime.compute(work, move || take_block(parts)).await;
+            let end = offset + block.len() as u64;
+            if parts.is_none() {
+                self.encoded_length.store(end, Ordering::Relaxed);
+            }
+            Some(((offset, block), parts.map(|parts| (end, parts))))
+        };
+        stream::unfold(Some((0, Box::new(snapshot.encode_in_parts()) as Parts)), encode_block)
+            .boxed()
     }
 
     pub(crate) async fn decode(&self, bytes: Bytes) -> Result<Snapshot<M>, FormatError> {
@@ -76,11 +100,11 @@ impl<M: StateMachine> SnapshotStore<M> {
         if self.newest.lock().as_ref().is_some_and(|it| it.position >= snapshot.position) {
             return Ok(());
         }
-        let bytes = self.encode(snapshot.clone()).await;
+        let mut blocks = self.encode(snapshot.clone());
         let file = disk.open(TEMPORARY_FILE_NAME).await?;
         file.set_length(0).await?;
-        for (ordinal, part) in bytes.chunks(SYNC_INTERVAL_BYTES).enumerate() {
-            file.write_at((ordinal * SYNC_INTERVAL_BYTES) as u64, bytes.slice_ref(part)).await?;
+        while let Some((offset, block)) = blocks.next().await {
+            file.write_at(offset, block).await?;
             file.sync().await?;
         }
         disk.rename(TEMPORARY_FILE_NAME, FILE_NAME).await?;

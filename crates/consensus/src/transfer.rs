@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use parking_lot::Mutex;
 use sandplane_protocol::ApiError;
 use sandplane_protocol::rpc::RpcError;
@@ -68,14 +69,16 @@ impl<M: StateMachine> Node<M> {
         let transfer_id = TransferId { term: vote.leader_id.term, sequence };
         // An empty chunk comes first, so that nothing is encoded for a peer that is down.
         self.send_chunk(peer_id, transfer_id, 0, Bytes::new()).await?;
-        let bytes = self.snapshots.encode(snapshot).await;
+        let mut blocks = self.snapshots.encode(snapshot);
         let mut offset = 0;
-        for chunk in bytes.chunks(tuning.snapshot_chunk_bytes) {
-            self.send_chunk(peer_id, transfer_id, offset, bytes.slice_ref(chunk)).await?;
-            offset += chunk.len() as u64;
+        while let Some((_, block)) = blocks.next().await {
+            for chunk in block.chunks(tuning.snapshot_chunk_bytes) {
+                self.send_chunk(peer_id, transfer_id, offset, block.slice_ref(chunk)).await?;
+                offset += chunk.len() as u64;
+            }
         }
         let timeout = tuning.request_timeout
-            + Duration::from_secs_f64(bytes.len() as f64 / MIN_INSTALL_BYTES_PER_SECOND);
+            + Duration::from_secs_f64(offset as f64 / MIN_INSTALL_BYTES_PER_SECOND);
         self.call(peer_id, InstallSnapshot { transfer_id, vote }, timeout).await
     }
 

@@ -7,7 +7,7 @@ use sandplane_consensus::{Replica, ReplicaConfig, StartError, StateMachine};
 use sandplane_lifecycle::{
     ClusterId, ClusterState, Command, Effect, HostId, LeaseTimers, LogIndex, Outcome, Refusal, Term,
 };
-use sandplane_protocol::rpc::RpcClient;
+use sandplane_protocol::rpc::{RpcClient, encode_message};
 use sandplane_protocol::{ApiError, ErrorCode, Token, TokenSet};
 use sandplane_runtime::{Disk, Runtime};
 use sandplane_testpoint::publish_event;
@@ -17,6 +17,8 @@ use crate::CoordinatorConfig;
 use crate::changes::Changes;
 use crate::recovery::mark_backup_restored;
 use crate::resume_times::ResumeTimes;
+
+const SESSIONS_PER_SNAPSHOT_PART: usize = 1024;
 
 /// The event that a replica publishes to the simulator before it applies a committed command.
 #[derive(Debug)]
@@ -41,6 +43,13 @@ impl StateMachine for ReplicatedState {
     fn apply(&mut self, term: Term, index: LogIndex, command: Command) -> (Outcome, Effect) {
         publish_event(|| AppliedCommand { term, index, command: command.clone() });
         self.0.apply(term, index, command)
+    }
+
+    fn encode_in_parts(self) -> impl Iterator<Item = Vec<u8>> + Send + 'static {
+        let (header, groups) = self.0.split_for_encoding(SESSIONS_PER_SNAPSHOT_PART);
+        let encode_group =
+            |group: Vec<_>| group.iter().map(encode_message).collect::<Vec<_>>().concat();
+        std::iter::once_with(move || encode_message(&header)).chain(groups.map(encode_group))
     }
 }
 

@@ -27,8 +27,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sandplane_client::{ClientError, Outcome};
 
 use crate::commands::{
-    bench, chaos, check, coordinator, demo, dev, e2b, fleet, host, load, session, sim, store, template,
-    token,
+    bench, chaos, check, coordinator, demo, dev, e2b, fleet, host, load, session, sim, store,
+    template, token,
 };
 use crate::logging::LogArguments;
 

@@ -18,7 +18,7 @@ use crate::FormatError;
 use crate::image::{Format, append_encoded, describe_decoding_error};
 use crate::types::{Operation, Position};
 
-const FORMAT: Format = Format { magic: b"SPRAFTLG", version: 1 };
+const FORMAT: Format = Format { magic: b"SPRAFTLG", version: 2 };
 const HEADER_BYTES: usize = 16;
 /// An upper bound of the length of a segment's first frame, which holds no entries.
 const MAX_FIRST_FRAME_BYTES: usize = 128;

@@ -70,6 +70,7 @@ pub struct Host {
     /// The current incarnation's lease, and each earlier one that a VM still follows.
     pub(super) leases: BTreeMap<Incarnation, Lease>,
     /// Each VM's assignment, with the log index of its latest change.
+    #[serde(skip)]
     pub(super) assignments: OrdMap<(SessionId, VmId), (LogIndex, Arc<Assignment>)>,
     /// The keys of `assignments`, by the log index of their latest change.
     pub(super) change_order: OrdSet<(LogIndex, SessionId, VmId)>,

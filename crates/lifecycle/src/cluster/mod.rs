@@ -1,6 +1,7 @@
 //! The coordinators' replicated state machine.
 
 mod command;
+mod encoding;
 mod history;
 mod host;
 mod host_commands;
@@ -11,13 +12,13 @@ mod reports;
 mod retention;
 mod session;
 mod session_commands;
+mod shared_specs;
 mod transaction;
 
 use std::ops::Bound;
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
-use serde::{Deserialize, Serialize};
 
 pub use self::command::{
     Accepted, Command, Effect, NewSession, Outcome, Refusal, Registration, ResumeOptions,
@@ -28,11 +29,12 @@ use self::placement::AvailableHosts;
 pub use self::recovery::{FoundSnapshot, RecoveryPhase, RecoveryStep};
 pub use self::retention::Retention;
 pub use self::session::{SavedSnapshot, Session, SessionSpec, StartFailure, Template};
+use self::shared_specs::SharedSpecs;
 use self::transaction::Transaction;
 use crate::{ClusterId, HostId, LogIndex, SessionId, SessionState, TemplateName, Term};
 
 /// Every session, host and template. The maps are persistent, so a clone takes constant time.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ClusterState {
     id: Option<ClusterId>,
     sessions: OrdMap<SessionId, Arc<Session>>,
@@ -40,6 +42,7 @@ pub struct ClusterState {
     templates: OrdMap<TemplateName, Arc<Template>>,
     /// The existing sessions, indexed by `SessionState as usize`.
     sessions_by_state: [OrdSet<SessionId>; SessionState::ALL.len()],
+    shared_specs: SharedSpecs,
     available_hosts: AvailableHosts,
     /// Every host, by the log index at which its current lease generation began.
     lease_order: OrdSet<(LogIndex, HostId)>,

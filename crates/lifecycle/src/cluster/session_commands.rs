@@ -42,6 +42,7 @@ impl Transaction<'_> {
             None => Session::new(id, spec, self.state.counter_floor),
         };
         self.start_vm(&mut session, None, None)?;
+        session.spec = self.state.shared_specs.share_spec(session.spec, &self.state.templates);
         self.store_session(session);
         Ok(())
     }

@@ -59,7 +59,7 @@ impl<'a> Transaction<'a> {
         if previous.as_deref() == Some(&session) {
             return;
         }
-        self.update_indexes(previous.as_deref(), &session);
+        self.state.update_indexes(previous.as_deref(), &session);
         self.record_transition(previous.as_deref(), &session);
         let index = self.index();
         for (host, assignment) in session.assignments() {
@@ -86,21 +86,6 @@ impl<'a> Transaction<'a> {
         self.state.sessions.insert(session.id.clone(), Arc::new(session));
     }
 
-    fn update_indexes(&mut self, previous: Option<&Session>, session: &Session) {
-        let get_state = |session: &Session| session.exists().then(|| session.state());
-        let (previous_state, state) = (previous.and_then(get_state), get_state(session));
-        if previous_state != state {
-            if let Some(previous_state) = previous_state {
-                self.state.sessions_by_state[previous_state as usize].remove(&session.id);
-            }
-            if let Some(state) = state {
-                self.state.sessions_by_state[state as usize].insert(session.id.clone());
-            }
-        }
-        self.state.epoch_alarm_count += u64::from(session.has_epoch_alarm());
-        self.state.epoch_alarm_count -= u64::from(previous.is_some_and(Session::has_epoch_alarm));
-    }
-
     /// Runs `change` on a host that exists. Hosts are never removed.
     pub(super) fn update_host<T>(&mut self, id: &HostId, change: impl FnOnce(&mut Host) -> T) -> T {
         let index = self.index();
@@ -119,5 +104,22 @@ impl<'a> Transaction<'a> {
             self.state.lease_order.insert((index, id.clone()));
         }
         output
+    }
+}
+
+impl ClusterState {
+    pub(super) fn update_indexes(&mut self, previous: Option<&Session>, session: &Session) {
+        let get_state = |session: &Session| session.exists().then(|| session.state());
+        let (previous_state, state) = (previous.and_then(get_state), get_state(session));
+        if previous_state != state {
+            if let Some(previous_state) = previous_state {
+                self.sessions_by_state[previous_state as usize].remove(&session.id);
+            }
+            if let Some(state) = state {
+                self.sessions_by_state[state as usize].insert(session.id.clone());
+            }
+        }
+        self.epoch_alarm_count += u64::from(session.has_epoch_alarm());
+        self.epoch_alarm_count -= u64::from(previous.is_some_and(Session::has_epoch_alarm));
     }
 }

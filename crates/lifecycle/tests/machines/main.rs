@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod checkpoints;
+mod encoding;
 mod fixture;
 mod hosts;
 mod leases;

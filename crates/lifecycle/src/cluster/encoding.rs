@@ -1,0 +1,174 @@
+//! The serialized form of the state: a header, and then the sessions.
+//!
+//! It omits the indexes and the assignments, which follow from the sessions. Decoding shares equal
+//! names and parameters again, so a state takes no more memory after a restart than before.
+
+use std::fmt;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet};
+use serde::de::{self, DeserializeSeed, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::placement::AvailableHosts;
+use super::{ClusterState, Host, RecoveryPhase, Session, Template};
+use crate::{ClusterId, HostId, LogIndex, SnapshotOrigin, TemplateName};
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    id: Option<ClusterId>,
+    hosts: OrdMap<HostId, Arc<Host>>,
+    templates: OrdMap<TemplateName, Arc<Template>>,
+    available_hosts: AvailableHosts,
+    lease_order: OrdSet<(LogIndex, HostId)>,
+    recovery_phase: Option<RecoveryPhase>,
+    counter_floor: u64,
+}
+
+impl ClusterState {
+    /// Returns the header with the number of sessions, and the sessions in groups of `group_length`.
+    /// In `postcard`, the concatenated encodings of the first and of each session are the state's.
+    pub fn split_for_encoding(
+        self,
+        group_length: usize,
+    ) -> (impl Serialize + Send, impl Iterator<Item = Vec<Arc<Session>>> + Send) {
+        let header = (self.to_header(), self.sessions.len());
+        let mut start = Bound::Unbounded;
+        let groups = std::iter::from_fn(move || {
+            let sessions = self.sessions.range((start.clone(), Bound::Unbounded));
+            let group: Vec<_> = sessions.take(group_length).map(|(_, it)| it.clone()).collect();
+            start = Bound::Excluded(group.last()?.id.clone());
+            Some(group)
+        });
+        (header, groups)
+    }
+
+    fn to_header(&self) -> Header {
+        let Self {
+            id,
+            hosts,
+            templates,
+            available_hosts,
+            lease_order,
+            recovery_phase,
+            counter_floor,
+            sessions: _,
+            sessions_by_state: _,
+            shared_specs: _,
+            epoch_alarm_count: _,
+        } = self.clone();
+        Header { id, hosts, templates, available_hosts, lease_order, recovery_phase, counter_floor }
+    }
+
+    fn from_header(header: Header) -> Self {
+        let Header { id, hosts, templates, available_hosts, lease_order, .. } = header;
+        let Header { recovery_phase, counter_floor, .. } = header;
+        Self {
+            id,
+            hosts,
+            templates,
+            available_hosts,
+            lease_order,
+            recovery_phase,
+            counter_floor,
+            ..Self::default()
+        }
+    }
+
+    fn insert_decoded_session(&mut self, mut session: Session) {
+        session.spec = self.shared_specs.share_spec(session.spec, &self.templates);
+        if let Some((id, _)) =
+            session.last_host.as_ref().and_then(|it| self.hosts.get_key_value(it))
+        {
+            session.last_host = Some(id.clone());
+        }
+        if let Some(saved) = &mut session.saved
+            && let SnapshotOrigin::Session { session: id, .. } =
+                &mut Arc::make_mut(saved).snapshot.origin
+            && *id == session.id
+        {
+            *id = session.id.clone();
+        }
+        self.update_indexes(None, &session);
+        self.sessions.insert(session.id.clone(), Arc::new(session));
+    }
+
+    fn rebuild_assignments(&mut self) -> Result<(), String> {
+        for (id, host) in self.hosts.clone() {
+            let mut host = Arc::unwrap_or_clone(host);
+            for (index, session_id, vm) in std::mem::take(&mut host.change_order) {
+                let assignments =
+                    self.get_record(&session_id).into_iter().flat_map(Session::assignments);
+                let (_, assignment) = assignments
+                    .filter(|(host, it)| **host == id && it.vm == vm)
+                    .last()
+                    .ok_or_else(|| {
+                        format!("host {id} has VM {vm}, which session {session_id} lacks")
+                    })?;
+                host.change_order.insert((index, assignment.session.clone(), vm));
+                host.assignments
+                    .insert((assignment.session.clone(), vm), (index, Arc::new(assignment)));
+            }
+            self.hosts.insert(id, Arc::new(host));
+        }
+        Ok(())
+    }
+}
+
+impl Serialize for ClusterState {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.to_header(), self.sessions.values().collect::<Vec<_>>()).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for ClusterState {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, StateVisitor)
+    }
+}
+
+struct StateVisitor;
+
+impl<'de> Visitor<'de> for StateVisitor {
+    type Value = ClusterState;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a header and a sequence of sessions")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<ClusterState, A::Error> {
+        let header = fields.next_element()?.ok_or_else(|| de::Error::invalid_length(0, &self))?;
+        let mut state = ClusterState::from_header(header);
+        let sessions = fields.next_element_seed(SessionLoader(&mut state))?;
+        sessions.ok_or_else(|| de::Error::invalid_length(1, &self))?;
+        state.rebuild_assignments().map_err(de::Error::custom)?;
+        Ok(state)
+    }
+}
+
+/// Inserts each session as soon as it is decoded.
+struct SessionLoader<'a>(&'a mut ClusterState);
+
+impl<'de> DeserializeSeed<'de> for SessionLoader<'_> {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
+        deserializer.deserialize_seq(self)
+    }
+}
+
+impl<'de> Visitor<'de> for SessionLoader<'_> {
+    type Value = ();
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a sequence of sessions")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut sessions: A) -> Result<(), A::Error> {
+        while let Some(session) = sessions.next_element()? {
+            self.0.insert_decoded_session(session);
+        }
+        Ok(())
+    }
+}

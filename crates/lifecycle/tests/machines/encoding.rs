@@ -1,0 +1,41 @@
+//! The serialized form of the state.
+
+use sandplane_lifecycle::*;
+
+use crate::fixture::*;
+
+/// Returns a state with a retired, a starting and a deleted VM, and an older lease.
+fn create_state() -> ClusterState {
+    let mut fixture = Fixture::with_saved_session();
+    fixture.commit(Command::Evict(get_session_id(), Epoch(1)));
+    fixture.commit(fixture.create_completion("a"));
+    fixture.commit(Command::CreateSession(create_request("t")));
+    fixture.commit(Command::CreateSession(create_request("u")));
+    fixture.commit(Command::Delete(parse_name("t"), None));
+    fixture.register_host("b");
+    fixture.state
+}
+
+#[test]
+fn decoding_rebuilds_indexes_and_assignments_and_shares_specs() {
+    let state = create_state();
+    let decoded: ClusterState =
+        postcard::from_bytes_exact(&postcard::to_vec(&state).unwrap()).unwrap();
+    assert_eq!(decoded, state);
+    for state in [state, decoded] {
+        let [first, second] =
+            ["s", "u"].map(|id| state.get_session(&parse_name(id)).unwrap().spec());
+        assert!(std::ptr::eq(first, second));
+    }
+}
+
+#[test]
+fn parts_concatenate_to_the_whole_encoding() {
+    let state = create_state();
+    for group_length in 1..5 {
+        let (header, groups) = state.clone().split_for_encoding(group_length);
+        let mut bytes = postcard::to_vec(&header).unwrap();
+        bytes.extend(groups.flatten().flat_map(|session| postcard::to_vec(&session).unwrap()));
+        assert_eq!(bytes, postcard::to_vec(&state).unwrap());
+    }
+}
