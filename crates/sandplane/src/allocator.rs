@@ -1,6 +1,6 @@
-//! The global allocator: the system's, except that `sandplane sim` switches to mimalloc.
+//! The global allocator: the system's, except that `sim`, `coordinator` and `load` use mimalloc.
 //!
-//! A simulation allocates many small objects and is dominated by TLB misses, which mimalloc's
+//! They allocate many small objects and are dominated by TLB misses, which mimalloc's
 //! transparent huge pages avoid. They would add megabytes to each of a host's VM processes.
 
 use std::alloc::{GlobalAlloc, Layout, System};

@@ -121,7 +121,10 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
         Command::Session(arguments) => run(Box::pin(session::run_session_command(arguments))),
         Command::Fleet(arguments) => run(Box::pin(fleet::run_fleet_command(arguments))),
         Command::Template(arguments) => run(Box::pin(template::run_template_command(arguments))),
-        Command::Coordinator(arguments) => run(Box::pin(coordinator::run_coordinator(arguments))),
+        Command::Coordinator(arguments) => {
+            allocator::enable_mimalloc();
+            run(Box::pin(coordinator::run_coordinator(arguments)))
+        }
         Command::Host(arguments) => {
             host::limit_malloc_arenas();
             run(Box::pin(host::run_host(arguments)))
@@ -133,7 +136,10 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
         }
         Command::Sim(arguments) => sim::run_sim(&arguments),
         Command::Bench(arguments) => run(Box::pin(bench::run_bench(arguments))),
-        Command::Load(arguments) => run(Box::pin(load::run_load(arguments))),
+        Command::Load(arguments) => {
+            allocator::enable_mimalloc();
+            run(Box::pin(load::run_load(arguments)))
+        }
         Command::Check(arguments) => check::run_check(&arguments),
         Command::Completions { shell } => {
             let mut script = Vec::new();

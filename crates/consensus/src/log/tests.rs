@@ -103,7 +103,7 @@ fn the_longest_first_frame_may_be_torn() {
 }
 
 #[test]
-fn version_1_is_read_and_other_versions_are_refused() {
+fn version_2_is_read_and_other_versions_are_refused() {
     let records = b"\x03\x02\x01\x01\x02\x00\x00\x04\x09\x00\x02\x01\x01\x01\x05\x06\x01x\x01\x02";
     let decode = |version: &[u8]| {
         let payload = [b"SPRAFTLG", version, &1u64.to_le_bytes(), records].concat();
@@ -120,6 +120,6 @@ fn version_1_is_read_and_other_versions_are_refused() {
         ),
         Record::Truncate(2),
     ];
-    assert_eq!(decode(&[1, 0, 0, 0]), Ok(expected));
-    assert_eq!(decode(&[2, 0, 0, 0]), Err(FormatError::UnsupportedVersion(2)));
+    assert_eq!(decode(&[2, 0, 0, 0]), Ok(expected));
+    assert_eq!(decode(&[1, 0, 0, 0]), Err(FormatError::UnsupportedVersion(1)));
 }
