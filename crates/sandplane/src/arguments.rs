@@ -14,6 +14,7 @@ use sandplane_local_cluster::{
     BUCKET, ClusterDescription, ClusterError, REGION, STORE_ACCESS_KEY_ID, read_secret_file,
 };
 use sandplane_protocol::{Token, TokenSet};
+use sandplane_runtime::Runtime;
 use sandplane_runtime_tokio::{
     S3Config, S3Credentials, create_runtime_with_transport, is_plaintext_off_loopback,
 };
@@ -306,9 +307,13 @@ impl ConnectionArguments {
             (config.timeout, config.transfer_timeout, config.guest_timeout) =
                 (timeout, timeout, timeout);
         }
+        Ok(Client::new(self.create_runtime(&config)?, config)?)
+    }
+
+    /// Creates a runtime whose transport may connect to the coordinators of `config`.
+    pub(crate) fn create_runtime(&self, config: &ClientConfig) -> anyhow::Result<Runtime> {
         self.transport.check_urls("--coordinators", &config.coordinator_urls)?;
-        let transport = Arc::new(self.transport.create_transport()?);
-        Ok(Client::new(create_runtime_with_transport(transport), config)?)
+        Ok(create_runtime_with_transport(Arc::new(self.transport.create_transport()?)))
     }
 
     /// Returns the store of `--cluster`, or with `--coordinators` the one that `s3` names.

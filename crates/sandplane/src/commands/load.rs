@@ -10,9 +10,9 @@ use clap::{Args, Subcommand};
 use sandplane_client::parse_base_url;
 use sandplane_lifecycle::TemplateName;
 use sandplane_load::{FleetConfig, Phase, PhaseConfig, SyntheticFleet, run_phase};
-use sandplane_runtime_tokio::create_runtime;
 
 use crate::arguments::{ConnectionArguments, NODE_TOKEN, parse_duration, parse_positive_duration};
+use crate::network_arguments::ServerArguments;
 use crate::node::NodeProcess;
 use crate::output::OutputFormat;
 
@@ -83,6 +83,8 @@ struct HostArguments {
     /// File with the coordinators' node token; or set SANDPLANE_NODE_TOKEN
     #[arg(long, env = "SANDPLANE_NODE_TOKEN_FILE", value_name = "FILE")]
     node_token_file: Option<PathBuf>,
+    #[command(flatten)]
+    server: ServerArguments,
 }
 
 #[derive(Args)]
@@ -127,7 +129,8 @@ pub(crate) async fn run_load(arguments: LoadArguments) -> anyhow::Result<()> {
         client_count: NonZeroU32::try_from(arguments.clients)?,
         duration: arguments.duration,
     };
-    let report = run_phase(&create_runtime(), config, &phase).await?;
+    let runtime = connection.create_runtime(&config.client)?;
+    let report = run_phase(&runtime, config, &phase).await?;
     arguments.format.print_result(&report, &report)?;
     let failure_count: u64 = report.operations.values().map(|it| it.failure_count).sum();
     ensure!(failure_count == 0, "{failure_count} operations failed");
@@ -144,14 +147,15 @@ async fn run_hosts(
         "--advertise-url is required with --listen {listen}"
     );
     let end = first_host.checked_add(hosts).context("--first-host plus --hosts exceeds 2^32")?;
-    let process = NodeProcess::bind(listen)?;
+    let process = NodeProcess::bind(listen, &arguments.server, &connection.transport)?;
     let config = FleetConfig {
         client: connection.create_client_config()?,
         node_token: NODE_TOKEN.read_token(arguments.node_token_file.as_deref())?,
-        url: advertise_url.unwrap_or(format!("http://{}", process.get_address()?)),
+        url: advertise_url.unwrap_or(process.get_url()?),
         host_numbers: first_host..end,
         max_vms,
     };
-    let fleet = SyntheticFleet::connect(create_runtime(), config).await?;
+    connection.transport.check_urls("--coordinators", &config.client.coordinator_urls)?;
+    let fleet = SyntheticFleet::connect(process.get_runtime(), config).await?;
     process.serve_router(fleet.router(), async { fleet.run_hosts().await.into() }, async {}).await
 }
