@@ -1,6 +1,6 @@
 //! Measures the engine on a store in memory, with page contents taken from a sample file.
 //!
-//! Usage: `cargo bench -p sandplane-snapshot --bench engine -- SAMPLE frames|generations|memory`
+//! Usage: `cargo bench -p sandplane-snapshot --bench engine -- SAMPLE frames|codecs|packs|generations|memory`
 
 // The benchmark reads the real clock, and panics on failure.
 #![allow(clippy::disallowed_methods, clippy::unwrap_used)]
@@ -186,6 +186,67 @@ async fn measure_frames(sample: &Bytes) {
     }
 }
 
+/// Prints the ratio of a codec, and its rates on one core in the fastest of three passes.
+fn report_codec(
+    name: &str,
+    frames: &[&[u8]],
+    mut compress: impl FnMut(&[u8]) -> Vec<u8>,
+    mut decompress: impl FnMut(&[u8], usize) -> Vec<u8>,
+) {
+    let plain_bytes: usize = frames.iter().map(|frame| frame.len()).sum();
+    let (mut stored_bytes, mut compress_time, mut decompress_time) =
+        (0, Duration::MAX, Duration::MAX);
+    for _ in 0..3 {
+        let start = Instant::now();
+        let compressed: Vec<_> = frames.iter().map(|frame| compress(frame)).collect();
+        compress_time = compress_time.min(start.elapsed());
+        stored_bytes = compressed.iter().map(Vec::len).sum();
+        let start = Instant::now();
+        for (data, frame) in compressed.iter().zip(frames) {
+            assert!(decompress(data, frame.len()) == *frame);
+        }
+        decompress_time = decompress_time.min(start.elapsed());
+    }
+    let [compress_rate, decompress_rate] =
+        [compress_time, decompress_time].map(|time| plain_bytes as u128 / time.as_micros().max(1));
+    let ratio = plain_bytes as f64 / stored_bytes as f64;
+    println!("{}, {name}, {ratio:.2}, {compress_rate}, {decompress_rate}", frames[0].len() >> 10);
+}
+
+fn measure_codecs(sample: &[u8]) {
+    println!("frame KiB, codec, ratio, compress MB/s, decompress MB/s");
+    for frame_kib in [16, 64, 256] {
+        let frames: Vec<_> = sample.chunks(frame_kib << 10).collect();
+        let decompress = |data: &[u8], length| lz4_flex::decompress(data, length).unwrap();
+        report_codec("lz4", &frames, lz4_flex::compress, decompress);
+        for level in [-1, 1] {
+            let mut compressor = zstd::bulk::Compressor::new(level).unwrap();
+            let mut decompressor = zstd::bulk::Decompressor::new().unwrap();
+            report_codec(
+                &format!("zstd {level}"),
+                &frames,
+                |frame| compressor.compress(frame).unwrap(),
+                |data, length| decompressor.decompress(data, length).unwrap(),
+            );
+        }
+    }
+}
+
+/// Uploads 120 MiB and 512 MiB to a store whose requests take 70 ms.
+async fn measure_packs(sample: &Bytes) {
+    println!("pack MiB, capture MiB, requests, manifest bytes, upload ms");
+    for (pack_mib, capture_mib) in
+        [1, 2, 4, 8, 16, 32].into_iter().flat_map(|it| [(it, 120), (it, 512)])
+    {
+        let config = EngineConfig { pack_bytes: pack_mib << 20, ..EngineConfig::default() };
+        let bench = Bench::new(sample, config, Duration::from_millis(70)).await;
+        let start = Instant::now();
+        let snapshot = bench.upload("discarded", 1, select_first_pages(capture_mib, 0), None).await;
+        let (requests, millis) = (bench.engine.stats().requests, start.elapsed().as_millis());
+        println!("{pack_mib}, {capture_mib}, {requests}, {}, {millis}", snapshot.manifest.length);
+    }
+}
+
 /// 1.7 GiB of private data over a 3.5 GiB template; each generation rewrites 120 MiB of it.
 async fn measure_generations(sample: &Bytes) {
     let bench = Bench::new(sample, EngineConfig::default(), Duration::ZERO).await;
@@ -257,12 +318,15 @@ async fn measure_memory(sample: &Bytes) {
 
 fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).filter(|it| it != "--bench").collect();
-    let usage = "usage: cargo bench --bench engine -- SAMPLE frames|generations|memory";
+    let usage =
+        "usage: cargo bench --bench engine -- SAMPLE frames|codecs|packs|generations|memory";
     let [path, measurement] = &arguments[..] else { return eprintln!("{usage}") };
     let sample = Bytes::from(std::fs::read(path).unwrap());
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         match measurement.as_str() {
             "frames" => measure_frames(&sample).await,
+            "codecs" => measure_codecs(&sample),
+            "packs" => measure_packs(&sample).await,
             "generations" => measure_generations(&sample).await,
             "memory" => measure_memory(&sample).await,
             _ => eprintln!("{usage}"),

@@ -242,6 +242,9 @@ impl Drop for Permit {
             state.shrink_holding(self.id, 0);
             state.queue.retain(|id| *id != self.id);
             state.permits.remove(&self.id);
+            if state.permits.is_empty() {
+                state.window.record_idleness();
+            }
         });
     }
 }

@@ -5,6 +5,9 @@ use std::time::Duration;
 use sandplane_lifecycle::UploadPriority;
 use sandplane_testpoint::record_coverage;
 
+/// The size with which an idle engine starts. A congested store answers only after it has received
+/// all of these PUTs, and later uploads wait for that whatever their priority.
+const INITIAL_SIZE: u32 = 16;
 /// A PUT is slow if it takes longer than this, and [`SLOW_PUT_FACTOR`] times its baseline.
 const MIN_SLOW_PUT_DURATION: Duration = Duration::from_secs(1);
 const SLOW_PUT_FACTOR: u32 = 4;
@@ -31,7 +34,12 @@ pub(super) struct Window {
 impl Window {
     pub(super) fn new(max_size: u32) -> Self {
         let max_size = max_size.max(1);
-        Self { size: max_size, max_size, generation: 0, baselines: [Duration::MAX; 32] }
+        Self {
+            size: INITIAL_SIZE.min(max_size),
+            max_size,
+            generation: 0,
+            baselines: [Duration::MAX; 32],
+        }
     }
 
     pub(super) fn generation(&self) -> u64 {
@@ -45,6 +53,11 @@ impl Window {
             UploadPriority::Normal | UploadPriority::High => self.size,
             UploadPriority::Urgent => self.size.saturating_mul(PRIORITY_FACTOR).min(self.max_size),
         }
+    }
+
+    /// Forgets growth that says nothing about the store's load at the next upload.
+    pub(super) fn record_idleness(&mut self) {
+        self.size = self.size.min(INITIAL_SIZE);
     }
 
     pub(super) fn record_failure(&mut self, generation: u64) {
@@ -64,7 +77,8 @@ impl Window {
         let is_slow = duration > MIN_SLOW_PUT_DURATION.max(*baseline * SLOW_PUT_FACTOR);
         if is_slow && self.size >= MIN_CONGESTED_SIZE {
             self.decrease(generation, (self.size.min(request_count) / 2).max(MIN_CONGESTED_SIZE));
-        } else {
+        } else if self.size < INITIAL_SIZE || request_count >= self.size / 2 {
+            // A window that is mostly unused has not been shown to be safe.
             self.size = self.size.saturating_add(1).min(self.max_size);
         }
     }

@@ -176,13 +176,13 @@ fn outage_limits_the_request_rate_and_the_window_recovers() {
 
         fixture.store.clear_faults();
         fixture.runtime.timeout(Duration::from_secs(5), join_all(uploads)).await.unwrap();
-        assert_eq!(fixture.engine.get_upload_window(), create_config().max_requests);
+        assert_eq!(fixture.engine.get_upload_window(), 16);
     });
 }
 
 #[test]
 fn window_shrinks_when_puts_slow_down_but_not_for_a_store_that_was_always_slow() {
-    for (initial_delay, expected_window) in [(100, 4), (5000, create_config().max_requests)] {
+    for (initial_delay, expected_window) in [(100, 4), (5000, 16)] {
         run_test(0, async |fixture| {
             for (name, delay) in [("a", initial_delay), ("b", 5000)] {
                 set_put_fault(&fixture, Fault::Delay(Duration::from_millis(delay)));
