@@ -165,7 +165,7 @@ fn resume_after_200_evictions_fetches_as_much_as_after_2() {
             let mut sandbox = Sandbox::create(&fixture);
             sandbox.save().await;
             let mut first_answer: Vec<u32> = create_scattered_pages().iter().collect();
-            let mut second_manifest_length = None;
+            let mut manifest_lengths = Vec::new();
             for eviction in 2..=200 {
                 for page in first_answer.iter_mut() {
                     if rng.random_bool(change_share) {
@@ -177,15 +177,15 @@ fn resume_after_200_evictions_fetches_as_much_as_after_2() {
                 let writes: Vec<u32> = (0..60).map(|_| rng.random_range(0..DEVICE_PAGES)).collect();
                 writes.iter().for_each(|page| sandbox.write(*page));
                 pages.insert(writes[59]);
-                let manifest_length = sandbox.save().await.manifest.length;
+                manifest_lengths.push(sandbox.save().await.manifest.length);
                 let (pack_count, page_count) = sandbox.check_working_set(&pages);
                 // At most 64 pages of the first answer and 6 last writes are needed.
                 assert!(pack_count <= 6, "{pack_count} packs at eviction {eviction}");
                 assert!(page_count <= 70 * 5 / 4, "{page_count} pages at eviction {eviction}");
-                let first_length = *second_manifest_length.get_or_insert(manifest_length);
-                // Scattered pages take longer to list than the first snapshot's contiguous ones.
-                assert!(manifest_length <= 4 * first_length, "{manifest_length} bytes");
             }
+            // Scattered writes lengthen the manifest until compaction balances them.
+            let [earlier, later] = [50..100, 149..199].map(|range| manifest_lengths[range].iter().sum::<u64>());
+            assert!(later * 10 <= earlier * 12, "the manifests grew from {earlier} to {later} bytes");
         });
     }
 }
