@@ -1,5 +1,6 @@
 //! The stored data to which a new snapshot may refer instead of storing a page again.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -17,6 +18,13 @@ use crate::format::address::find_index;
 use crate::format::pack::verify_pack;
 use crate::reader::PackPages;
 
+/// An incremental upload reads the indexes of the packs that it overlaps most, up to this many.
+/// Scattered writes overlap nearly every pack, and a wave of such reads would exhaust the store's
+/// request rate, which resumes share.
+const MAX_SCATTERED_INDEX_READS: usize = 32;
+/// Beyond that, it reads an index if it has captured one in this many of the pack's pages.
+const DENSE_OVERLAP_DIVISOR: u64 = 4;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Role {
     Template,
@@ -32,6 +40,8 @@ type PendingHashes = BTreeMap<u32, Hash>;
 struct Candidate {
     role: Role,
     source: PackPages,
+    /// Whether the index is read. Otherwise captured pages are stored even if they are equal.
+    is_compared: bool,
     /// `None` until a batch has read the pack's index.
     hashes: tokio::sync::Mutex<Option<PendingHashes>>,
 }
@@ -80,10 +90,28 @@ impl Upload<'_> {
             (Role::Unrecorded, self.find_unrecorded_packs().await?),
         ];
         for (role, sources) in groups {
-            let create_candidate = |source| Candidate { role, source, hashes: None.into() };
+            let create_candidate =
+                |source| Candidate { role, source, is_compared: true, hashes: None.into() };
             base.candidates.extend(sources.into_iter().map(create_candidate));
         }
+        if is_incremental {
+            self.limit_comparisons(&mut base.candidates);
+        }
         Ok(base)
+    }
+
+    fn limit_comparisons(&self, candidates: &mut [Candidate]) {
+        let mut overlaps: Vec<_> = (candidates.iter_mut())
+            .filter(|candidate| candidate.role != Role::Unrecorded)
+            .map(|candidate| (candidate.source.pages.intersection_len(&self.pages), candidate))
+            .collect();
+        overlaps.sort_by_key(|(page_count, _)| Reverse(*page_count));
+        for (rank, (page_count, candidate)) in overlaps.into_iter().enumerate() {
+            let pack_page_count = candidate.source.pack.layout.pages.len();
+            let is_dense = page_count * DENSE_OVERLAP_DIVISOR >= pack_page_count;
+            candidate.is_compared =
+                !self.keeps_damaged_packs && (rank < MAX_SCATTERED_INDEX_READS || is_dense);
+        }
     }
 
     /// Returns the intact packs of interrupted uploads that the new snapshot may refer to.
@@ -140,11 +168,12 @@ impl Upload<'_> {
     ) -> Result<Vec<Overlap>, RestoreError> {
         let read_overlap = |candidate_index: usize| {
             let candidate = &base.candidates[candidate_index];
-            let is_readable = candidate.role == Role::Unrecorded || !self.keeps_damaged_packs;
-            (is_readable && !candidate.source.pages.is_disjoint(batch)).then_some(async move {
-                let hashes = self.take_hashes(candidate, batch).await?;
-                Ok::<_, RestoreError>(Overlap { candidate_index, hashes })
-            })
+            (candidate.is_compared && !candidate.source.pages.is_disjoint(batch)).then_some(
+                async move {
+                    let hashes = self.take_hashes(candidate, batch).await?;
+                    Ok::<_, RestoreError>(Overlap { candidate_index, hashes })
+                },
+            )
         };
         let indexes = 0..base.candidates.len();
         let jobs = self.operation.run_concurrently(indexes.filter_map(read_overlap));

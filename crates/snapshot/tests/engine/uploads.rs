@@ -162,3 +162,27 @@ fn inconsistent_requests_are_refused() {
         }
     });
 }
+
+#[test]
+fn scattered_writes_read_few_indexes_and_unchanged_dense_writes_store_nothing() {
+    run_test(0, async |fixture| {
+        let mut session = Session::with_packs("alice", 32);
+        session.vm.write(Device::Disk, 0..1024, 1);
+        fixture.save_session(&mut session, true).await;
+        let pack_keys = fixture.store.find_keys("alice", ".pack");
+        Device::ALL.into_iter().for_each(|device| session.vm.write(device, 0..1024, 1));
+        fixture.save_session(&mut session, true).await;
+        assert_eq!(fixture.store.find_keys("alice", ".pack"), pack_keys);
+
+        for (device, page) in
+            Device::ALL.into_iter().flat_map(|it| (0..32).map(move |pack| (it, pack * 32)))
+        {
+            session.vm.write(device, page..page + 1, 2);
+        }
+        let initial_requests = fixture.engine.stats().requests;
+        let snapshot = fixture.save_session(&mut session, true).await;
+        // 32 of the 64 indexes, 2 packs, 2 manifests, 2 pages of the listing and the marker.
+        assert_eq!(fixture.engine.stats().requests - initial_requests, 39);
+        fixture.check_restore(&snapshot, &session.vm).await.unwrap();
+    });
+}

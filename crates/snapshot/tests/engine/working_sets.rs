@@ -184,8 +184,12 @@ fn resume_after_200_evictions_fetches_as_much_as_after_2() {
                 assert!(page_count <= 70 * 5 / 4, "{page_count} pages at eviction {eviction}");
             }
             // Scattered writes lengthen the manifest until compaction balances them.
-            let [earlier, later] = [50..100, 149..199].map(|range| manifest_lengths[range].iter().sum::<u64>());
-            assert!(later * 10 <= earlier * 12, "the manifests grew from {earlier} to {later} bytes");
+            let [earlier, later] =
+                [50..100, 149..199].map(|range| manifest_lengths[range].iter().sum::<u64>());
+            assert!(
+                later * 10 <= earlier * 12,
+                "the manifests grew from {earlier} to {later} bytes"
+            );
         });
     }
 }
