@@ -5,8 +5,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future;
+use parking_lot::Mutex;
 use sandplane_protocol::rpc::{Rpc, RpcClient, RpcError};
-use sandplane_runtime::{Backoff, Runtime};
+use sandplane_runtime::{Backoff, Instant, Runtime};
 use sandplane_testpoint::buggify;
 
 use crate::AgentError;
@@ -14,7 +15,10 @@ use crate::AgentError;
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// Far above a commit's latency, and short enough that an election and one report to the failed
 /// leader together take less than a second.
-const HEDGE_DELAY: Duration = Duration::from_millis(150);
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(150);
+/// A hedge waits this many times the recent latency, so that it adds no load to coordinators that
+/// are merely slow.
+const HEDGE_LATENCY_FACTOR: u32 = 4;
 
 /// Sends messages to one coordinator until it fails, and then to the next. Hosts start at random
 /// ones, which spreads them over the replicas.
@@ -23,6 +27,8 @@ pub struct Coordinators {
     rpc: RpcClient,
     urls: Vec<String>,
     current_index: AtomicUsize,
+    /// The highest latency of a reply, reduced by a quarter with each later reply.
+    recent_latency: Mutex<Duration>,
 }
 
 impl Coordinators {
@@ -33,7 +39,13 @@ impl Coordinators {
             .checked_rem(urls.len() as u64)
             .ok_or(AgentError::NoCoordinators)?;
         let current_index = AtomicUsize::new(first_index as usize);
-        Ok(Self { runtime: runtime.clone(), rpc, urls, current_index })
+        Ok(Self {
+            runtime: runtime.clone(),
+            rpc,
+            urls,
+            current_index,
+            recent_latency: Mutex::default(),
+        })
     }
 
     /// Sends `message` once.
@@ -41,7 +53,7 @@ impl Coordinators {
         self.call_replica(self.current_index.load(Ordering::Relaxed), message, timeout).await
     }
 
-    /// Like [`Self::call`], but after `HEDGE_DELAY` without a reply also sends `message` to the
+    /// Like [`Self::call`], but if the reply is late also sends `message` to the
     /// next coordinator, and continues with the one that answers first.
     pub async fn call_with_hedging<M: Rpc>(
         &self,
@@ -49,12 +61,15 @@ impl Coordinators {
         timeout: Duration,
     ) -> Result<M::Reply, RpcError> {
         let index = self.current_index.load(Ordering::Relaxed);
+        let sent_at = self.runtime.now();
+        let delay = MIN_HEDGE_DELAY.max(*self.recent_latency.lock() * HEDGE_LATENCY_FACTOR);
         let hedge = async {
-            self.runtime.sleep(HEDGE_DELAY).await;
+            self.runtime.sleep(delay).await;
             let next_index = (index + 1) % self.urls.len();
             if next_index != index
                 && let Ok(reply) = self.rpc.call(&self.urls[next_index], message, timeout).await
             {
+                self.record_latency(sent_at);
                 self.leave_replica(index);
                 return Ok(reply);
             }
@@ -70,11 +85,20 @@ impl Coordinators {
         message: &M,
         timeout: Duration,
     ) -> Result<M::Reply, RpcError> {
+        let sent_at = self.runtime.now();
         let result = self.rpc.call(&self.urls[index], message, timeout).await;
+        if result.is_ok() {
+            self.record_latency(sent_at);
+        }
         if result.is_err() || buggify("host_changes_coordinator") {
             self.leave_replica(index);
         }
         result
+    }
+
+    fn record_latency(&self, sent_at: Instant) {
+        let mut latency = self.recent_latency.lock();
+        *latency = (self.runtime.now() - sent_at).max(*latency * 3 / 4);
     }
 
     /// Moves to the replica after `index`, unless a concurrent call has already moved on.
