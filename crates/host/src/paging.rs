@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt, select_biased};
 use sandplane_lifecycle::SnapshotRef;
 use sandplane_runtime::Backoff;
 use sandplane_snapshot::{LoadScope, PageLoader, RestoreError};
-use sandplane_testpoint::{is_bug_planted, record_coverage};
+use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
 use sandplane_vm::{Geometry, PageFault, Pager, Vm, VmError};
 use tokio::sync::Notify;
 
@@ -22,6 +22,8 @@ use crate::restore_metrics::RestorePhase;
 const MAX_CONCURRENT_FAULTS: usize = 16;
 /// How long the same faults are left in flight before the VM is asked for others.
 const FAULT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long simulations can delay the background load, to keep small VMs partly loaded.
+const BUGGIFY_DELAY: Duration = Duration::from_secs(30);
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
@@ -167,6 +169,9 @@ impl PagingTask {
     async fn load_pages(&self, loader: &PageLoader) -> Option<PageLoader> {
         let (state, mut backoff) = (&self.slot.paging, create_backoff());
         let mut scope = LoadScope::Session;
+        if buggify("background_load_delayed") {
+            self.host.runtime.timeout(BUGGIFY_DELAY, state.load_all_signal.notified()).await.ok();
+        }
         let mut result =
             self.host.measure_phase(RestorePhase::Background, loader.load_pages(scope)).await;
         while loader.has_missing_pages() {

@@ -23,6 +23,7 @@ mod failures;
 mod host_faults;
 mod inspection;
 mod overload;
+mod paging;
 mod replicas;
 mod roll;
 mod support;

@@ -8,6 +8,7 @@ pub const EXPECTED_COVERAGE: &[&str] = &[
     "all_pages_requested",
     "background_checkpoint_deferred",
     "background_checkpoint_started",
+    "background_load_delayed",
     "cache_file_evicted",
     "cache_read_invalid",
     "cache_read_valid",
@@ -96,4 +97,5 @@ pub const EXPECTED_COVERAGE: &[&str] = &[
     "upload_window_reduced",
     "vm_crashed_during_upload",
     "vm_operation_failed",
+    "working_set_skipped",
 ];

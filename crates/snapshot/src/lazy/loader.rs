@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use sandplane_lifecycle::SnapshotRef;
-use sandplane_testpoint::record_coverage;
+use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
 use sandplane_vm::{Geometry, PageFault, Pager};
 
 use super::source::PageSource;
@@ -99,6 +99,9 @@ impl PageLoader {
         fetch: &WorkingSetFetch,
     ) -> Result<(), RestoreError> {
         let operation = Operation::for_urgent_read(&self.engine);
+        if buggify("working_set_skipped") {
+            return Ok(());
+        }
         let template_pages = &self.source.working_set & &self.source.template_pages;
         let template_packs = self.source.get_template_packs().iter();
         let packs = (self.source.own_packs.iter().filter(|pack| pack.is_working_set).cloned())
@@ -246,8 +249,14 @@ impl PageLoader {
         read: &FrameRead,
         fetched_data: Option<Bytes>,
     ) -> Result<(), RestoreError> {
-        let (mut data, _reservation) =
-            operation.read_fetched_pages(pack, read, fetched_data).await?;
+        let result = operation.read_fetched_pages(pack, read, fetched_data).await;
+        let (mut data, _reservation) = match result {
+            Err(_) if is_bug_planted("r15_unreadable_frame_reads_as_zeros") => {
+                let length = read.pages.len() * u64::from(self.geometry.page_bytes);
+                (vec![0; length as usize].into(), None)
+            }
+            result => result.map(|(data, reservation)| (data, Some(reservation)))?,
+        };
         for (device, pages) in split_devices(&read.pages) {
             let length = pages.len() * u64::from(self.geometry.page_bytes);
             let install = self.pager.install_pages(device, &pages, data.split_to(length as usize));

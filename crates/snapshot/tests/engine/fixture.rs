@@ -93,7 +93,7 @@ pub(crate) fn create_template_request(capture: Arc<dyn Capture>) -> UploadReques
 }
 
 impl Fixture {
-    fn new(runtime: Runtime, store: Arc<TestStore>, config: EngineConfig) -> Self {
+    pub(crate) fn new(runtime: Runtime, store: Arc<TestStore>, config: EngineConfig) -> Self {
         let cluster = "blue".parse().unwrap();
         let engine = SnapshotEngine::new(runtime.clone(), store.clone(), cluster, config);
         Self { runtime, store, engine }

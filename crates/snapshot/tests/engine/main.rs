@@ -7,6 +7,7 @@ mod corruption;
 mod fixture;
 mod generations;
 mod images;
+mod lazy;
 mod model;
 mod scheduling;
 mod store;
