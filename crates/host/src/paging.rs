@@ -37,9 +37,7 @@ pub(crate) struct PagingState {
 impl PagingState {
     /// Asks for every missing page to be installed, as a full capture requires.
     pub(crate) fn request_all_pages(&self) {
-        if !is_bug_planted("r15_full_capture_lacks_pages") {
-            self.load_all_signal.notify_one();
-        }
+        self.load_all_signal.notify_one();
     }
 
     /// Returns whether a missing page is corrupt in the store, so that no capture can be full.
@@ -79,6 +77,7 @@ impl PagingTask {
     async fn supply_pages(&self, loader: Option<PageLoader>) {
         let mut next_loader = match loader {
             Some(loader) => Some(loader),
+            None if is_bug_planted("r15_adopted_vm_is_not_paged") => None,
             None => self.recover_loader().await,
         };
         while let Some(loader) = next_loader {
@@ -91,16 +90,7 @@ impl PagingTask {
     async fn recover_loader(&self) -> Option<PageLoader> {
         let mut backoff = create_backoff();
         loop {
-            let engine = &self.host.engine;
-            let template = self.slot.machine.lock().assignment().and_then(|it| it.template.clone());
-            let result = match template.filter(|_| is_bug_planted("r15_adopted_vm_reads_template"))
-            {
-                Some(it) => {
-                    engine.create_loader(&it, self.pager.clone(), self.geometry).await.map(Some)
-                }
-                None => engine.continue_restore(self.pager.clone(), self.geometry).await,
-            };
-            match result {
+            match self.host.engine.continue_restore(self.pager.clone(), self.geometry).await {
                 Ok(loader) => {
                     return loader.inspect(|_| record_coverage("partly_loaded_vm_adopted"));
                 }
@@ -187,7 +177,6 @@ impl PagingTask {
                 let is_unreadable = is_corrupt && scope == LoadScope::All;
                 state.has_unreadable_pages.store(is_unreadable, Ordering::Relaxed);
                 state.load_all_signal.notified().await;
-                record_coverage("all_pages_requested");
                 scope = LoadScope::All;
             }
             result = match loader.refresh_missing_pages().await {

@@ -5,7 +5,6 @@ pub const MIN_SEEDS_FOR_COVERAGE: u64 = 2000;
 
 /// Names passed to `record_coverage` and `buggify`. The rarest occurs in about one seed of 150.
 pub const EXPECTED_COVERAGE: &[&str] = &[
-    "all_pages_requested",
     "background_checkpoint_deferred",
     "background_checkpoint_started",
     "background_load_delayed",
