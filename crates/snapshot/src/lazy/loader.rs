@@ -11,6 +11,7 @@ use roaring::RoaringBitmap;
 use sandplane_lifecycle::SnapshotRef;
 use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
 use sandplane_vm::{Geometry, PageFault, Pager};
+use tokio::sync::Notify;
 
 use super::source::PageSource;
 use super::working_set::WorkingSetFetch;
@@ -23,6 +24,9 @@ use crate::reader::PackPages;
 
 /// A background read waits this long for the restores that have yet to activate their VMs.
 const PREFETCH_DELAY: Duration = Duration::from_millis(50);
+/// The background load starts after this, or at the first fault. A guest whose working set was
+/// predicted correctly thus computes its first answer without competing with installs.
+const START_DELAY: Duration = Duration::from_millis(75);
 /// A template stays in the cache only if this many of its size fit there.
 const MIN_TEMPLATES_PER_CACHE: u64 = 4;
 
@@ -51,6 +55,7 @@ pub struct PageLoader {
     /// A superset of the VM's missing pages. A page leaves it only once it is installed.
     missing_pages: Mutex<RoaringBitmap>,
     read_around: Mutex<ReadAround>,
+    fault_signal: Notify,
 }
 
 impl PageLoader {
@@ -61,7 +66,15 @@ impl PageLoader {
         geometry: Geometry,
     ) -> Self {
         let missing_pages = Mutex::new(&source.own_pages | &source.template_pages);
-        Self { engine, source, pager, geometry, missing_pages, read_around: Mutex::default() }
+        Self {
+            engine,
+            source,
+            pager,
+            geometry,
+            missing_pages,
+            read_around: Mutex::default(),
+            fault_signal: Notify::new(),
+        }
     }
 
     /// Returns the snapshot from which pages are read.
@@ -128,6 +141,7 @@ impl PageLoader {
     /// Installs the page of `fault`, and the missing pages that follow it in its pack.
     pub async fn serve_fault(&self, fault: PageFault) -> Result<(), RestoreError> {
         record_coverage("page_fault_served");
+        self.fault_signal.notify_one();
         let address = get_address(fault.device, fault.page);
         let pack = self.source.find_pack(address);
         let pack = pack.ok_or_else(|| self.describe_unknown_page(address))?;
@@ -166,6 +180,9 @@ impl PageLoader {
     ///
     /// A corrupt range does not stop the others; its error is returned at the end.
     pub async fn load_pages(&self, scope: LoadScope) -> Result<(), RestoreError> {
+        if scope == LoadScope::Session {
+            self.engine.runtime.timeout(START_DELAY, self.fault_signal.notified()).await.ok();
+        }
         let operation = Operation::for_prefetch(&self.engine);
         let source = &self.source;
         let is_template_cacheable = self.engine.cache.as_ref().is_some_and(|cache| {
