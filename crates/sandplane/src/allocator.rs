@@ -14,6 +14,9 @@ static IS_MIMALLOC_ENABLED: AtomicBool = AtomicBool::new(false);
 
 /// Serves all later allocations from mimalloc. Must precede the start of any thread.
 pub(crate) fn enable_mimalloc() {
+    // The next seed needs the freed memory again, so it is never returned to the kernel.
+    // SAFETY: `mi_option_set` takes no pointers, and no other thread reads the options yet.
+    unsafe { mimalloc::sys::mi_option_set(mimalloc::sys::mi_option_purge_delay, -1) };
     IS_MIMALLOC_ENABLED.store(true, Relaxed);
 }
 
