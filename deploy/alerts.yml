@@ -1,0 +1,90 @@
+# Example thresholds for one cluster. The job names are those of prometheus.yml.
+groups:
+  - name: sandplane
+    rules:
+      - alert: SandplaneNoQuorum
+        expr: (sum(sandplane_replica_is_ready) or vector(0)) < 2
+        for: 30s
+        labels:
+          severity: page
+        annotations:
+          summary: "Fewer than two replicas are ready; VMs freeze when their leases end"
+          runbook: docs/production.md#sandplanenoquorum
+      - alert: SandplaneReplicaDown
+        expr: up{job="sandplane-coordinator"} == 0 or sandplane_replica_is_ready == 0
+        for: 2m
+        labels:
+          severity: page
+        annotations:
+          summary: "Replica {{ $labels.instance }} is down or not ready"
+          runbook: docs/production.md#sandplanereplicadown
+      - alert: SandplaneFrequentElections
+        expr: max(delta(sandplane_replica_term[15m])) > 5
+        for: 5m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "The Raft term rose by more than 5 in 15 minutes"
+          runbook: docs/production.md#sandplanefrequentelections
+      - alert: SandplaneEpochAlarm
+        expr: max(sandplane_epoch_alarms) > 0
+        labels:
+          severity: page
+        annotations:
+          summary: "The coordinators' state is older than a host's"
+          runbook: docs/production.md#sandplaneepochalarm
+      - alert: SandplaneHostsSilent
+        expr: max by (state) (sandplane_hosts{state=~"suspect|expired"}) > 0
+        for: 1m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "{{ $value }} hosts are {{ $labels.state }}"
+          runbook: docs/production.md#sandplanehostssilent
+      - alert: SandplaneSessionsUnreachable
+        expr: max(sandplane_sessions{state="unreachable"}) > 0
+        for: 1m
+        labels:
+          severity: page
+        annotations:
+          summary: "{{ $value }} sessions are on hosts whose leases have expired"
+          runbook: docs/production.md#sandplanesessionsunreachable
+      - alert: SandplaneResumesFailing
+        expr: sum(rate(sandplane_resume_failures_total[5m])) > 0.1
+        for: 5m
+        labels:
+          severity: page
+        annotations:
+          summary: "Resumes are answered with 429 or 503"
+          runbook: docs/production.md#sandplaneresumesfailing
+      - alert: SandplaneResumesSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(sandplane_resume_seconds_bucket[10m]))) > 5
+        for: 10m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "The 99th percentile of cold resumes is above 5 s"
+          runbook: docs/production.md#sandplaneresumesslow
+      - alert: SandplaneUnsavedWorkOld
+        expr: sandplane_host_unsaved_age_seconds > 3600
+        for: 5m
+        labels:
+          severity: page
+        annotations:
+          summary: "A loss of host {{ $labels.instance }} would lose more than an hour of work"
+          runbook: docs/production.md#sandplaneunsavedworkold
+      - alert: SandplaneStoreErrors
+        expr: rate(sandplane_host_store_retries_total[5m]) / rate(sandplane_host_store_requests_total[5m]) > 0.05
+        for: 10m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "More than 5% of the store requests of {{ $labels.instance }} fail"
+          runbook: docs/production.md#sandplanestoreerrors
+      - alert: SandplaneInvalidReads
+        expr: increase(sandplane_host_invalid_reads_total[15m]) > 0
+        labels:
+          severity: ticket
+        annotations:
+          summary: "Host {{ $labels.instance }} read snapshot data that failed verification"
+          runbook: docs/production.md#sandplaneinvalidreads
