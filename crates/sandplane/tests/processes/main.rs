@@ -15,6 +15,7 @@ mod chaos;
 mod commands;
 mod configuration;
 mod credentials;
+mod deployment;
 mod dev;
 mod diagnostics;
 mod e2b;
