@@ -11,6 +11,7 @@ use futures::future::{self, Either};
 use http::{HeaderMap, StatusCode, header};
 use sandplane_guest_agent::{
     AGENT_PORT, FORWARDED_AUTHORIZATION, FORWARDED_HOST, InitRequest, VERSION_HEADER,
+    is_streaming_call, refuse_stream,
 };
 use sandplane_lifecycle::SessionId;
 use sandplane_protocol::ErrorCode;
@@ -43,7 +44,17 @@ pub(crate) async fn intercept_guest_request(
         })
     })?;
     let id = parse_id(id)?;
-    adapter.serve_guest_request(&id, port, request).await.map_err(E2bError::into_guest_error)
+    let is_stream = port == AGENT_PORT && is_streaming_call(request.headers());
+    match adapter.serve_guest_request(&id, port, request).await.map_err(E2bError::into_guest_error)
+    {
+        Err(E2bError::Native(error))
+            if is_stream
+                && matches!(error.code, ErrorCode::RollbackRequired | ErrorCode::SessionDead) =>
+        {
+            Ok(refuse_stream(error))
+        }
+        result => result,
+    }
 }
 
 /// Returns the port and the sandbox id.

@@ -8,13 +8,14 @@ use axum::extract::{FromRequest, Request};
 use axum::response::{IntoResponse, Response};
 use bytes::{Buf, Bytes, BytesMut};
 use futures::{Stream, StreamExt, stream};
-use http::header;
+use http::{HeaderMap, header};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-use crate::error::{AgentError, reject_argument};
+use crate::error::{AgentError, Code, reject_argument};
 
 pub(crate) const MAX_MESSAGE_BYTES: usize = 16 << 20;
+const STREAM_CONTENT_TYPE: &str = "application/connect+json";
 const FRAME_HEADER_BYTES: usize = 5;
 const END_OF_STREAM_FLAG: u8 = 2;
 
@@ -101,7 +102,18 @@ pub(crate) fn encode_stream(
         })
     });
     let body = Body::from_stream(frames.map(Ok::<_, Infallible>));
-    ([(header::CONTENT_TYPE, "application/connect+json")], body).into_response()
+    ([(header::CONTENT_TYPE, STREAM_CONTENT_TYPE)], body).into_response()
+}
+
+/// Returns whether a request with these `headers` is a streaming call.
+pub fn is_streaming_call(headers: &HeaderMap) -> bool {
+    headers.get(header::CONTENT_TYPE).is_some_and(|value| value == STREAM_CONTENT_TYPE)
+}
+
+/// Refuses a streaming call with `failed_precondition`. With an HTTP error status instead, the
+/// JavaScript SDK would not show `message`.
+pub fn refuse_stream(message: impl std::fmt::Display) -> Response {
+    encode_stream(Ok(stream::iter([Err(Code::FailedPrecondition.with_message(message))])))
 }
 
 fn encode_frame(flags: u8, message: &Value) -> Vec<u8> {

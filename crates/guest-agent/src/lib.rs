@@ -24,13 +24,14 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::middleware::{Next, from_fn};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get, post};
-use http::{HeaderName, HeaderValue, StatusCode, Uri, header};
+use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri, header};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::connect::{MAX_MESSAGE_BYTES, Message};
+pub use crate::connect::{is_streaming_call, refuse_stream};
 use crate::error::{AgentError, Code};
 
 /// The loopback port of the agent, which E2B's SDKs also name in their requests.
@@ -70,15 +71,18 @@ pub fn create_router(accounts_directory: PathBuf) -> Router {
         .route("/ports/{port}/{*path}", any(ports::forward_request))
         .merge(process::create_router())
         .merge(files::create_router())
-        .fallback(async |uri: Uri| {
-            Code::Unimplemented.with_message(format_args!(
-                "Sandplane's guest agent does not support {}",
-                uri.path()
-            ))
-        })
+        .fallback(refuse_route)
         .layer(DefaultBodyLimit::max(MAX_MESSAGE_BYTES))
         .layer(from_fn(translate_headers))
         .with_state(Arc::new(agent))
+}
+
+async fn refuse_route(uri: Uri, headers: HeaderMap) -> Response {
+    let message = format!("Sandplane's guest agent does not support {}", uri.path());
+    if is_streaming_call(&headers) {
+        return refuse_stream(message);
+    }
+    Code::Unimplemented.with_message(message).into_response()
 }
 
 async fn translate_headers(mut request: Request, next: Next) -> Response {

@@ -71,7 +71,9 @@ impl Adapter {
             headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
         let request = request.body(Body::from(body.to_string())).unwrap();
         let (parts, body) = self.router.clone().oneshot(request).await.unwrap().into_parts();
-        let body = serde_json::from_slice(&read_body(body, MIB).await.unwrap()).unwrap_or_default();
+        let bytes = read_body(body, MIB).await.unwrap();
+        let body = serde_json::from_slice(&bytes)
+            .unwrap_or_else(|_| String::from_utf8_lossy(&bytes).into());
         Reply { status: parts.status.as_u16(), headers: parts.headers, body }
     }
 
@@ -143,6 +145,13 @@ async fn required_rollback_is_an_error_of_every_call_that_needs_the_latest_state
         adapter.call_sandbox("POST", &sandbox, suffix).await.expect_error(412, "rollback_required");
     }
     adapter.call_agent("GET /files?path=a", &sandbox).await.expect_error(412, "rollback_required");
+    let headers = [
+        ("e2b-sandbox-id", id.as_str()),
+        ("x-access-token", sandbox["envdAccessToken"].as_str().unwrap()),
+        ("content-type", "application/connect+json"),
+    ];
+    let stream = adapter.send_request("POST /process.Process/Start", &headers, json!({})).await;
+    stream.expect_error(200, "rollback");
     assert_eq!(client.get_session(&id).await.unwrap().rollback_count, 0);
 }
 
