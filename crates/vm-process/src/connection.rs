@@ -11,16 +11,15 @@ use sandplane_guest::{DriverInstance, LatestRun};
 use sandplane_vm::VmError;
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 
 use crate::identity::{Service, VmName, require_same_user};
+use crate::pager::InstallSockets;
 use crate::process::Process;
 use crate::shared_page::LeasePage;
 use crate::wire::{Command, CommandMessage, Frame, Reply, receive_frame, send_frame};
 
 const MAX_QUEUED_COMMANDS: usize = 256;
-/// Bounds the sockets and the buffers that installs take in one VM.
-const MAX_CONCURRENT_INSTALLS: usize = 16;
 /// A dying process closes its sockets before it has ended. A failed operation waits this long for
 /// evidence of the exit, and otherwise reports `Failed`.
 const EXIT_EVIDENCE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -61,7 +60,7 @@ struct Job {
 pub(crate) struct Connection {
     pub(crate) endpoint: Arc<Endpoint>,
     pub(crate) latest_run: LatestRun,
-    pub(crate) install_slots: Arc<Semaphore>,
+    pub(crate) install_sockets: Arc<InstallSockets>,
     pub(crate) has_pager: bool,
     instance: DriverInstance,
     jobs: mpsc::Sender<Job>,
@@ -83,11 +82,10 @@ impl Connection {
         tokio::spawn(
             async move { tokio::join!(sender.run(queue), watched.process.wait_for_exit()) },
         );
-        let install_slots = Arc::new(Semaphore::new(MAX_CONCURRENT_INSTALLS));
         Self {
             endpoint,
             latest_run: LatestRun::default(),
-            install_slots,
+            install_sockets: Arc::default(),
             has_pager: true,
             instance,
             jobs,
@@ -111,17 +109,22 @@ impl Connection {
         }
     }
 
-    /// Sends `command` on a new socket, so that it is not ordered with any other command.
+    /// Sends `command` on `stream`, which is connected first if it is `None`. The command is not
+    /// ordered with those on other sockets.
     pub(crate) async fn send_unordered(
         &self,
+        stream: &mut Option<UnixStream>,
         command: Command,
         payload: &[u8],
     ) -> Result<Frame<Reply>, VmError> {
         let message = CommandMessage { instance: self.instance, command };
         let exchange = async {
-            let mut stream = self.endpoint.connect(Service::Control).await?;
-            send_frame(&mut stream, &message, payload, &[]).await?;
-            receive_frame(&mut stream).await
+            let stream = match stream {
+                Some(stream) => stream,
+                None => stream.insert(self.endpoint.connect(Service::Control).await?),
+            };
+            send_frame(stream, &message, payload, &[]).await?;
+            receive_frame(stream).await
         };
         match exchange.await {
             Ok(frame) => check_reply(frame),

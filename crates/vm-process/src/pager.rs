@@ -1,12 +1,16 @@
 //! The [`Pager`] interface on a connection to a VM process.
 //!
-//! Each install and each wait for a fault has a socket of its own, so neither waits behind a
-//! control operation, and a small install does not wait behind a large one.
+//! Installs and waits for faults have sockets of their own, so neither waits behind a control
+//! operation. Concurrent installs take turns chunk by chunk, so a small one is not delayed by the
+//! whole of a large one.
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use sandplane_vm::{Device, MissingPages, PAGE_BYTES, PageFault, Pager, RoaringBitmap, VmError};
+use tokio::net::UnixStream;
+use tokio::sync::Semaphore;
 
 use crate::connection::Connection;
 use crate::wire::{Command, Reply};
@@ -14,7 +18,33 @@ use crate::wire::{Command, Reply};
 /// A chunk fits in a socket's buffer, so the VM receives it at once into memory that it reuses.
 const CHUNK_PAGES: usize = 32;
 /// Lets the agent send a chunk while the VM writes an earlier one.
-const CONCURRENT_CHUNKS: usize = 3;
+const CONCURRENT_CHUNKS: usize = 2;
+/// Bounds the install work that the VM's thread does between two steps of a guest request.
+const MAX_INSTALL_SOCKETS: usize = 3;
+
+/// The sockets on which one VM receives pages. Reusing them saves a connection for each chunk.
+pub(crate) struct InstallSockets {
+    slots: Semaphore,
+    idle: Mutex<Vec<UnixStream>>,
+}
+
+impl Default for InstallSockets {
+    fn default() -> Self {
+        Self { slots: Semaphore::new(MAX_INSTALL_SOCKETS), idle: Mutex::default() }
+    }
+}
+
+impl Connection {
+    /// A cancellation or an error closes the socket, which may be in the middle of a frame.
+    async fn install_chunk(&self, command: Command, data: &[u8]) -> Result<(), VmError> {
+        let sockets = &self.install_sockets;
+        let _slot = sockets.slots.acquire().await.expect("the semaphore is never closed");
+        let mut stream = sockets.idle.lock().pop();
+        self.send_unordered(&mut stream, command, data).await?;
+        sockets.idle.lock().extend(stream);
+        Ok(())
+    }
+}
 
 #[async_trait]
 impl Pager for Connection {
@@ -28,7 +58,6 @@ impl Pager for Connection {
         pages: &RoaringBitmap,
         data: Bytes,
     ) -> Result<(), VmError> {
-        let _slot = self.install_slots.acquire().await.expect("the semaphore is never closed");
         let expected_bytes = pages.len() * u64::from(PAGE_BYTES);
         if data.len() as u64 != expected_bytes {
             let message = format!("data has {} bytes, expected {expected_bytes}", data.len());
@@ -38,14 +67,14 @@ impl Pager for Connection {
         let chunks = data.chunks(CHUNK_PAGES * PAGE_BYTES as usize);
         let install_chunk = |chunk| {
             let command = Command::InstallPages(device, (&mut indexes).take(CHUNK_PAGES).collect());
-            self.send_unordered(command, chunk).map_ok(drop)
+            self.install_chunk(command, chunk)
         };
         let installs: Vec<_> = chunks.map(install_chunk).collect();
         stream::iter(installs).buffer_unordered(CONCURRENT_CHUNKS).try_collect().await
     }
 
     async fn get_missing_pages(&self) -> Result<MissingPages, VmError> {
-        let frame = self.send_unordered(Command::GetMissingPages, &[]).await?;
+        let frame = self.send_unordered(&mut None, Command::GetMissingPages, &[]).await?;
         match frame.message {
             Reply::MissingPages(pages) => Ok(MissingPages { pages, source: frame.payload }),
             _ => Err(VmError::Failed("the VM's reply is not its missing pages".into())),
@@ -53,7 +82,8 @@ impl Pager for Connection {
     }
 
     async fn wait_for_fault(&self, previous: Option<PageFault>) -> Result<PageFault, VmError> {
-        match self.send_unordered(Command::WaitForFault { previous }, &[]).await?.message {
+        match self.send_unordered(&mut None, Command::WaitForFault { previous }, &[]).await?.message
+        {
             Reply::Fault(fault) => Ok(fault),
             _ => Err(VmError::Failed("the VM's reply is not a page fault".into())),
         }

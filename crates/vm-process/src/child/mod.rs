@@ -12,6 +12,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use sandplane_guest::{Area, Guest, Platform, validate_geometry};
 use sandplane_lifecycle::Instant;
 use sandplane_runtime_tokio::read_boot_clock;
@@ -27,10 +28,16 @@ use crate::shared_page::SharedPage;
 use crate::wire::{CommandMessage, Reply, receive_frame, send_frame};
 
 const BACKGROUND_WRITE_INTERVAL: Duration = Duration::from_millis(100);
+/// Without it, background installs would take most of the thread from a long request.
+const GUEST_TIME_SLICE: Duration = Duration::from_millis(4);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// The machine of a VM process.
-pub struct ProcessPlatform;
+#[derive(Default)]
+pub struct ProcessPlatform {
+    /// When a guest request next lets other tasks run.
+    time_slice_end: Mutex<Instant>,
+}
 
 impl Platform for ProcessPlatform {
     type Storage = FileStorage;
@@ -40,7 +47,10 @@ impl Platform for ProcessPlatform {
     }
 
     async fn yield_after_io(&self, _byte_count: u64) {
-        tokio::task::yield_now().await;
+        if self.now() >= *self.time_slice_end.lock() {
+            tokio::task::yield_now().await;
+            *self.time_slice_end.lock() = self.now() + GUEST_TIME_SLICE;
+        }
     }
 }
 
@@ -131,7 +141,7 @@ fn start_server(
     let storage = FileStorage::create(&directory, geometry, change_counter.clone())?;
     let [memory, disk] =
         Device::ALL.map(|it| storage.files[Area::Live(it).index()].file.try_clone());
-    let guest = Arc::new(Guest::new(ProcessPlatform, storage, geometry));
+    let guest = Arc::new(Guest::new(ProcessPlatform::default(), storage, geometry));
     let monitor = start_monitor(MonitoredVm {
         guest: guest.clone(),
         files: [memory?, disk?],

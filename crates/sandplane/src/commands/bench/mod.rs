@@ -170,6 +170,9 @@ async fn start_cluster(
     options.store_profile = workload.store.clone();
     let max_vms = workload.host.max_vms.get();
     options.host_settings.insert("max_vms".into(), max_vms.into());
+    options
+        .host_settings
+        .insert("cache_size".into(), format!("{}B", workload.host.cache_size.0).into());
     // Only `max_vms` limits placement, whatever the sandboxes' sizes.
     for key in ["max_memory", "max_disk"] {
         options.host_settings.insert(key.into(), i64::MAX.into());

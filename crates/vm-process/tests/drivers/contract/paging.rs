@@ -19,6 +19,7 @@ test_both_drivers!(
     restarted_agent_continues_loading,
     failed_install_leaves_pages_missing,
     exit_ends_the_wait_for_a_fault,
+    concurrent_large_installs_write_each_page_at_its_index,
     accessed_pages_separate_the_first_answer,
 );
 
@@ -50,7 +51,7 @@ async fn start_lazy_vm<M: Machine, const N: usize>(
 
 /// Installs memory `pages`, each filled with its own index.
 async fn install<const N: usize>(pager: &dyn Pager, pages: [u32; N]) -> Result<(), VmError> {
-    let data = pages.map(|page| [page as u8; PAGE]).concat();
+    let data = create_pages(pages.map(|page| page as u8));
     pager.install_pages(Device::Memory, &pages.into(), data.into()).await
 }
 
@@ -69,7 +70,7 @@ fn spawn_read(vm: &Arc<dyn Vm>, page_count: usize) -> JoinHandle<Result<Bytes, V
 }
 
 fn create_pages<const N: usize>(fill_bytes: [u8; N]) -> Vec<u8> {
-    fill_bytes.map(|byte| [byte; PAGE]).concat()
+    fill_bytes.map(|byte| vec![byte; PAGE]).concat()
 }
 
 async fn read_waits_for_each_missing_page<M: Machine>() {
@@ -153,6 +154,14 @@ async fn failed_install_leaves_pages_missing<M: Machine>() {
     assert_eq!(pager.get_missing_pages().await.unwrap().pages, create_memory_set([20, 21]));
     install(&*pager, [20, 21]).await.unwrap();
     assert!(read_memory(&*vm, 22 * PAGE).await[20 * PAGE..] == create_pages([20, 21]));
+}
+
+async fn concurrent_large_installs_write_each_page_at_its_index<M: Machine>() {
+    let pages: [u32; 200] = std::array::from_fn(|index| index as u32);
+    let (_machine, _driver, vm, pager) = start_lazy_vm::<M, 200>(pages).await;
+    let [even, odd] = [0, 1].map(|parity| std::array::from_fn(|index| pages[2 * index + parity]));
+    tokio::try_join!(install::<100>(&*pager, even), install::<100>(&*pager, odd)).unwrap();
+    assert!(read_memory(&*vm, 200 * PAGE).await == create_pages(pages.map(|page| page as u8)));
 }
 
 async fn exit_ends_the_wait_for_a_fault<M: Machine>() {
