@@ -23,9 +23,10 @@ use crate::qmp::QmpClient;
 use crate::serial_port::{SerialPort, create_socket_pair};
 
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// A guest that waits for a page or for the processor must not take that for a hardware fault.
+/// A guest that waits for a page or for the processor must not take that for a hardware fault. Freed
+/// memory is zeroed, so that snapshots leave it out.
 const KERNEL_COMMAND_LINE: &str = "console=ttyS0 quiet panic=-1 no_timer_check tsc=reliable \
-    nosoftlockup rcupdate.rcu_cpu_stall_suppress=1";
+    nosoftlockup rcupdate.rcu_cpu_stall_suppress=1 init_on_free=1";
 
 /// What a template build boots.
 pub(crate) struct BootFiles<'a> {

@@ -9,13 +9,12 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use rustix::fs::{SeekFrom, seek};
-use rustix::io::Errno;
 use sandplane_runtime_tokio::run_blocking;
 use sandplane_vm::{Device, PAGE_BYTES};
 use sandplane_vm_process::MonitoredVm;
 use tokio::runtime::Handle;
 
+use super::sparse::list_extents;
 use crate::machine::{create_memory_file, get_descriptor_path};
 
 const CHUNK_BYTES: u64 = 1 << 20;
@@ -74,17 +73,13 @@ fn visit_allocated_chunks(
     file: &File,
     mut visit: impl FnMut(u64, &[u8]) -> io::Result<()>,
 ) -> io::Result<()> {
-    let (mut buffer, mut end) = (vec![0; CHUNK_BYTES as usize], 0);
-    loop {
-        let start = match seek(file, SeekFrom::Data(end)) {
-            Err(Errno::NXIO) => return Ok(()),
-            result => result?,
-        };
-        end = seek(file, SeekFrom::Hole(start))?;
-        for offset in (start..end).step_by(CHUNK_BYTES as usize) {
-            let data = &mut buffer[..CHUNK_BYTES.min(end - offset) as usize];
+    let mut buffer = vec![0; CHUNK_BYTES as usize];
+    for extent in list_extents(file)? {
+        for offset in extent.clone().step_by(CHUNK_BYTES as usize) {
+            let data = &mut buffer[..CHUNK_BYTES.min(extent.end - offset) as usize];
             file.read_exact_at(data, offset)?;
             visit(offset, data)?;
         }
     }
+    Ok(())
 }

@@ -14,20 +14,23 @@ use std::time::{Duration, SystemTime};
 
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo,
-    KernelConfig, LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyEntry, ReplyOpen, ReplyWrite,
-    Request, Session, SessionACL, WriteFlags,
+    KernelConfig, LockOwner, Notifier, OpenFlags, ReplyAttr, ReplyData, ReplyEntry, ReplyOpen,
+    ReplyWrite, Request, Session, SessionACL, WriteFlags,
 };
 use futures::FutureExt;
+use parking_lot::Mutex;
 use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_string, fsmount,
     fsopen,
 };
 use rustix::process::{getegid, geteuid};
-use sandplane_vm::{Device, PAGE_BYTES};
-use sandplane_vm_process::ProcessGuest;
+use sandplane_runtime_tokio::run_blocking;
+use sandplane_vm::{Device, PAGE_BYTES, RoaringBitmap};
+use sandplane_vm_process::{MonitoredVm, ProcessGuest};
 use tokio::process::Command;
 use tokio::runtime::Handle;
 
+use super::preload::{preload_pages, record_mapped_pages};
 use crate::machine::get_descriptor_path;
 
 /// Indexed by `Device as usize`.
@@ -40,6 +43,10 @@ const STORAGE_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct FuseDevices {
     mount: OwnedFd,
+    vm: MonitoredVm,
+    notifier: Notifier,
+    /// Preloaded pages of which no read has been recorded.
+    unread_pages: Mutex<RoaringBitmap>,
 }
 
 /// Returns the FUSE device and the mount that it serves.
@@ -60,13 +67,31 @@ pub(crate) fn probe_fuse() -> io::Result<()> {
 }
 
 impl FuseDevices {
-    pub(super) fn mount(guest: Arc<ProcessGuest>) -> io::Result<Self> {
+    pub(super) fn mount(vm: MonitoredVm) -> io::Result<Self> {
         let (device, mount) = create_mount()?;
-        let server = DeviceServer { guest, runtime: Handle::current() };
+        let server = DeviceServer { guest: vm.guest.clone(), runtime: Handle::current() };
         let session =
             Session::from_fd(server, device.into(), SessionACL::Owner, Default::default())?;
+        let notifier = session.notifier();
         std::thread::Builder::new().spawn(move || session.run())?;
-        Ok(Self { mount })
+        Ok(Self { mount, vm, notifier, unread_pages: Mutex::default() })
+    }
+
+    /// See [`preload_pages`]. After a failure the guest faults on more pages.
+    pub(super) async fn preload_memory(self: Arc<Self>) {
+        let preload = move || {
+            let inode = INodeNo(FIRST_FILE_INODE + Device::Memory as u64);
+            let pages =
+                preload_pages(&self.vm, |offset, data| self.notifier.store(inode, offset, data));
+            *self.unread_pages.lock() = pages?;
+            Ok(())
+        };
+        run_blocking(preload).await.ok();
+    }
+
+    /// See [`record_mapped_pages`]. After a failure the next working set is smaller.
+    pub(super) fn record_preloaded_reads(&self, qemu_pid: u32) {
+        record_mapped_pages(&self.vm, qemu_pid, &mut self.unread_pages.lock()).ok();
     }
 
     pub(super) fn get_paths(&self) -> [PathBuf; 2] {

@@ -6,10 +6,12 @@
 
 mod copies;
 mod fuse;
+mod preload;
 mod proxy;
+mod sparse;
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -39,6 +41,8 @@ const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const CHANNEL_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a freeze waits for a QEMU that is blocked on a missing page.
 const STOP_TIMEOUT: Duration = Duration::from_millis(500);
+const READ_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const READ_SAMPLE_COUNT: u32 = 60;
 /// Exit code of a supervisor whose QEMU has exited or cannot be controlled.
 const QEMU_FAILED_EXIT_CODE: i32 = 66;
 
@@ -50,7 +54,7 @@ pub(crate) struct SupervisorConfig {
 }
 
 enum Devices {
-    Fuse(FuseDevices),
+    Fuse(Arc<FuseDevices>),
     Copies(Arc<DeviceCopies>),
 }
 
@@ -75,6 +79,8 @@ struct Supervisor {
     guest: Arc<ProcessGuest>,
     platform: VmPlatform,
     devices: Devices,
+    qemu_pid: u32,
+    first_answer: Once,
     state: Arc<Mutex<MachineState>>,
     /// The run that the driver and the lease allow.
     allowed_run: watch::Sender<Option<u64>>,
@@ -98,7 +104,7 @@ impl Supervisor {
     fn start(config: SupervisorConfig, vm: MonitoredVm) -> io::Result<Arc<Self>> {
         let guest = vm.guest.clone();
         let devices = match config.restore_mode {
-            RestoreMode::Lazy => Devices::Fuse(FuseDevices::mount(guest.clone())?),
+            RestoreMode::Lazy => Devices::Fuse(Arc::new(FuseDevices::mount(vm)?)),
             RestoreMode::Eager => Devices::Copies(Arc::new(DeviceCopies::create(vm)?)),
         };
         let device_paths = &match &devices {
@@ -119,6 +125,8 @@ impl Supervisor {
             guest,
             platform: settings.get_platform().map_err(io::Error::other)?,
             devices,
+            qemu_pid: child.id().unwrap_or_default(),
+            first_answer: Once::new(),
             state: Arc::new(Mutex::new(state)),
             allowed_run: watch::Sender::default(),
             current_run: watch::Sender::default(),
@@ -159,6 +167,27 @@ impl Supervisor {
         }
     }
 
+    fn record_preloaded_reads(&self) {
+        if let Devices::Fuse(devices) = &self.devices {
+            devices.record_preloaded_reads(self.qemu_pid);
+        }
+    }
+
+    /// Separates the reads of the first request from those of the minute after it.
+    fn record_answer(self: Arc<Self>) {
+        self.first_answer.call_once(|| {
+            self.record_preloaded_reads();
+            self.guest.record_answer();
+            let this = self.clone();
+            tokio::spawn(async move {
+                for _ in 0..READ_SAMPLE_COUNT {
+                    tokio::time::sleep(READ_SAMPLE_INTERVAL).await;
+                    this.record_preloaded_reads();
+                }
+            });
+        });
+    }
+
     fn is_run_allowed(&self, number: u64) -> bool {
         self.guest.get_run().is_some_and(|(allowed, _)| allowed == number)
     }
@@ -176,8 +205,9 @@ impl Supervisor {
             return Ok(());
         };
         if state.phase != Phase::Loaded {
-            if let Devices::Copies(copies) = &self.devices {
-                copies.clone().load_pages().await?;
+            match &self.devices {
+                Devices::Fuse(devices) => devices.clone().preload_memory().await,
+                Devices::Copies(copies) => copies.clone().load_pages().await?,
             }
             state.machine.load_state(state.saved_stream.as_deref().unwrap_or_default()).await?;
             state.phase = Phase::Loaded;
@@ -205,6 +235,7 @@ impl Supervisor {
             Some(stream) => stream.clone(),
             None => state.saved_stream.insert(state.machine.save_state().await?).clone(),
         };
+        self.record_preloaded_reads();
         match &self.devices {
             _ if state.phase != Phase::Loaded => {}
             Devices::Fuse(devices) => devices.flush_memory().await?,

@@ -1,6 +1,7 @@
 //! Joins a connection from the agent, which carries one HTTP request, to a stream into the guest.
 
 use std::io;
+use std::sync::Arc;
 
 use http::{HeaderMap, HeaderName, HeaderValue};
 use sandplane_guest::get_run_number;
@@ -16,7 +17,7 @@ const MAX_HEADER_COUNT: usize = 256;
 const BUFFER_BYTES: usize = 64 << 10;
 
 pub(super) async fn serve_connection(
-    supervisor: &Supervisor,
+    supervisor: &Arc<Supervisor>,
     mut agent: UnixStream,
 ) -> io::Result<()> {
     let (received, headers) = read_head(&mut agent).await?;
@@ -54,7 +55,7 @@ pub(super) async fn serve_connection(
         result = send_response => result,
         () = wait_for_end(supervisor, run) => Ok(()),
     };
-    supervisor.guest.record_answer();
+    supervisor.clone().record_answer();
     result
 }
 

@@ -208,3 +208,16 @@ async fn lazy_guest_runs_and_is_captured_while_pages_are_missing() {
     let restored = snapshot.start_vm(&*driver, &create_key(3)).await;
     assert!(run_shell(&*restored, "cat /version").await.starts_with("git version"));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU and FUSE; .ci/qemu runs it"]
+async fn lazy_guest_reports_its_reads_of_preloaded_pages() {
+    let machine = QemuMachine::<true>::default();
+    let (template, driver) = (get_template().await, machine.open_qemu_driver().await);
+    let vm = template.start_vm(&*driver, &create_key(1)).await;
+    run_shell(&*vm, "true").await;
+    drop(capture(&*vm, 1, None).await);
+    let [restored, _] = template.get_page_sets();
+    let read_count = vm.take_accessed_pages().await.unwrap().read[0].intersection_len(&restored);
+    assert!((100..restored.len()).contains(&read_count), "{read_count} of {}", restored.len());
+}
