@@ -39,10 +39,12 @@ async fn run_shell(vm: &dyn Vm, command: &str) -> String {
     String::from_utf8(output.into()).unwrap().trim().to_owned()
 }
 
-async fn wait_for_counter(vm: &dyn Vm) {
-    let read_count = async || run_shell(vm, "od -An -N8 /counter || true").await;
-    let first_count = read_count().await;
-    wait_until(async || read_count().await != first_count).await;
+/// Fails if process `pid` ends before it has counted again.
+async fn wait_for_counter(vm: &dyn Vm, pid: &str) {
+    let read = "$(od -An -N8 /counter)";
+    let wait =
+        format!(r#"while [ "{read}" = "$first" ]; do kill -0 {pid} || exit; sleep 0.1; done"#);
+    run_shell(vm, &format!("first={read}; {wait}")).await;
 }
 
 /// Each capture is made while the guest writes its disk and receives a large request.
@@ -56,7 +58,7 @@ async fn check_busy_guest<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
     let body = Bytes::from(body);
 
     for generation in 1..=3 {
-        wait_for_counter(&*vm).await;
+        wait_for_counter(&*vm, &pid).await;
         run_shell(&*vm, &format!("echo -n {generation} | tee -a /run/memory-file >> /disk-file"))
             .await;
         let make_captures = async {
@@ -71,7 +73,7 @@ async fn check_busy_guest<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
         destroy_vm(&*driver, &create_key(generation - 1)).await;
         vm = snapshot.start_vm(&*driver, &create_key(generation)).await;
     }
-    wait_for_counter(&*vm).await;
+    wait_for_counter(&*vm, &pid).await;
     let command = format!(
         "echo 3 > /proc/sys/vm/drop_caches; cat /run/memory-file /disk-file /proc/{pid}/comm"
     );
@@ -123,11 +125,10 @@ async fn check_invalid_state<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>)
 async fn check_open_request<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
     let driver = machine.open_qemu_driver().await;
     let vm = get_template().await.start_vm(&*driver, &create_key(1)).await;
-    let (result, ()) =
-        tokio::join!(call(&*vm, "POST", "/shell", "touch /started; sleep 1000"), async {
-            wait_until(async || !run_shell(&*vm, "find /started || true").await.is_empty()).await;
-            vm.freeze().await.unwrap();
-        });
+    let (result, ()) = tokio::join!(call(&*vm, "POST", "/shell", "tail -f /dev/null"), async {
+        run_shell(&*vm, "until pgrep --exact tail; do sleep 0.1; done").await;
+        vm.freeze().await.unwrap();
+    });
     // `Frozen` would claim that the request was not applied.
     assert_failed(result, "cannot reach VM");
     // QEMU saves only once after each stop.
@@ -135,7 +136,7 @@ async fn check_open_request<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) 
     let second = capture(&*vm, 2, Some(1)).await;
     assert_eq!((summarize(&*second), &second.info().device_state), ((true, vec![]), &first));
     vm.run(PERIOD).await.unwrap();
-    assert_eq!(run_shell(&*vm, "pgrep --count --exact sleep").await, "1");
+    assert_eq!(run_shell(&*vm, "pgrep --count --exact tail").await, "1");
 }
 
 async fn check_power_off<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {

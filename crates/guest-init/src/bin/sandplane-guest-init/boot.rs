@@ -17,7 +17,7 @@ use crate::kernel::enable_loopback;
 pub(crate) const INSTALLED_AGENT_PATH: &str = "/run/sandplane-guest-agent";
 const DISK_PATH: &str = "/dev/vda";
 const NEW_ROOT: &str = "/new-root";
-const DEVICE_TIMEOUT: Duration = Duration::from_secs(60);
+const DEVICE_TIMEOUT: Duration = Duration::from_secs(120);
 /// `MODULE_INIT_COMPRESSED_FILE` of `finit_module`.
 const COMPRESSED_MODULE_FLAG: i32 = 4;
 

@@ -22,7 +22,7 @@ use crate::serial_port::SerialPort;
 const AGENT_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 49983);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A stream waits this many times for an agent that is starting.
-const MAX_CONNECT_ATTEMPTS: u32 = 200;
+const MAX_CONNECT_ATTEMPTS: u32 = 2400;
 
 pub(crate) async fn serve_host() -> anyhow::Result<()> {
     let mut control_port = BufReader::new(SerialPort::open(CONTROL_PORT_NAME)?);
