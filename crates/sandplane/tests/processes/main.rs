@@ -12,6 +12,7 @@ mod backup;
 mod bad_input;
 mod bench;
 mod chaos;
+mod checkpoints;
 mod commands;
 mod configuration;
 mod credentials;

@@ -1,0 +1,66 @@
+//! Saving a session while it runs.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use sandplane_client::Device;
+use sandplane_lifecycle::{CheckpointPolicy, HostState, SessionState};
+use sandplane_local_cluster::read_secret_file;
+
+use crate::support::{MIB, Sandbox, TestCluster, send_request, wait_until};
+
+#[tokio::test]
+async fn background_checkpoint_saves_the_writes_of_a_vm_that_crashes() {
+    let idle_delay = Duration::from_millis(100);
+    let policy = CheckpointPolicy { idle_delay, ..CheckpointPolicy::DISABLED };
+    let cluster = TestCluster::start_with(|options| options.set_checkpoint_policy(policy)).await;
+    let client = &cluster.client;
+    let mut sandbox = Sandbox::create_empty(client, &Sandbox::create_request("idle")).await;
+    sandbox.write(Device::Disk, 17, MIB).await;
+    let saved = client.wait_for_session(&sandbox.id, |it| it.saved_snapshot.is_some()).await;
+    assert_eq!(saved.unwrap().state, SessionState::Active);
+
+    cluster.kill_vms(sandbox.get_host().as_str()).await.unwrap();
+    assert!(sandbox.wait_for_state(SessionState::Idle).await.rollback_required);
+    sandbox.accept_rollback().await;
+    sandbox.verify().await;
+}
+
+#[tokio::test]
+async fn drained_vm_serves_during_its_precopy_and_keeps_those_writes() {
+    let cluster = TestCluster::start_with(|options| {
+        options.set_checkpoint_policy(CheckpointPolicy {
+            precopy_rounds: 2,
+            precopy_min_bytes: 1,
+            ..CheckpointPolicy::DISABLED
+        });
+        // At this rate the first round takes longer than any test may run.
+        options.store_profile.upload_bandwidth = Some(ByteSize::kb(20));
+    })
+    .await;
+    let client = &cluster.client;
+    let mut sandbox = Sandbox::create(client, "drained").await;
+    let origin = sandbox.get_host();
+    client.drain_host(&origin, client.get_host(&origin).await.unwrap().generation).await.unwrap();
+    wait_until("the upload has started", async || cluster.get_uploaded_bytes().await > 10_000)
+        .await;
+
+    sandbox.guest = sandbox.open_bound_guest();
+    sandbox.write(Device::Memory, 4096, 10_000).await;
+    let session = sandbox.fetch_session().await;
+    assert_eq!((session.state, session.saved_snapshot), (SessionState::Evicting, None));
+
+    cluster.set_upload_bandwidth(None).await;
+    client.wait_for_host_state(&origin, HostState::Drained).await.unwrap();
+    let token = read_secret_file(&cluster.get_directory().join("secrets/metrics-token")).unwrap();
+    let url = cluster.get_node(origin.as_str()).unwrap().url;
+    let response = send_request(&url, "GET /metrics", Some(&token), "").await;
+    let metrics = std::str::from_utf8(response.body()).unwrap();
+    assert!(
+        metrics.contains("sandplane_host_forced_eviction_pause_seconds_count 1\n"),
+        "{metrics}"
+    );
+    sandbox.set_client(client);
+    sandbox.resume(Some(&cluster.get_other_host(&origin))).await;
+    sandbox.verify().await;
+}
