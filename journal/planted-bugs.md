@@ -57,10 +57,13 @@ stopped at its third or fourth catch, so the rates are rough. The table of blind
 | `r2_capture_stays_final_after_run` | 3 of 50 |
 | `r3_restores_missing_vm` | 4 of 137 |
 | `r4_destroy_ignores_upload` | 3 of 18 |
+| `r5_precopy_counts_as_final` | 10 of 200 |
 | `r6_applies_outdated_update` | 3 of 109 |
 | `r7_retry_unknown_guest_request` | 4 of 27 |
 | `r8_capture_cleans_pages` | 4 of 166 |
 | `r8_failed_put_counts_as_stored` | 4 of 120 |
+| `r8_failed_put_leaks_slot` | 6 of 120, by any check |
+| `r8_working_set_copies_obsolete_pages` | 44 of 120, by any check |
 | `r8_write_during_upload_is_clean` | 4 of 12 |
 | `r9_suspect_host_is_unreachable` | 3 of 17 |
 | `r10_grant_during_expiry` | 3 of 160 |

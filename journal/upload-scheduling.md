@@ -1,0 +1,54 @@
+# Upload scheduling
+
+## Problem
+
+Uploads took packs in rotation, so all of a host's uploads ended late, and one for which a user waited
+was as slow as the rest. Each pack retried by itself, so the request rate in an outage grew with the
+number of packs.
+
+## Order
+
+`cargo run -p sandplane-snapshot --example upload_wave` runs the real engine in simulated time. Each of
+10 hosts saves 8 sandboxes of 26 to 556 MiB at once, and an urgent one of 120 MiB half a second later.
+Times are seconds.
+
+| Store MB/s for each host | Order | Mean | Median | Last | Roofline | Urgent |
+|---|---|---|---|---|---|---|
+| 2.5 | Shortest first | 114.6 | 90.5 | 261.0 | 260.9 | 42.2 |
+| 2.5 | FIFO | 160.2 | 168.5 | 261.1 | 260.9 | 42.2 |
+| 31.2 | Shortest first | 9.8 | 8.0 | 21.1 | 20.9 | 3.1 |
+| 31.2 | FIFO | 13.1 | 13.5 | 21.0 | 20.9 | 3.1 |
+| 1,250 | Shortest first | 0.48 | 0.41 | 1.01 | 0.52 | 0.23 |
+| 1,250 | FIFO | 0.53 | 0.51 | 0.99 | 0.52 | 0.23 |
+
+Shortest-first lowers the mean by 28% in a congested store, and the wave ends at the same time. FIFO
+remains as `EngineConfig::upload_order`. Rotation was not measured.
+
+## Window
+
+Order matters only if packs wait on the host, where they can be reordered, and not in the store.
+
+Wrong guess: that the window could start at `max_requests` and shrink on feedback. A congested store
+gives no feedback until the first PUTs end, and the urgent upload waited behind all of them.
+
+| Initial window | Urgent at 2.5 MB/s | Urgent at 31.2 MB/s | Last at 1,250 MB/s |
+|---|---|---|---|
+| 128 | 77.8 | 5.9 | 0.92 |
+| **16, and again whenever the host is idle** | 42.2 | 3.1 | 1.01 |
+
+Alone on its host's share the urgent upload would take 20 s at 2.5 MB/s. It still shares that with the
+16 packs that were already sent.
+
+A fixed latency threshold was rejected, because it would throttle a store whose connections are
+merely slow. A PUT is compared with the fastest recent one of its size. A host that has seen only a
+congested store therefore has no good baseline, and shrinks its window late.
+
+## Failures
+
+A pack that held its slot through the whole backoff would let one failing prefix block the host. One
+that released it at once would leave the request rate unbounded. It holds the slot for 100 ms: in
+`outage_limits_the_request_rate_and_the_window_recovers`, 32 uploads send at most 600 requests a
+minute, and end within 5 s of the outage.
+
+A batch whose capture does not answer releases its slot after 1 s. Otherwise one hung VM would stop
+every upload of a host whose window is 1.
