@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use http::header;
 use sandplane_client::{Client, ClientConfig};
 use sandplane_lifecycle::{Epoch, SessionId, SessionState, TemplateName};
@@ -18,6 +19,8 @@ use serde::Serialize;
 use crate::{LoadError, Measurement, Summary, require_synthetic_cluster};
 
 const MAX_METRICS_BYTES: usize = 1 << 20;
+/// A wave follows one in this many evictions to its end. Following costs a request and a command.
+const EVICTIONS_PER_SAMPLE: u64 = 50;
 const METRICS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One kind of load.
@@ -106,6 +109,7 @@ pub async fn run_phase(
         }
     }
     require_synthetic_cluster(&load.clients[0]).await?;
+    let active_epochs = load.read_epochs(active_count).await?;
     let (first_index, started_at) = (load.read_applied_index().await?, runtime.now());
     let operations = match phase {
         Phase::Populate { template } => vec![("create", load.populate(template).await)],
@@ -113,7 +117,7 @@ pub async fn run_phase(
         Phase::Cycle => vec![("resume", load.cycle_sessions().await)],
         Phase::Contend => vec![("resume", load.contend_for_session().await?)],
         Phase::Wave { eviction_spread, .. } => {
-            load.run_wave(idle_count, active_count, *eviction_spread).await
+            load.run_wave(idle_count, &active_epochs, *eviction_spread).await
         }
     };
     let seconds = (runtime.now() - started_at).as_secs_f64();
@@ -182,14 +186,20 @@ impl Load {
         Ok(self.get_client(number).get_session(&self.get_session_id(number)).await?.epoch)
     }
 
+    /// Returns the epochs of the first `count` sessions.
+    async fn read_epochs(&self, count: u64) -> Result<Vec<Epoch>, LoadError> {
+        let reads = stream::iter(0..count).map(|number| self.get_epoch(number));
+        reads.buffered(self.clients.len()).try_collect().await
+    }
+
     async fn start_eviction(&self, number: u64, epoch: Epoch) -> Result<(), LoadError> {
         self.get_client(number).evict_session(&self.get_session_id(number), epoch).await?;
         Ok(())
     }
 
     /// Evicts a session, and waits until its final snapshot is recorded.
-    async fn evict_completely(&self, number: u64) -> Result<(), LoadError> {
-        let (id, epoch) = (self.get_session_id(number), self.get_epoch(number).await?);
+    async fn evict_completely(&self, number: u64, epoch: Epoch) -> Result<(), LoadError> {
+        let id = self.get_session_id(number);
         self.start_eviction(number, epoch).await?;
         // A checkpoint of an evicting session returns with the final snapshot.
         match self.get_client(number).checkpoint_session(&id, epoch).await?.state {
@@ -287,7 +297,7 @@ impl Load {
             if epochs.len() > 1 {
                 return Err(LoadError::WrongAnswer(self.get_session_id(number)));
             }
-            self.evict_completely(number).await?;
+            self.evict_completely(number, self.get_epoch(number).await?).await?;
         }
         Ok(measurement.summarize())
     }
@@ -295,7 +305,7 @@ impl Load {
     async fn run_wave(
         self: &Arc<Self>,
         resume_count: u64,
-        eviction_count: u64,
+        active_epochs: &[Epoch],
         eviction_spread: Duration,
     ) -> Vec<(&'static str, Summary)> {
         let (runtime, duration) = (&self.runtime, self.config.duration);
@@ -305,14 +315,27 @@ impl Load {
         });
         let evictions = async {
             runtime.sleep(duration / 3).await;
+            let (requests, completions) =
+                (Measurement::start(runtime), Measurement::start(runtime));
             let evict = |number| {
-                let load = self.clone();
-                async move { load.evict_completely(number).await }
+                let (load, completions) = (self.clone(), completions.clone());
+                let epoch = active_epochs[number as usize];
+                async move {
+                    if number % EVICTIONS_PER_SAMPLE != 0 {
+                        return load.start_eviction(number, epoch).await;
+                    }
+                    completions.measure(load.evict_completely(number, epoch)).await;
+                    Ok(())
+                }
             };
-            Measurement::start(runtime).run_open_loop(eviction_count, eviction_spread, evict).await
+            let eviction_count = active_epochs.len() as u64;
+            (
+                requests.run_open_loop(eviction_count, eviction_spread, evict).await,
+                completions.summarize(),
+            )
         };
-        let (resumes, evictions) = futures::join!(resumes, evictions);
-        vec![("resume", resumes), ("evict_to_idle", evictions)]
+        let (resumes, (evictions, completions)) = futures::join!(resumes, evictions);
+        vec![("resume", resumes), ("evict", evictions), ("evict_to_idle", completions)]
     }
 
     async fn undo_wave(
@@ -323,7 +346,7 @@ impl Load {
         let results = self.run_clients(|load, index| async move {
             let start = load.get_idle_numbers().start;
             for number in load.select_numbers(start..start + resume_count, index) {
-                load.evict_completely(number).await?;
+                load.evict_completely(number, load.get_epoch(number).await?).await?;
             }
             for number in load.select_numbers(0..eviction_count, index) {
                 load.resume_session(&load.clients[index], number).await?;

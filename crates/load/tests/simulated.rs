@@ -128,8 +128,9 @@ fn failed_leader_stalls_a_wave_for_at_most_a_second() {
         let report = fixture.run_phase(&WAVE).unwrap();
         for summary in report.operations.values() {
             assert_eq!(summary.failure_count, 0, "seed {seed}: {report}");
-            assert!((350.0..=1000.0).contains(&summary.max_ms), "seed {seed}: {report}");
+            assert!(summary.max_ms <= 1000.0, "seed {seed}: {report}");
         }
+        assert!(report.operations["resume"].max_ms >= 350.0, "seed {seed} had no election");
         fixture.assert_population();
     }
 }
