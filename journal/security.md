@@ -51,3 +51,5 @@ now counts them.
 | Prometheus 2.42 with the example configuration | Every metric of the rules had series. `SandplaneNoQuorum` fired after two replicas were stopped. The other rules were not triggered. |
 | systemd units | Only `systemd-analyze verify`; they were not run. |
 | schemathesis 4.32.5 on `dev`, 20 operations | 1,287 cases gave one kind of 5xx, `503 no_capacity`, which the API specifies. With that code accepted and existing ids in three quarters of the paths, all 1,494 cases passed. |
+| `cargo package --workspace` | All 28 packages built from their archives. Tests that read `workloads/` or `deploy/` need a checkout. |
+| `cargo install --debug --locked`, from a `file://` git URL and from the unpacked packages | Both binaries passed `demo` in an empty directory. |
