@@ -63,7 +63,7 @@ pub(crate) fn describe_failure(action: impl Display) -> impl FnOnce(io::Error) -
 impl ProcessDriver {
     /// Starts a driver instance and finds the VM processes of `config.data_dir`.
     ///
-    /// Each VM takes two descriptors, so this raises the process's soft limit to its hard limit.
+    /// Each VM takes several descriptors, so this raises the process's soft limit to its hard limit.
     pub async fn open(mut config: ProcessDriverConfig) -> Result<Self, VmError> {
         let action = format!("open the VM driver in {}", config.data_dir.display());
         let open = move || {
