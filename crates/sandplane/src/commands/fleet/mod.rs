@@ -1,6 +1,7 @@
 //! `sandplane fleet`.
 
 mod backup;
+mod drain;
 mod roll;
 mod status;
 mod verify;
@@ -16,6 +17,7 @@ use sandplane_protocol::api::{Host, HostList};
 use sandplane_runtime_tokio::create_runtime;
 use sandplane_throttle::{Latency, StoreProfile};
 
+use self::drain::set_draining;
 use super::uploads::show_uploads;
 use crate::arguments::{
     Bandwidth, ConnectionArguments, ThrottleArguments, format_duration, parse_bandwidth,
@@ -122,12 +124,13 @@ pub(crate) async fn run_fleet_command(arguments: FleetArguments) -> anyhow::Resu
             return format.print_result(&list, format_hosts(&list.hosts));
         }
         FleetCommand::Drain { target, wait } => {
-            let host =
-                client.drain_host(&target.host, target.resolve_generation(&client).await?).await?;
+            let generation = target.resolve_generation(&client).await?;
+            let host = set_draining(&client, &target.host, generation, true).await?;
             if wait { wait_for_drain(&client, &host).await? } else { host }
         }
         FleetCommand::Undrain(target) => {
-            client.undrain_host(&target.host, target.resolve_generation(&client).await?).await?
+            let generation = target.resolve_generation(&client).await?;
+            set_draining(&client, &target.host, generation, false).await?
         }
         FleetCommand::ConfirmLost { host, incarnation } => {
             client.confirm_host_lost(&host, Incarnation(incarnation)).await?
