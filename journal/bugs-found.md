@@ -85,6 +85,13 @@ Later sweeps:
 | `needless_expiry`, seeds 2820 and 114954; about 1 in 25,000 | The fault list was empty, so the monitor allowed no expiry, but the follower that received a host's heartbeats was left dead. Both runs broke the drift bound, with the host's clock at 0.6 and the leader's at 1.4. One heartbeat interval and one timeout, half of the lease on the host, then exceeded the lease on the leader. | In a run that breaks the drift bound, that power loss explains expiries for 30 s. With bounded drift it still explains none. |
 | `node_not_ready`, seed 39364; about 1 in 45,000 | A 32 s fsync stall began 2 s before the end of the fault phase, and a replica restarted during it. The end of the phase cleared the stall only for later syncs, so the replica's first sync waited for the whole settling bound. About 3% of seeds had a stall that outlasted the phase, which also inflated their settling times. | A stall ends with the phase, like every other fault. The bound is unchanged. Test: `stalled_syncs_end_with_the_fault_phase`. |
 
+Found by reading the code:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With `--timeline`, a fleet run did not check the requests to undisturbed VMs | A recorder keeps only its first listener, which was the timeline's. | One listener calls both. |
+| `--stop-after` could report `not_settled` or `request_failed` | The stop cancelled audits and requests, which the checks then counted as failed. | The watch and the history end before the load is dropped. Test: `stop_during_the_watch_the_settling_or_the_audit_is_no_violation`. |
+
 ## At fleet size
 
 `fleet-simulation.md` has the three bugs that the full-size scenarios found.

@@ -123,8 +123,35 @@ of the other nine. It showed three defects of the simulator, and none of the pro
 | Symptom | Cause | State |
 |---|---|---|
 | `heartbeat-partition-dead-hosts` panicked on all 10 seeds | A regression of the fix for stalled syncs: a permanent fault lasts `Duration::MAX`, which overflowed the phase's end time. No reduced test had a permanent fault. | Fixed. Test: `hosts_that_never_return_are_lost_and_their_sessions_roll_back`. |
-| `combined`, seeds 3, 4 and 6: `binding_changed` | In seed 3 a race's client sent an evict 2 ms before the watch began, and it committed just after. Only an evict that is sent during the watch ends it. The other two fail on race sessions at the same moment, and were not replayed. | Open. The watch should skip sessions with an evict in flight. |
-| `combined`, seeds 1 and 7: `load_failed` | The timeline's drain or undrain got `stale_epoch` for the generation just below the current one. Probably the network's duplicate was applied first; not replayed. | Open. The load should accept the refusal if the host has the requested setting. |
+| `combined`, seeds 3, 4 and 6: `binding_changed` | In seed 3 a race's client sent an evict 2 ms before the watch began, and it committed just after. Only an evict that is sent during the watch ends it. The other two fail on race sessions at the same moment, and were not replayed. | The watch now skips a binding for which an evict was sent earlier. |
+| `combined`, seeds 1 and 7: `load_failed` | The timeline's drain or undrain got `stale_epoch` for the generation just below the current one. Probably the network's duplicate was applied first; not replayed. | The load now accepts the refusal if the host has the next generation and the requested state. |
+
+## Lazy restores
+
+The sections above, and "First results", describe eager restores without caches or background checkpoints.
+
+| Option | Result |
+|---|---|
+| Pages of 4 MiB, so that a working set has about six | Rejected by calculation: eight times the pages in each of 40,000 VMs and in each restore by the monitor. |
+| One request for a whole working set, charged the slowest of its real ones | Rejected: the engine would hedge that request as a whole, where it really hedges each range. |
+| **Pages of 32 MiB, one in each frame, and `range_bytes` scaled to 6 bytes** | Chosen. A working set takes as many requests as a real one, through the real hedging, and each is charged its share of the pack. |
+
+The model was not calibrated against an unscaled run or against real processes. Its working sets have 0, 1
+or 2 pages, and its page faults are too few; `docs/scenarios.md` lists the errors.
+
+- **A VM that is still loading depends on the store.** In `heartbeat-partition-store` at 1/50 of the size, a
+  request to a watched VM timed out. The run was not replayed; the cause is taken to be a page fault during the
+  partition, which no design without the data can serve. That scenario restores eagerly, and keeps its check.
+- **The congested wave does not end in 250 s beside the reference activity.** About 42 idle evictions a
+  second need more than the store's 2 GB/s by themselves. At 1/50 of the size the wave took 3,147 s, and
+  247 of 503 resumes missed. In `fleet-roll-congested` the other VMs therefore keep working, and hosts have
+  room for 96.
+- **Runs are longer.** `heartbeat-partition` has 21.9 million events, where it had 16.0.
+- `sim` allocates from mimalloc, which asks for huge pages by itself. glibc's allocator had 21% of a fleet
+  run's profile, and mimalloc has about 15%, in different builds. The machine was too busy for a comparison
+  of run times: the same 20 `swarm` seeds varied by more than the expected gain.
+- A profile for profile-guided optimization names symbols by their crate's hash, which Cargo derives from
+  all of its dependencies. After other crates were added, 201 of the 2,904 hottest symbols still matched.
 
 ## First results
 
@@ -159,7 +186,7 @@ To run the sweep, which takes about 51 CPU-minutes for each seed at the speed ab
 
 ```sh
 for file in scenarios/*.toml; do
-  GLIBC_TUNABLES=glibc.malloc.hugetlb=1 sandplane sim --scenario "$file" --seeds 0..10 --json
+  sandplane sim --scenario "$file" --seeds 0..10 --json
 done
 ```
 
