@@ -92,6 +92,11 @@ Found by reading the code:
 | With `--timeline`, a fleet run did not check the requests to undisturbed VMs | A recorder keeps only its first listener, which was the timeline's. | One listener calls both. |
 | `--stop-after` could report `not_settled` or `request_failed` | The stop cancelled audits and requests, which the checks then counted as failed. | The watch and the history end before the load is dropped. Test: `stop_during_the_watch_the_settling_or_the_audit_is_no_violation`. |
 
+`combined` at full size, seed 1, gave a false `request_failed`. A reduced run with every request duplicated showed
+the cause, on 4 of 6 seeds: a late duplicate of a resume moved a drained session to a watched host, and its client's
+next request went to the old binding, which was rightly refused. The watch now ignores a request with the token of an
+earlier epoch.
+
 ## At fleet size
 
 `fleet-simulation.md` has the three bugs that the full-size scenarios found.

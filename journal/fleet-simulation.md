@@ -153,6 +153,23 @@ or 2 pages, and its page faults are too few; `docs/scenarios.md` lists the error
 - A profile for profile-guided optimization names symbols by their crate's hash, which Cargo derives from
   all of its dependencies. After other crates were added, 201 of the 2,904 hottest symbols still matched.
 
+## Full-size results with lazy restores
+
+Seed 1 of each scenario, at a load average of 60 to 150 on 32 cores. A run took 5 to 11 CPU-minutes and 4 to 4.5 GiB.
+The build precedes the delayed start of background loading, and later changes to Raft snapshots and the upload window.
+
+| Scenario | Events, millions | Wave s | Cold resumes | Cold p50 ms | Cold p99 ms | Cached p50 ms | Cached p99 ms |
+|---|---|---|---|---|---|---|---|
+| `idle-wave` | 42.7 | 25 | 2,395 | 106 | 169 | 47 | 82 |
+| `idle-wave-full` | 42.6 | 958 | 1,420 | 105 | 167 | 46 | 84 |
+| `fleet-roll` | 26.4 | 20 | 5,711 | 131 | 755 | 45 | 129 |
+| `fleet-roll-full` | 36.0 | 1,011 | 580 | 108 | 25,733 | 48 | 35,248 |
+| `fleet-roll-congested` | 35.5 | 264 | 11,093 | 112 | 15,742 | | |
+
+The latencies cover the whole load, and include the sessions of draining hosts. The p99 of the three fleet rolls
+misses the target of 250 ms, and its cause was not examined. In the congested wave the activation's p99 is 145 ms,
+so the tail lies outside the restore.
+
 ## First results
 
 These are the first full-size runs, on three

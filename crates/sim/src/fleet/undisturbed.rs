@@ -55,6 +55,10 @@ pub(super) fn create_listener(
             } => {
                 monitor.state.lock().undisturbed.remove(id);
             }
+            // A duplicated resume can rebind a session without its client's knowledge. A request
+            // with the token of an earlier epoch is not for the watched VM, and must be refused.
+            Step::Invoke { operation: Operation::Guest { epoch: Some(epoch), .. }, .. }
+                if monitor.state.lock().undisturbed.get(id).is_some_and(|(_, it)| epoch < it) => {}
             Step::Invoke {
                 request,
                 operation: Operation::Guest { .. } | Operation::Resume { .. },
