@@ -3,7 +3,7 @@
 The goal is a p50 of 120 ms and a p99 of 250 ms from the resume request to the first correct answer.
 The [baseline](baseline.md) took over 5 s. All figures are from stand-in processes on an otherwise
 idle VM with 32 AMD EPYC cores and 125 GiB, with sandboxes of the reference size. Each is one run with
-seed 1. With so few samples the maximum is given instead of a p99.
+seed 1. Below 100 samples the maximum is given instead of a p99.
 
 ## Roofline
 
@@ -42,6 +42,26 @@ Times are in ms. Bind and answer are medians; manifest and working set are the h
 In round 1, a `stable` resume cost 450 MiB of downloads in 216 GETs and 2.1 CPU seconds in the agents.
 Nearly all of those bytes are background loading, which the eviction ends after half a second.
 
+## During a wave
+
+`wave.toml` on `tmpfs`, with the code of round 2, `duration` cut to 130 s and no final audit. It had no
+miss or violation, and 95,152 verified answers. Uploads averaged 38 of the store's 60 MB/s.
+
+| ms | Count | p50 | p90 | p99 | Maximum |
+|---|---|---|---|---|---|
+| Cold resume | 330 | 169 | 252 | 336 | 398 |
+| Its bind | 330 | 125 | 179 | 273 | 294 |
+| Its answer | 330 | 44 | 77 | 105 | 121 |
+| Evict request to `idle` | 331 | 1,319 | 3,443 | 8,632 | 14,937 |
+
+The hosts' means were 40 ms for the manifest and 81 ms for the working set, the largest phase. A resume
+cost 430 MiB in 210 GETs, and 2.5 CPU seconds in the agents, uploads included. Four hosts took 2.5 resumes
+a second, seven times a host's rate in the reference fleet, and the processes used 12 cores on average.
+
+The p99 rests on 330 resumes, not 1,000. Two earlier runs gave no report. One on ext4 filled the 79 GB
+disk and was stopped after 130 s. One of 5 minutes on `tmpfs`, with the audit, was stopped after 460 s; whether
+it was slow or stuck was not established.
+
 ## What changed between the rounds
 
 A cached resume was slower than a cold one. The stand-in VM has one thread, and background loading from
@@ -71,6 +91,7 @@ reuse their sockets. That test was not repeated on an idle machine.
 
 | Goal | Result | Cause |
 |---|---|---|
+| During a wave, p50 120 ms and p99 250 ms | 169 ms and 336 ms | The working set is installed after 121 ms against 73 ms, and the answer takes 44 ms against 21 ms. The cause of the excess was not profiled. |
 | Stable, p50 120 ms | 135 to 147 ms | The working set is installed 92 to 111 ms after the restore starts, against 73 ms in the roofline. |
 | Cached, p50 40 ms and p99 100 ms | 79 ms, maximum 149 ms | Reading, decompressing and installing the working set takes 38 ms, and the answer 30 ms. Every page passes through a socket and the VM's one thread. |
 | Changing, p99 1 s | Maximum 2.1 s | 26 faults per resume, one after another, at 50 ms each. Loading the previous period's written pages before the answer would remove most of them; that is not built. |
