@@ -112,6 +112,41 @@ runs shared a busy 32-core machine.
 requested rollbacks, `write_sequence` and answers after a delete, but not contents. Seed 1 did not find
 the bug that b6213ce fixes; the simulator did.
 
+## Runs with lazy restores, caches and background checkpoints
+
+These are `sandplane chaos` runs of a release build of 37502b7, on a shared 32-core machine. Its VMs have
+3 MiB, which is below `precopy_min_bytes`, so no run covers pre-copy.
+
+| Seed | Faults | Conditions | Rounds passed | Faults injected | Verified answers | Result |
+|---|---|---|---|---|---|---|
+| 1469829974 | all | Load average up to about 135, with other processes at nice -5 | 6 | 122 | 4,400 | **`needless_loss`** |
+| 1469829974 | all | Load average 65 to 135; repeated to log the faults | 21 | 413 | 25,609 | passed |
+| 77 | `kill_coordinator`, `kill_store`, `kill_vm` | tmpfs | 17 | 366 | 27,520 | passed |
+| 85 | The same | tmpfs, nice 5 | 4 | 89 | | **`needless_loss`** |
+| 88 | The same | tmpfs, nice 8 | 6 | 121 | 5,740 | passed |
+| 814 | The same | tmpfs, nice 14 | 1 | 49 | | **`node_exited`** |
+| 814, on 878f1b1 | The same | tmpfs, nice 14; debug build | 4 | 90 | 1,717 | passed |
+
+`sandplane check` found no violation in the histories of the first two runs.
+
+In the first run, a follower was down for 0.4 s. The leader then granted no lease for 3 s, and the leases
+of all four hosts expired. Nothing was changed for this failure, and the second run does not cancel it.
+
+- The probable cause is CPU starvation. With a lease of 3 s, a heartbeat times out after 500 ms. In seed 85,
+  heartbeats kept timing out for 4 s after the killed replica had restarted. That run used tmpfs, which
+  rules out the first guess, a stalled `fdatasync`. A regression since 878f1b1 is not excluded.
+- Seed 814 failed within about a second of seed 85, with the same heartbeat timeouts, and reported a
+  SIGKILL of the store. The runner probably hid the real failure: a round that fails between its own
+  SIGKILL and the wait for that process is reported as `node_exited`.
+
+A review of the tests found that the client's hedge delay of 400 ms had these effects:
+
+| Effect | Change |
+|---|---|
+| `fleet drain`, `undrain` and `roll` could be refused as stale because of their own first request. With the coordinators stopped for 0.6 s, 1 of 16 drains and undrains failed. | The CLI reads the host again. 40 of 40 succeeded. |
+| A refusal after a hedge has exit code 3, where two tests expected 1. | Those commands use one coordinator. |
+| A hedged resume can be counted twice, or not at all if the second request answers first. | The dashboard test sends one request. The resume percentiles can still omit slow resumes. |
+
 ## Not checked on separate machines
 
 - P2 directly: no client can see an upload or a destroy. The simulator checks it.
