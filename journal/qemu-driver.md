@@ -45,7 +45,7 @@ before the first run.
 
 `templates/debian/measure.py`, development build, software emulation, load average 70 to 110 on 32 vCPUs.
 Variants in one table ran at the same time. Medians over all five commands; differences under about 150 ms
-are within the noise. No idle machine was available, and each comparison ran once.
+are within the noise. Each comparison ran once, and none on an idle machine.
 
 The first answer was the worst phase: about 1 s, against 0.3 s for the resume call. With eager restore, which
 has no FUSE and no faults, the first `true` took 310 ms and later ones 160 to 200 ms (5 samples). That is the
@@ -74,3 +74,36 @@ about 190 ms of 1,400. Kept.
 
 Not tried: a pool of started QEMU processes (startup is already hidden behind the download), the `microvm`
 machine type (it is not versioned), and a working set for templates, whose first use on a host faults most.
+
+## Loaded and idle machines
+
+The kept variant in full: development build, load average about 100 on 32 vCPUs, raised priority, 4 samples
+for each command. The template built in 10 s. `workloads/qemu-debian.toml` takes its 5 MiB of dirty memory
+from this table, and its 9 MiB working set from the variant without preloading.
+
+| Median (maximum) | true | Python imports | edit and git commit | grep the Python library | write a 32 MiB file | all |
+|---|---|---|---|---|---|---|
+| manifest ms | 69 (91) | 49 (71) | 64 (98) | 59 (81) | 64 (68) | 63 (98) |
+| create_vm ms | 40 (69) | 54 (58) | 49 (65) | 46 (78) | 29 (50) | 47 (78) |
+| working_set ms | 141 (169) | 148 (179) | 245 (530) | 160 (178) | 231 (285) | 175 (530) |
+| device_state ms | 17 (34) | 20 (44) | 16 (24) | 16 (24) | 10 (13) | 14 (44) |
+| resume call ms | 361 (495) | 359 (391) | 516 (720) | 405 (411) | 453 (476) | 405 (720) |
+| first answer ms | 1193 (1469) | 795 (1046) | 739 (1131) | 730 (851) | 858 (1349) | 818 (1469) |
+| command ms | 239 (321) | 4481 (7872) | 1583 (2799) | 648 (2486) | 2380 (3103) | 1710 (7872) |
+| repeated command ms | 194 (278) | 2318 (2669) | 1060 (1445) | 363 (673) | 1515 (2359) | 1060 (2669) |
+| store faults | 2 (42) | 12 (112) | 10 (14) | 4 (66) | 11 (23) | 10 (112) |
+| fault wait ms | 182 (735) | 182 (815) | 127 (151) | 198 (304) | 168 (601) | 156 (815) |
+| first answer MiB | 13 (13) | 13 (13) | 13 (13) | 13 (13) | 13 (14) | 13 (14) |
+| memory read MiB | 13 (14) | 35 (46) | 19 (21) | 27 (30) | 52 (56) | 27 (56) |
+| disk read MiB | 0 (0) | 0 (14) | 0 (0) | 0 (10) | 0 (0) | 0 (14) |
+| dirty MiB | 2 (4) | 14 (38) | 4 (5) | 4 (16) | 104 (106) | 5 (106) |
+| uploaded MiB | 1 (3) | 4 (10) | 2 (3) | 2 (4) | 67 (68) | 3 (68) |
+
+[The docs](../docs/qemu.md#measurements) have a release build of a later commit on an idle machine, with 2
+samples for each command in each of 3 runs. The resume call fell from 405 to 155 ms, and the first answer
+from 818 to 503 ms.
+
+Wrong guess: that the other rows would stay the same. Store faults rose from 10 to 88, their wait from 156
+to 600 ms, the first answer's memory from 13 to 26 MiB and the upload from 3 to 6 MiB, in all three runs
+alike. The cause is not isolated: the commit, build profile, machine and sample count all differ. Whether
+preloading gains anything on an idle machine has not been measured.
