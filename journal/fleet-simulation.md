@@ -117,7 +117,7 @@ The rest of the profile is flat and dominated by cache misses.
 
 ## A wider sweep
 
-[Benchmarks](../docs/benchmarks.md#full-size-scenarios) has its results: 10 seeds of three scenarios, and 3
+[The baseline](baseline.md#full-size-scenarios) has its results: 10 seeds of three scenarios, and 3
 of the other nine. It showed three defects of the simulator, and none of the product.
 
 | Symptom | Cause | State |
@@ -208,7 +208,7 @@ done
 ```
 
 **The target of 30 simulated minutes in 5 minutes is not met with the reference load.**
-[Benchmarks](../docs/benchmarks.md#simulator) has the runs of `workloads/fleet-30-minutes.toml` on an idle machine.
+[The baseline](baseline.md#simulator) has the runs of `workloads/fleet-30-minutes.toml` on an idle machine.
 `fleet-roll-full` simulates 30 minutes in 298 CPU-s only because each session has one request in 4 minutes. The
 earlier estimate of 15 to 20 minutes, extrapolated from `idle-wave` under load, still stands without huge pages: no
 such run finished within the limit of 14.5 minutes. The file's return bursts come from a Monte Carlo model of its

@@ -78,7 +78,7 @@ machine type (it is not versioned), and a working set for templates, whose first
 ## Loaded and idle machines
 
 The kept variant in full: development build, load average about 100 on 32 vCPUs, raised priority, 4 samples
-for each command. The template built in 10 s. `workloads/qemu-debian.toml` takes its 5 MiB of dirty memory
+for each command. The template built in 10 s. `workloads/qemu-debian.toml` at first took its 5 MiB of dirty memory
 from this table, and its 9 MiB working set from the variant without preloading.
 
 | Median (maximum) | true | Python imports | edit and git commit | grep the Python library | write a 32 MiB file | all |
