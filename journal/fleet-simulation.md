@@ -214,3 +214,6 @@ earlier estimate of 15 to 20 minutes, extrapolated from `idle-wave` under load, 
 such run finished within the limit of 14.5 minutes. The file's return bursts come from a Monte Carlo model of its
 activity distributions, in which 40,000 active sessions need about 42 returns a second, close to the store's 45. The
 number of active sessions was not read from the runs.
+
+On `c3b4194`, `combined` passes seeds 0 and 1 at full size (51 million events each), and `idle-wave` and
+`fleet-roll` pass seed 0. In `combined`, seed 1 has a cold p50 of 121 ms, a p99 of 30 s and 6 missed resumes.
