@@ -155,3 +155,7 @@ A review of the tests found that the client's hedge delay of 400 ms had these ef
   the lease, a host that returns after `host_lost_timeout`, and a restore from a backup.
 - Congestion and size: the sandboxes were small, and the store's link was never the limit.
 - Leaked objects.
+
+A later run of c3b4194, `chaos --seed 20270108 --duration 17m`, had raised priority on the same busy machine. It
+passed, with 48,948 verified answers, 85 unverified ones and at most 7.0 s of settling. That is consistent with CPU
+starvation as the cause of the failure above, and does not prove it.
