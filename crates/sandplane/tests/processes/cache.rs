@@ -1,0 +1,1 @@
+//! The host cache: deleted sessions and a full disk.

@@ -1,0 +1,1 @@
+//! Leases under quorum loss and slow heartbeats.
