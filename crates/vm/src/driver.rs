@@ -48,6 +48,10 @@ pub trait VmDriver: Send + Sync {
     ///
     /// Returns whether the process has verifiably ended. Files alone are not evidence of that.
     async fn destroy_vm(&self, permit: &DestroyPermit) -> Result<bool, VmError>;
+    /// Returns why a VM that has exited did so, if the driver knows, until `destroy_vm`.
+    async fn read_exit_reason(&self, _key: &VmKey) -> Option<String> {
+        None
+    }
     /// Lets the VMs that this driver instance started under `period` run until `deadline`.
     ///
     /// VMs started under any other period are frozen from now on. VMs started by an earlier driver
@@ -112,4 +116,9 @@ pub trait Vm: PageWriter {
     fn send_request(&self, request: Request) -> BoxFuture<'_, Result<Response, VmError>>;
     /// Completes when the VM's process has verifiably ended.
     async fn wait_for_exit(&self);
+    /// Returns how often the guest has rebooted since the VM was created, once that exceeds
+    /// `known_count`. It never completes after the VM's exit, or if the guest cannot reboot.
+    async fn wait_for_reboot(&self, _known_count: u64) -> u64 {
+        std::future::pending().await
+    }
 }
