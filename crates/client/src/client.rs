@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicUsize;
 
 use http::Method;
 use sandplane_lifecycle::{Epoch, Generation, HostId, Incarnation, SessionId};
+use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{
     Cluster, CreateSession, DeleteSession, ExpectedEpoch, ExpectedGeneration, ExpectedIncarnation,
     Host, HostList, ListSessions, ResumeSession, Session, SessionList, SetIdleTimeout, Template,
@@ -122,7 +123,13 @@ impl Client {
         seconds: Option<u64>,
     ) -> Result<Session, ClientError> {
         let path = format!("/v1/sessions/{id}/idle-timeout");
-        self.post_json(path, &SetIdleTimeout { seconds }, Latency::Consensus).await
+        let generation = Some(self.get_session(id).await?.idle_timeout_generation);
+        let request = SetIdleTimeout { seconds, generation };
+        match self.post_json(path, &request, Latency::Consensus).await {
+            // Another update was applied during this call, which is ordered just before it.
+            Err(error) if error.code() == Some(ErrorCode::StaleEpoch) => self.get_session(id).await,
+            result => result,
+        }
     }
 
     /// Deletes a session, at `epoch` if one is given. Returns once its VM can no longer answer.

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use http::Method;
-use sandplane_lifecycle::HostId;
-use sandplane_protocol::api::VmComparison;
+use sandplane_lifecycle::{HostId, SessionId};
+use sandplane_protocol::api::{Session, VmComparison};
 
 use crate::exchange::{Request, decode_json};
 use crate::failover::Latency;
@@ -17,6 +17,13 @@ impl Client {
         let mut request = Request::new(Method::GET, "/v1/backup");
         request.max_response_bytes = MAX_BACKUP_BYTES;
         Ok(self.send_with_failover(&request, Latency::Consensus).await?.into_body())
+    }
+
+    /// Makes a coordinator read a session's saved snapshot, and returns the session with the result.
+    /// A running VM rewrites a snapshot that proves corrupt.
+    pub async fn verify_session(&self, id: &SessionId) -> Result<Session, ClientError> {
+        let request = Request::new(Method::POST, format!("/v1/sessions/{id}/verify"));
+        decode_json(self.send_with_failover(&request, Latency::Transfer).await?)
     }
 
     /// Compares the VMs that a host's driver lists with the coordinators' table.

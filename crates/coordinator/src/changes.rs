@@ -103,7 +103,7 @@ pub(crate) struct WorkSet<T> {
 }
 
 impl<T: Ord> WorkSet<T> {
-    fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self { items: Mutex::default(), signal: Notify::new() }
     }
 

@@ -1,8 +1,8 @@
-//! Giving a new cluster its id, and marking its object store.
+//! Giving a cluster its id and the latest rules, and marking its object store.
 
 use std::time::Duration;
 
-use sandplane_lifecycle::{ClusterId, ClusterState, Command};
+use sandplane_lifecycle::{ClusterId, ClusterState, Command, RulesVersion};
 use sandplane_protocol::ApiError;
 use sandplane_runtime::StoreError;
 use sandplane_snapshot::{SnapshotEngine, StallError};
@@ -28,17 +28,22 @@ enum MarkerError {
     State(#[from] ApiError),
 }
 
-/// Returns the cluster's id. The first leader of a new cluster proposes one.
+/// Returns the cluster's id, once it has one and follows the latest rules. The leader proposes both.
 pub(crate) async fn initialize_cluster(node: &Node) -> ClusterId {
     loop {
-        if let Some(id) = node.read(|state| state.id().cloned()) {
+        let (id, version) = node.read(|state| (state.id().cloned(), state.rules_version()));
+        let is_latest = version == RulesVersion::LATEST;
+        if let Some(id) = id.filter(|_| is_latest) {
             return id;
         }
         if node.replica.leader_term().is_some() {
-            let id = format!("{:016x}", node.runtime.random_u64())
-                .parse()
-                .expect("hexadecimal is a valid name");
-            if node.propose(Command::Initialize(id)).await.is_ok() {
+            let command = if is_latest {
+                let id = format!("{:016x}", node.runtime.random_u64());
+                Command::Initialize(id.parse().expect("hexadecimal is a valid name"))
+            } else {
+                Command::UpgradeRules(RulesVersion::LATEST)
+            };
+            if node.propose(command).await.is_ok() {
                 continue;
             }
         }

@@ -8,6 +8,7 @@ mod api;
 mod changes;
 mod collector;
 mod dashboard;
+mod deleted_sessions;
 mod history;
 mod host_rpc;
 mod initialization;
@@ -18,6 +19,7 @@ mod peers;
 mod push;
 mod recovery;
 mod resume_times;
+mod verification;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -108,6 +110,7 @@ impl Coordinator {
         let node = &self.node;
         let router = api::create_router(node)
             .merge(host_rpc::create_router(node))
+            .merge(deleted_sessions::create_router(node))
             .merge(peers::create_router(node))
             .merge(dashboard::create_router());
         finish_router(router.merge(node.replica.router()), node.runtime.clone())
@@ -143,6 +146,7 @@ impl Coordinator {
 /// Runs the work that needs the cluster's id.
 async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
     let cluster = initialization::initialize_cluster(&node).await;
+    let verifier = verification::Verifier::new(&node, store.clone(), cluster.clone());
     let engine = sandplane_snapshot::SnapshotEngine::new(
         node.runtime.clone(),
         store,
@@ -152,6 +156,7 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
     futures::join!(
         initialization::maintain_store_marker(&node, &engine),
         recovery::run_recovery(&node, &engine),
+        verifier.verify_pending_snapshots(),
         collector::collect_changed_sessions(&node, &engine),
         collector::sweep_sessions(&node),
     );

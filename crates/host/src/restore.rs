@@ -5,7 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::try_join;
-use sandplane_lifecycle::{Assignment, Observation, RestoreFailure, SnapshotRef};
+use sandplane_lifecycle::{
+    Assignment, Observation, RestoreFailure, RestoreFailureKind, SnapshotRef,
+};
 use sandplane_snapshot::RestoreError;
 use sandplane_vm::Vm;
 
@@ -30,12 +32,12 @@ pub(crate) async fn restore_vm(
             Observation::Restored
         }
         Err(error) => {
-            let is_corrupt = matches!(error, RestoreError::Corrupt(_));
-            match is_corrupt {
-                true => tracing::error!(%session, %epoch, %error, "restore failed"),
-                false => tracing::warn!(%session, %epoch, %error, "restore failed"),
-            }
-            Observation::RestoreFailed(RestoreFailure::new(is_corrupt, error.to_string()))
+            tracing::warn!(%session, %epoch, %error, "restore failed");
+            let kind = match error {
+                RestoreError::Corrupt(_) => RestoreFailureKind::DamagedRead,
+                _ => RestoreFailureKind::Other,
+            };
+            Observation::RestoreFailed(RestoreFailure::new(kind, error.to_string()))
         }
     }
 }

@@ -55,7 +55,8 @@ pub struct Assignment {
     pub saved: Option<SnapshotRef>,
     /// The session's base image.
     pub template: Option<SnapshotRef>,
-    /// Whether `saved` is corrupt, so that the next snapshot must not depend on it.
+    /// Whether `saved` may be damaged, so that the next snapshot must write every page that the VM
+    /// holds.
     pub is_rewrite_required: bool,
     /// Log index of the latest checkpoint request that no saved snapshot covers.
     pub pending_checkpoint: Option<LogIndex>,
@@ -63,6 +64,10 @@ pub struct Assignment {
     pub idle_timeout: Option<Duration>,
     /// Log index of the latest resume, which counts as activity.
     pub resume_index: LogIndex,
+    /// The latest incarnation that reported the VM as absent.
+    pub absent_in: Option<Incarnation>,
+    /// The recorded number of guest reboots in this VM.
+    pub vm_reboot_count: u64,
 }
 
 impl Assignment {

@@ -35,7 +35,7 @@ define_counters! {
     Attempt;
     /// Number of a start of a host agent, assigned by the coordinator.
     Incarnation;
-    /// Version of a host's drain setting, or of a lease.
+    /// Version of a host's drain setting, of a lease, or of a session's idle timeout.
     Generation;
     /// Raft term.
     Term;
@@ -46,4 +46,11 @@ define_counters! {
     VmId;
     /// An uninterrupted span of a host's lease. A grant after a lapse starts a new period.
     LeasePeriod;
+}
+
+impl Generation {
+    /// Returns whether this is the generation that a change at `previous` produced.
+    pub(crate) fn follows(self, previous: Self) -> bool {
+        self.0.checked_sub(1) == Some(previous.0)
+    }
 }

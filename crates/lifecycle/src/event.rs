@@ -49,6 +49,43 @@ pub enum VmEvent {
     /// The reporting incarnation has found the VM's process, which has not confirmed a freeze. It
     /// may be stopped, or run until the deadline of its previous lease.
     Located,
+    /// The host could not verify stored data of the VM's session.
+    DamageFound,
+    /// The reporting incarnation searched for the VM and did not find it. The VM may still run under
+    /// an earlier lease.
+    Absent,
+    /// The guest booted again from its disk.
+    Rebooted {
+        /// Number of reboots since the VM was created.
+        count: u64,
+    },
+    /// Like [`Self::Exited`], with the cause that the driver reported.
+    ExitedWithReason(ExitReason),
+}
+
+/// Maximum length of an error message in the log.
+pub const MAX_MESSAGE_BYTES: usize = 2048;
+
+/// Returns at most [`MAX_MESSAGE_BYTES`] of `message`.
+pub fn truncate_message(mut message: String) -> String {
+    message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
+    message
+}
+
+/// Human-readable cause of a VM's exit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExitReason(Box<str>);
+
+impl ExitReason {
+    /// Creates a reason, and truncates `message` to its limit.
+    pub fn new(message: String) -> Self {
+        Self(truncate_message(message).into())
+    }
+
+    /// Returns the message.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
 }
 
 /// What a host knows about a VM that an earlier agent created.
@@ -65,21 +102,29 @@ pub enum VmContents {
 /// Why a restore failed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreFailure {
-    /// Whether the data was verified to be corrupt or missing, so that no other host can succeed.
-    pub is_corrupt: bool,
-    /// The cause, for people.
+    /// The class of the error.
+    pub kind: RestoreFailureKind,
+    /// Human-readable error message.
     pub message: String,
 }
 
 impl RestoreFailure {
-    /// Maximum length of `message`.
-    pub const MAX_MESSAGE_BYTES: usize = 2048;
-
     /// Creates a failure, and truncates `message` to its limit.
-    pub fn new(is_corrupt: bool, mut message: String) -> Self {
-        message.truncate(message.floor_char_boundary(Self::MAX_MESSAGE_BYTES));
-        Self { is_corrupt, message }
+    pub fn new(kind: RestoreFailureKind, message: String) -> Self {
+        Self { kind, message: truncate_message(message) }
     }
+}
+
+/// The class of a [`RestoreFailure`]. Format version 2 stores the first two variants as a `bool`,
+/// which has the same encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestoreFailureKind {
+    /// The error says nothing about the stored data.
+    Other,
+    /// Marks the snapshot as corrupt without a verification. Only logs of format version 2 have it.
+    Version2Corrupt,
+    /// The host repeatedly found an object missing or damaged.
+    DamagedRead,
 }
 
 /// A snapshot that awaits its record.
@@ -91,12 +136,24 @@ pub struct StoredSnapshot {
     pub manifest: ManifestDigest,
     /// The saved snapshot when it was captured. It is recorded only on top of that one.
     pub parent: Option<SnapshotId>,
-    /// Whether it is independent of `parent`'s objects.
-    pub is_full: bool,
+    /// How it depends on `parent`'s objects.
+    pub basis: SnapshotBasis,
     /// The checkpoint request that the host had seen before the capture.
     pub checkpoint: Option<LogIndex>,
     /// Whether it is the VM's last.
     pub purpose: SnapshotPurpose,
+}
+
+/// How a snapshot depends on its parent's objects. Format version 2 stores the first two variants
+/// as a `bool`, which has the same encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SnapshotBasis {
+    /// It inherits every unchanged page.
+    Incremental,
+    /// It inherits nothing.
+    Full,
+    /// It inherits only the pages that the VM could not load.
+    Partial,
 }
 
 /// Whether a snapshot is its VM's last.

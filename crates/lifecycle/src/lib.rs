@@ -24,12 +24,16 @@ mod vm;
 
 pub use assignment::{Assignment, AssignmentUpdate, Intent};
 pub use cluster::{
-    Accepted, ClusterState, Command, Effect, FoundSnapshot, Host, Lease, LeaseId, LeaseState,
-    NewSession, Outcome, RecoveryPhase, RecoveryStep, Refusal, Registration, ResumeOptions,
-    Retention, SavedSnapshot, Session, SessionEvent, SessionSpec, StartFailure, Template,
+    Accepted, ClusterState, Command, Effect, FoundSnapshot, Host, Integrity, Lease, LeaseId,
+    LeaseState, NewSession, Outcome, RecoveryPhase, RecoveryStep, Refusal, Registration,
+    ResumeOptions, ResumeStage, Retention, RulesVersion, SavedSnapshot, Session, SessionEvent,
+    SessionSpec, StartFailure, Template,
 };
 pub use counters::{Attempt, Epoch, Generation, Incarnation, LeasePeriod, LogIndex, Term, VmId};
-pub use event::{RestoreFailure, SnapshotPurpose, StoredSnapshot, VmContents, VmEvent, VmReport};
+pub use event::{
+    ExitReason, MAX_MESSAGE_BYTES, RestoreFailure, RestoreFailureKind, SnapshotBasis,
+    SnapshotPurpose, StoredSnapshot, VmContents, VmEvent, VmReport, truncate_message,
+};
 pub use host_lease::HostLease;
 pub use lease_timers::{GrantDecision, LeaseTimers};
 pub use names::{ClusterId, HostId, InvalidName, SessionId, TemplateName, VmKey, VmPlatform};

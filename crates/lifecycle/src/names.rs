@@ -143,10 +143,28 @@ define_names! {
     /// Name of an immutable base image.
     TemplateName, "template name";
     /// A driver with the settings on which its device state depends, such as the machine type and
-    /// the CPU model. A snapshot resumes only on its own platform. The stand-in VM has none.
+    /// the CPU model. See [`VmPlatform::can_run`]. The stand-in VM has none.
     VmPlatform, "VM platform";
     /// Random name of a cluster, committed when it initializes.
     ClusterId, "cluster id";
+}
+
+impl VmPlatform {
+    /// Ends the platform of a host that runs any CPU model and count. A template's platform has
+    /// `_MODEL_COUNTcpu` instead.
+    pub const ANY_CPU_SUFFIX: &str = "_anycpu";
+
+    /// Returns whether a host of this platform runs the sessions of a template of `required`.
+    pub fn can_run(&self, required: &Self) -> bool {
+        let prefix = self.as_str().strip_suffix(Self::ANY_CPU_SUFFIX);
+        let cpu = prefix.and_then(|prefix| required.as_str().strip_prefix(prefix));
+        self == required || cpu.is_some_and(|cpu| cpu.starts_with('_'))
+    }
+
+    /// Returns the number of virtual CPUs, if this is a template's platform.
+    pub fn get_cpu_count(&self) -> Option<u32> {
+        self.as_str().strip_suffix("cpu")?.rsplit_once('_')?.1.parse().ok()
+    }
 }
 
 /// Identifies one VM across all clusters, sessions and hosts.

@@ -53,7 +53,8 @@ define_states! {
     DeadReason {
         /// A client deleted it.
         Deleted = "deleted",
-        /// Its saved snapshot is corrupt or missing, and no VM can rewrite it.
+        /// Its saved snapshot is corrupt or missing, and no VM can rewrite it. A resume that finds
+        /// the snapshot intact again revives the session.
         SnapshotCorrupt = "snapshot_corrupt",
         /// Its VM exited before the first save.
         VmExited = "vm_exited",
@@ -127,6 +128,16 @@ define_states! {
         VmExited = "vm_exited",
         /// Its host destroyed a retired VM.
         VmDestroyed = "vm_destroyed",
+        /// The guest booted again from its disk.
+        GuestRebooted = "guest_rebooted",
+        /// An agent searched for the VM and did not find it.
+        VmAbsent = "vm_absent",
+        /// A host, an operator or a resume requested a verification of the saved snapshot.
+        VerificationRequested = "verification_requested",
+        /// A coordinator could restore the saved snapshot.
+        SnapshotIntact = "snapshot_intact",
+        /// A coordinator found the saved snapshot damaged.
+        SnapshotCorrupt = "snapshot_corrupt",
         /// Any other command.
         Other = "other",
     }

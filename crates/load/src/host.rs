@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use sandplane_host::{Coordinators, create_backoff};
 use sandplane_lifecycle::{
     Assignment, AssignmentUpdate, Capacity, Command, HostId, Incarnation, Intent, LogIndex,
-    ManifestDigest, PackLocation, SessionId, SnapshotId, SnapshotPurpose, StoredSnapshot, VmEvent,
-    VmId, VmReport, VmSize,
+    ManifestDigest, PackLocation, SessionId, SnapshotBasis, SnapshotId, SnapshotPurpose,
+    StoredSnapshot, VmEvent, VmId, VmReport, VmSize,
 };
 use sandplane_protocol::Token;
 use sandplane_protocol::node::{Fenced, Heartbeat, HostIdentity, Register, RegisterReply, Report};
@@ -222,7 +222,11 @@ fn create_stored_event(assignment: &Assignment, purpose: SnapshotPurpose) -> VmE
         id,
         manifest: ManifestDigest { length: 1 << 16, hash: [0xa5; 32], working_set },
         parent,
-        is_full: assignment.is_rewrite_required,
+        basis: if assignment.is_rewrite_required {
+            SnapshotBasis::Full
+        } else {
+            SnapshotBasis::Incremental
+        },
         checkpoint: assignment.pending_checkpoint,
         purpose,
     })

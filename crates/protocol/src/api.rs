@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use sandplane_lifecycle::{
-    ClusterId, DeadReason, Epoch, Generation, HostId, HostState, Incarnation, SessionId,
+    ClusterId, DeadReason, Epoch, Generation, HostId, HostState, Incarnation, Integrity, SessionId,
     SessionState, SnapshotOrigin, SnapshotRef, TemplateName, VmId, VmPlatform, VmSize,
 };
 use serde::{Deserialize, Serialize};
@@ -31,9 +31,13 @@ pub struct Session {
     pub rollback_required: bool,
     /// Number of resumes that accepted a rollback.
     pub rollback_count: u64,
+    /// Number of times that the guest lost its memory and booted again from its disk.
+    pub reboot_count: u64,
     /// `deleted`, `snapshot_corrupt`, `vm_exited` or `host_lost`. Set while `dead`.
     #[schema(value_type = Option<String>)]
     pub dead_reason: Option<DeadReason>,
+    /// Why the latest VM exited, if its driver reported a cause.
+    pub exit_reason: Option<String>,
     /// The host that holds or restores the session's VM.
     #[schema(value_type = Option<String>)]
     pub host: Option<HostId>,
@@ -46,6 +50,9 @@ pub struct Session {
     pub disk_bytes: u64,
     /// The idle timeout that replaces the cluster's.
     pub idle_timeout_seconds: Option<u64>,
+    /// Rises with every change of the idle timeout.
+    #[schema(value_type = u64)]
+    pub idle_timeout_generation: Generation,
     /// The client's labels.
     pub metadata: BTreeMap<String, String>,
 }
@@ -71,6 +78,11 @@ pub struct SavedSnapshot {
     /// When it was recorded, in RFC 3339 format.
     #[schema(value_type = String, format = DateTime)]
     pub saved_at: jiff::Timestamp,
+    /// `intact` or `corrupt`, or until a coordinator has read it, `suspect` or `incomplete`.
+    #[schema(value_type = String)]
+    pub integrity: Integrity,
+    /// The error that names the damaged object. Set only while `corrupt`.
+    pub damage: Option<String>,
 }
 
 /// Body of `POST /v1/sessions`.
@@ -119,6 +131,10 @@ pub struct ResumeSession {
 pub struct SetIdleTimeout {
     /// From 1 second to 365 days. Default: the cluster's timeout.
     pub seconds: Option<u64>,
+    /// The session's `idle_timeout_generation`, which makes a late duplicate of the request void.
+    /// Default: its value when the request arrives.
+    #[schema(value_type = Option<u64>)]
+    pub generation: Option<Generation>,
 }
 
 /// Body of evict and checkpoint.
@@ -177,13 +193,16 @@ pub struct Host {
     /// Rises with every start of the host agent.
     #[schema(value_type = u64)]
     pub incarnation: Incarnation,
+    /// Earlier starts whose VMs the current one has not found. `confirm-lost` accepts each.
+    #[schema(value_type = Vec<u64>)]
+    pub earlier_incarnations: Vec<Incarnation>,
     /// Rises with every drain and undrain.
     #[schema(value_type = u64)]
     pub generation: Generation,
     /// `ready`, `draining`, `drained`, `suspect`, `expired` or `lost`.
     #[schema(value_type = String)]
     pub state: HostState,
-    /// Number of VMs that are assigned and not yet destroyed.
+    /// Number of VMs that are assigned, and neither destroyed nor lost.
     pub vm_count: u64,
 }
 

@@ -175,3 +175,23 @@ impl Rpc for ListUploads {
     const PATH: &'static str = "/node/v1/uploads";
     type Reply = Vec<UploadProgress>;
 }
+
+/// Host to coordinator: asks which of the sessions in its cache are deleted or unknown. The reply
+/// may be stale, which only delays a removal or costs a cache miss.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FindDeletedSessions {
+    /// The host.
+    pub host: HostId,
+    /// At most [`Self::MAX_SESSIONS`] sessions.
+    pub sessions: Vec<SessionId>,
+}
+
+impl FindDeletedSessions {
+    /// Maximum length of `sessions`.
+    pub const MAX_SESSIONS: usize = 4096;
+}
+
+impl Rpc for FindDeletedSessions {
+    const PATH: &'static str = "/node/v1/deleted-sessions";
+    type Reply = Vec<SessionId>;
+}

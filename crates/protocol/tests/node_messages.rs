@@ -32,12 +32,17 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         idle_timeout: None,
         is_drain: false,
         is_rewrite_required: false,
+        absent_in: None,
+        vm_reboot_count: 0,
         pending_checkpoint: Some(index),
         resume_index: index,
     };
     let assignments = vec![assignment.into(); 2];
     let update = AssignmentUpdate { since_index: index, index, assignments };
-    let event = VmEvent::RestoreFailed(RestoreFailure { is_corrupt: true, message: "x".into() });
+    let event = VmEvent::RestoreFailed(RestoreFailure {
+        kind: RestoreFailureKind::DamagedRead,
+        message: "x".into(),
+    });
     let reports = vec![VmReport { session: session.clone(), vm, epoch, event }; 2];
     let identity = HostIdentity { cluster: cluster.clone(), host: host.clone(), incarnation };
     let (timeouts, silence) = (Timeouts::default(), Duration::MAX);

@@ -1,7 +1,7 @@
 //! Converting the replicated state and its refusals to API types.
 
 use sandplane_lifecycle::{
-    ClusterState, DeadReason, Host, Refusal, Session, SessionId, SessionState,
+    ClusterState, Host, LeaseState, Refusal, Session, SessionId, SessionState,
 };
 use sandplane_protocol::node::GUEST_PATH_PREFIX;
 use sandplane_protocol::{ApiError, ErrorCode, api, issue_binding_token};
@@ -31,14 +31,11 @@ pub(super) fn to_api_error(refusal: Refusal) -> ApiError {
     code.with_message(refusal)
 }
 
-/// Returns the error for a dead session, which names the corrupt object if there is one.
+/// Returns the error for a dead session, with the damaged object or the cause of the VM's exit.
 pub(super) fn describe_death(session: &Session) -> Option<ApiError> {
-    let reason = session.dead_reason()?;
-    let refusal = Refusal::Dead(reason);
-    Some(match session.start_failure().filter(|_| reason == DeadReason::SnapshotCorrupt) {
-        Some(failure) => {
-            ErrorCode::SessionDead.with_message(format_args!("{refusal} ({})", failure.message))
-        }
+    let refusal = Refusal::Dead(session.dead_reason()?);
+    Some(match session.damage().or(session.exit_reason()) {
+        Some(cause) => ErrorCode::SessionDead.with_message(format_args!("{refusal} ({cause})")),
         None => to_api_error(refusal),
     })
 }
@@ -61,15 +58,20 @@ pub(super) fn to_api_session(node: &Node, state: &ClusterState, session: &Sessio
         saved_snapshot: session.saved().map(|saved| api::SavedSnapshot {
             id: saved.id.to_string(),
             saved_at: jiff::Timestamp::from_millisecond(saved.unix_millis).unwrap_or_default(),
+            integrity: saved.integrity,
+            damage: session.damage().map(str::to_owned),
         }),
         rollback_required: session.is_rollback_required(),
         rollback_count: session.rollback_count(),
+        reboot_count: session.reboot_count(),
         dead_reason: session.dead_reason(),
+        exit_reason: session.exit_reason().map(str::to_owned),
         host: session.host().cloned(),
         template: spec.template.as_ref().map(|template| template.name.clone()),
         memory_bytes: spec.size.memory_bytes,
         disk_bytes: spec.size.disk_bytes,
         idle_timeout_seconds: session.idle_timeout().map(|timeout| timeout.as_secs()),
+        idle_timeout_generation: session.idle_timeout_generation(),
         metadata: spec.metadata.clone(),
     }
 }
@@ -93,6 +95,13 @@ pub(super) fn to_api_host(host: &Host) -> api::Host {
     api::Host {
         id: host.id().clone(),
         incarnation: host.incarnation(),
+        earlier_incarnations: host
+            .leases()
+            .filter(|(incarnation, lease)| {
+                *incarnation != host.incarnation() && lease.state != LeaseState::Lost
+            })
+            .map(|(incarnation, _)| incarnation)
+            .collect(),
         generation: host.generation(),
         state: host.state(),
         vm_count: host.vm_count(),

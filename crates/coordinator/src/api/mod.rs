@@ -9,6 +9,7 @@ mod inspection;
 mod resume;
 mod sessions;
 mod uploads;
+mod verification;
 pub(crate) mod wait;
 
 use std::sync::Arc;
@@ -37,7 +38,7 @@ const MAX_CONCURRENT_BACKUPS: usize = 2;
     paths(
         sessions::create_session, sessions::list_sessions, sessions::get_session,
         sessions::delete_session, resume::resume_session, sessions::evict_session,
-        sessions::checkpoint_session, sessions::set_idle_timeout,
+        sessions::checkpoint_session, sessions::set_idle_timeout, verification::verify_session,
         hosts::list_hosts, hosts::drain_host, hosts::undrain_host,
         hosts::confirm_host_lost, cluster::list_templates, cluster::add_template,
         cluster::get_cluster, fleet::export_backup, fleet::compare_vms,
@@ -71,6 +72,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route_layer(require(Role::Client));
     let operator_routes = Router::new()
         .route("/v1/overview", get(inspection::get_overview))
+        .route("/v1/sessions/{id}/verify", post(verification::verify_session))
         .route("/v1/uploads", get(uploads::list_uploads))
         .route("/v1/hosts", get(hosts::list_hosts))
         .route("/v1/hosts/{id}/drain", post(hosts::drain_host))

@@ -8,16 +8,18 @@ use axum::extract::{Path, State};
 use futures::future::{self, Either};
 use http::header;
 use sandplane_lifecycle::{
-    Accepted, Command, DeadReason, Refusal, ResumeOptions, Session, SessionId, SessionState,
+    Accepted, ClusterState, Command, DeadReason, Refusal, ResumeOptions, Session, SessionId,
+    SessionState,
 };
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::proxy::{GuestPath, rewrite_request, rewrite_response};
 use sandplane_protocol::tunnel::UpgradeRequest;
 use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_runtime::{Request, Response};
-use sandplane_testpoint::record_coverage;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::conversions::{describe_death, to_api_error, to_api_session};
+use super::verification::{verify_saved_snapshot, wait_for_verification};
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
 use crate::node::Node;
 
@@ -117,6 +119,7 @@ async fn make_active(
     mut options: ResumeOptions,
 ) -> Result<api::Session, ApiError> {
     let mut was_applied = false;
+    let mut was_verified = is_bug_planted("r20_resume_skips_verification");
     for _ in 0..MAX_RESUME_ROUNDS {
         let error = match node.propose(Command::Resume(id.clone(), options.clone())).await {
             Ok(Ok(accepted)) => match wait_for_binding(node, id, accepted).await {
@@ -134,6 +137,16 @@ async fn make_active(
                 wait_for_drain_eviction(node, id).await?;
                 continue;
             }
+            Ok(Err(Refusal::Dead(_) | Refusal::NothingSaved))
+                if !was_verified && node.read(|state| has_saved_snapshot(state, id)) =>
+            {
+                // The snapshot was corrupt, and its objects may have been put back since.
+                was_verified = true;
+                match verify_saved_snapshot(node, id).await {
+                    Ok(()) => continue,
+                    Err(error) => error,
+                }
+            }
             Ok(Err(refusal @ Refusal::Dead(_))) => node
                 .read(|state| describe_death(state.get_session(id)?))
                 .unwrap_or(to_api_error(refusal)),
@@ -146,6 +159,10 @@ async fn make_active(
     Err(ErrorCode::Unavailable.with_message("the session was evicted again after each resume"))
 }
 
+fn has_saved_snapshot(state: &ClusterState, id: &SessionId) -> bool {
+    state.get_session(id).is_some_and(|session| session.saved().is_some())
+}
+
 /// Waits for the outcome of an accepted create or resume. Returns the session once its host serves
 /// the binding, or once another event has ended the binding.
 pub(super) async fn wait_for_binding(
@@ -153,27 +170,39 @@ pub(super) async fn wait_for_binding(
     id: &SessionId,
     accepted: Accepted,
 ) -> Result<api::Session, ApiError> {
-    wait_for_session(node, id, (TRANSFER_TIMEOUT, "the restore"), |_, session| {
-        if session.state() == SessionState::Resuming {
-            return None;
-        }
-        let Some(failure) = session.start_failure().filter(|it| it.index > accepted.index) else {
-            return Some(Ok(()));
-        };
-        // The only 4xx after a commit: no VM was activated and no rollback took place.
-        let is_refused = session.dead_reason() == Some(DeadReason::SnapshotCorrupt)
-            && session.rollback_count() == accepted.rollback_count;
-        Some(Err(describe_death(session).filter(|_| is_refused).unwrap_or_else(|| {
-            ErrorCode::Unavailable
-                .with_message(format_args!("no host started the VM; {}", failure.message))
-        })))
-    })
-    .await?;
+    let failure = wait_for_session(node, id, (TRANSFER_TIMEOUT, "the restore"), |_, session| {
+        let failure = session.start_failure().filter(|failure| failure.index > accepted.index);
+        (session.state() != SessionState::Resuming).then(|| Ok(failure.cloned()))
+    });
+    if let Some(failure) = failure.await? {
+        let cause = format!("no host started the VM; {}", failure.message);
+        let death = wait_for_confirmed_corruption(node, id, accepted).await;
+        return Err(death.unwrap_or_else(|| ErrorCode::Unavailable.with_message(cause)));
+    }
     wait_for_session(node, id, (HOST_TIMEOUT, "the host to apply the binding"), |state, session| {
         let is_pending = session.state() == SessionState::Active && !session.is_binding_confirmed();
         (!is_pending).then(|| Ok(to_api_session(node, state, session)))
     })
     .await
+}
+
+/// Waits briefly for the verification that a failed restore requested, and returns the session's
+/// error if that confirms the damage.
+async fn wait_for_confirmed_corruption(
+    node: &Node,
+    id: &SessionId,
+    accepted: Accepted,
+) -> Option<ApiError> {
+    if let Some(index) = node.read(|state| state.get_session(id)?.pending_verification()) {
+        wait_for_verification(node, id, index, HOST_TIMEOUT).await.ok()?;
+    }
+    node.read(|state| {
+        let session = state.get_session(id)?;
+        // The only 4xx after a commit: no VM was activated and no rollback took place.
+        let is_refused = session.dead_reason() == Some(DeadReason::SnapshotCorrupt)
+            && session.rollback_count() == accepted.rollback_count;
+        describe_death(session).filter(|_| is_refused)
+    })
 }
 
 /// Makes the session's eviction by a drain urgent, which also ends its pre-copy, and waits for it.

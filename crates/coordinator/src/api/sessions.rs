@@ -6,12 +6,12 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query, RawQuery, State};
 use http::StatusCode;
-use sandplane_lifecycle::{Command, NewSession, SessionId, SessionState};
+use sandplane_lifecycle::{Command, NewSession, Refusal, SessionId, SessionState};
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::{ApiError, ErrorCode, api};
 
 use super::commit;
-use super::conversions::{read_session, to_api_session};
+use super::conversions::{read_session, to_api_error, to_api_session};
 use super::resume::wait_for_binding;
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
 use crate::node::Node;
@@ -165,8 +165,20 @@ pub(super) async fn set_idle_timeout(
     Checked(Path(id)): Checked<Path<SessionId>>,
     JsonBody(request): JsonBody<api::SetIdleTimeout>,
 ) -> Result<Json<api::Session>, ApiError> {
-    commit(&node, Command::SetIdleTimeout(id.clone(), request.seconds.map(Duration::from_secs)))
-        .await?;
+    let generation = match request.generation {
+        Some(generation) => generation,
+        None => {
+            let state = read_recovered_state(&node).await?;
+            state.require_session(&id).map_err(to_api_error)?.idle_timeout_generation()
+        }
+    };
+    let timeout = request.seconds.map(Duration::from_secs);
+    let command = Command::UpdateIdleTimeout { session: id.clone(), generation, timeout };
+    match node.propose(command).await? {
+        // Another update was applied during this request, which is ordered just before it.
+        Err(Refusal::StaleGeneration { .. }) if request.generation.is_none() => {}
+        outcome => _ = outcome.map_err(to_api_error)?,
+    }
     node.read(|state| read_session(&node, state, &id)).map(Json)
 }
 

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Capacity, ClusterId, DeadReason, Epoch, Generation, HostId, Incarnation, LeaseId, LeaseState,
-    LogIndex, RecoveryPhase, RecoveryStep, SessionEvent, SessionId, SessionState, SnapshotId,
-    Template, TemplateName, Term, VmPlatform, VmReport,
+    LogIndex, RecoveryPhase, RecoveryStep, ResumeStage, RulesVersion, SessionEvent, SessionId,
+    SessionState, SnapshotId, Template, TemplateName, Term, VmPlatform, VmReport,
 };
 
 /// A request to change the cluster's state. Each names the version that it expects and is checked
@@ -27,7 +27,7 @@ pub enum Command {
     Evict(SessionId, Epoch),
     /// Requests a snapshot of a running VM.
     Checkpoint(SessionId, Epoch),
-    /// Sets a session's idle timeout; `None` selects the cluster's. Counts as activity.
+    /// [`Self::UpdateIdleTimeout`] without a generation. Only logs of format version 2 have it.
     SetIdleTimeout(SessionId, Option<Duration>),
     /// Ends a session for good.
     Delete(SessionId, Option<Epoch>),
@@ -77,6 +77,30 @@ pub enum Command {
     RenewLease(LeaseId),
     /// Advances the recovery from a backup.
     Recover(RecoveryStep),
+    /// Applies all later commands under the given rules, unless newer ones are in force.
+    UpgradeRules(RulesVersion),
+    /// Sets a session's idle timeout. Counts as activity.
+    UpdateIdleTimeout {
+        /// The session.
+        session: SessionId,
+        /// The expected version of its idle timeout.
+        generation: Generation,
+        /// The new value; `None` selects the cluster's.
+        timeout: Option<Duration>,
+    },
+    /// Makes the leader read a session's saved snapshot.
+    RequestVerification(SessionId),
+    /// Records the result of a coordinator's own read of a snapshot.
+    RecordVerification {
+        /// The session.
+        session: SessionId,
+        /// The snapshot that was read.
+        snapshot: SnapshotId,
+        /// Log index of the latest request before the read began.
+        examined_index: LogIndex,
+        /// The error that names a damaged object, or `None` if the snapshot can be restored.
+        damage: Option<String>,
+    },
 }
 
 impl Command {
@@ -87,6 +111,7 @@ impl Command {
                 phase != RecoveryPhase::Restored
             }
             Self::Report { .. } => phase == RecoveryPhase::Adopting,
+            Self::UpgradeRules(_) => true,
             _ => false,
         }
     }
@@ -250,4 +275,6 @@ pub struct Effect {
     pub epoch_alarms: Vec<(SessionId, Epoch)>,
     /// The transitions and rejected actions.
     pub events: Vec<(SessionId, SessionEvent)>,
+    /// The stages that resumes reached.
+    pub resume_stages: Vec<(SessionId, ResumeStage)>,
 }

@@ -11,13 +11,33 @@ use imbl::{OrdMap, OrdSet};
 use serde::de::{self, DeserializeSeed, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::extension::SessionExtension;
 use super::placement::AvailableHosts;
-use super::{ClusterState, Host, RecoveryPhase, Session, Template};
+use super::{ClusterState, Host, RecoveryPhase, RulesVersion, Session, Template};
 use crate::{ClusterId, HostId, LogIndex, SnapshotOrigin, TemplateName};
+
+/// The first field of the state, which selects the encoding of the sessions. Format version 2 has
+/// an `Option<ClusterId>` there, which has the encoding of the first two variants.
+#[derive(Serialize, Deserialize)]
+enum Preamble {
+    Version2Uninitialized,
+    Version2(ClusterId),
+    Version3(Option<ClusterId>, RulesVersion),
+}
+
+/// A session in format version 3.
+#[derive(Serialize, Deserialize)]
+struct ExtendedSession<S>(S, Option<Arc<SessionExtension>>);
+
+impl ExtendedSession<Arc<Session>> {
+    fn new(session: &Arc<Session>) -> Self {
+        Self(session.clone(), session.extension.clone())
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 struct Header {
-    id: Option<ClusterId>,
+    preamble: Preamble,
     hosts: OrdMap<HostId, Arc<Host>>,
     templates: OrdMap<TemplateName, Arc<Template>>,
     available_hosts: AvailableHosts,
@@ -32,13 +52,14 @@ impl ClusterState {
     pub fn split_for_encoding(
         self,
         group_length: usize,
-    ) -> (impl Serialize + Send, impl Iterator<Item = Vec<Arc<Session>>> + Send) {
+    ) -> (impl Serialize + Send, impl Iterator<Item = Vec<impl Serialize + Send>> + Send) {
         let header = (self.to_header(), self.sessions.len());
         let mut start = Bound::Unbounded;
         let groups = std::iter::from_fn(move || {
             let sessions = self.sessions.range((start.clone(), Bound::Unbounded));
-            let group: Vec<_> = sessions.take(group_length).map(|(_, it)| it.clone()).collect();
-            start = Bound::Excluded(group.last()?.id.clone());
+            let group: Vec<_> =
+                sessions.take(group_length).map(|(_, it)| ExtendedSession::new(it)).collect();
+            start = Bound::Excluded(group.last()?.0.id.clone());
             Some(group)
         });
         (header, groups)
@@ -47,6 +68,7 @@ impl ClusterState {
     fn to_header(&self) -> Header {
         let Self {
             id,
+            rules_version,
             hosts,
             templates,
             available_hosts,
@@ -55,17 +77,33 @@ impl ClusterState {
             counter_floor,
             sessions: _,
             sessions_by_state: _,
+            pending_verifications: _,
             shared_specs: _,
             epoch_alarm_count: _,
         } = self.clone();
-        Header { id, hosts, templates, available_hosts, lease_order, recovery_phase, counter_floor }
+        let preamble = Preamble::Version3(id, rules_version);
+        Header {
+            preamble,
+            hosts,
+            templates,
+            available_hosts,
+            lease_order,
+            recovery_phase,
+            counter_floor,
+        }
     }
 
     fn from_header(header: Header) -> Self {
-        let Header { id, hosts, templates, available_hosts, lease_order, .. } = header;
+        let Header { preamble, hosts, templates, available_hosts, lease_order, .. } = header;
         let Header { recovery_phase, counter_floor, .. } = header;
+        let (id, rules_version) = match preamble {
+            Preamble::Version2Uninitialized => (None, RulesVersion::Version2),
+            Preamble::Version2(id) => (Some(id), RulesVersion::Version2),
+            Preamble::Version3(id, rules_version) => (id, rules_version),
+        };
         Self {
             id,
+            rules_version,
             hosts,
             templates,
             available_hosts,
@@ -118,7 +156,8 @@ impl ClusterState {
 
 impl Serialize for ClusterState {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.to_header(), self.sessions.values().collect::<Vec<_>>()).serialize(serializer)
+        (self.to_header(), self.sessions.values().map(ExtendedSession::new).collect::<Vec<_>>())
+            .serialize(serializer)
     }
 }
 
@@ -138,9 +177,12 @@ impl<'de> Visitor<'de> for StateVisitor {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<ClusterState, A::Error> {
-        let header = fields.next_element()?.ok_or_else(|| de::Error::invalid_length(0, &self))?;
+        let header: Header =
+            fields.next_element()?.ok_or_else(|| de::Error::invalid_length(0, &self))?;
+        let has_extensions = matches!(header.preamble, Preamble::Version3(..));
         let mut state = ClusterState::from_header(header);
-        let sessions = fields.next_element_seed(SessionLoader(&mut state))?;
+        let sessions =
+            fields.next_element_seed(SessionLoader { state: &mut state, has_extensions })?;
         sessions.ok_or_else(|| de::Error::invalid_length(1, &self))?;
         state.rebuild_assignments().map_err(de::Error::custom)?;
         Ok(state)
@@ -148,7 +190,10 @@ impl<'de> Visitor<'de> for StateVisitor {
 }
 
 /// Inserts each session as soon as it is decoded.
-struct SessionLoader<'a>(&'a mut ClusterState);
+struct SessionLoader<'a> {
+    state: &'a mut ClusterState,
+    has_extensions: bool,
+}
 
 impl<'de> DeserializeSeed<'de> for SessionLoader<'_> {
     type Value = ();
@@ -166,8 +211,15 @@ impl<'de> Visitor<'de> for SessionLoader<'_> {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut sessions: A) -> Result<(), A::Error> {
-        while let Some(session) = sessions.next_element()? {
-            self.0.insert_decoded_session(session);
+        let mut decode_session = || {
+            if !self.has_extensions {
+                return sessions.next_element();
+            }
+            let extended = sessions.next_element()?;
+            Ok(extended.map(|ExtendedSession(session, extension)| Session { extension, ..session }))
+        };
+        while let Some(session) = decode_session()? {
+            self.state.insert_decoded_session(session);
         }
         Ok(())
     }

@@ -46,6 +46,9 @@ impl Command {
             Self::DegradeLease { .. } => EventCause::HostSuspect,
             Self::RenewLease(_) => EventCause::HostReturned,
             Self::Recover(_) => EventCause::BackupRestored,
+            Self::RequestVerification(_) => EventCause::VerificationRequested,
+            Self::RecordVerification { damage: None, .. } => EventCause::SnapshotIntact,
+            Self::RecordVerification { .. } => EventCause::SnapshotCorrupt,
             _ => EventCause::Other,
         }
     }
@@ -73,7 +76,10 @@ impl VmEvent {
             Self::EvictionRefused(_) => EventCause::EvictionRefused,
             Self::SnapshotStored(_) => EventCause::SnapshotSaved,
             Self::Present | Self::Located | Self::Unassigned(_) => EventCause::VmFound,
-            Self::Exited => EventCause::VmExited,
+            Self::Exited | Self::ExitedWithReason(_) => EventCause::VmExited,
+            Self::DamageFound => EventCause::VerificationRequested,
+            Self::Absent => EventCause::VmAbsent,
+            Self::Rebooted { .. } => EventCause::GuestRebooted,
             Self::Destroyed { .. } => EventCause::VmDestroyed,
         }
     }
@@ -94,7 +100,10 @@ impl VmEvent {
 impl Transaction<'_> {
     /// Adds an event if `session` differs from `previous` in a way that clients can see.
     pub(super) fn record_transition(&mut self, previous: Option<&Session>, session: &Session) {
-        let summarize = |it: &Session| (it.state(), it.epoch, it.attempt, it.saved_id());
+        let summarize = |session: &Session| {
+            let saved = session.saved().map(|saved| (saved.id, saved.integrity));
+            (session.state(), session.epoch, session.attempt, saved, session.reboot_count())
+        };
         if previous.map(summarize) != Some(summarize(session)) {
             let mut event = self.create_event(session);
             event.host = event.host.or_else(|| previous?.host().cloned());

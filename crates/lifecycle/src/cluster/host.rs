@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
+use sandplane_testpoint::is_bug_planted;
 use serde::{Deserialize, Serialize};
 
 use super::placement::HostLoad;
@@ -111,9 +112,26 @@ impl Host {
         self.is_draining
     }
 
-    /// Returns the number of VMs that are assigned to it and not yet destroyed.
+    /// Returns the number of VMs that are assigned to it, and neither destroyed nor lost.
     pub fn vm_count(&self) -> u64 {
-        self.assignments.len() as u64
+        self.list_present_vms().count() as u64
+    }
+
+    fn list_present_vms(&self) -> impl Iterator<Item = &Assignment> {
+        let assignments = self.assignments.values().map(|(_, assignment)| assignment.as_ref());
+        assignments.filter(|assignment| !self.is_vm_lost(assignment))
+    }
+
+    /// Returns whether the current incarnation did not find the VM of `assignment`, and the lease
+    /// that the VM follows is lost. The assignment stays, in case a later incarnation finds the VM.
+    pub fn is_vm_lost(&self, assignment: &Assignment) -> bool {
+        if is_bug_planted("r12_lost_vm_blocks_drain") {
+            return false;
+        }
+        let is_absent = assignment.absent_in == Some(self.incarnation)
+            || is_bug_planted("r12_drained_before_search");
+        is_absent
+            && self.get_lease(assignment.incarnation).is_some_and(|it| it.state == LeaseState::Lost)
     }
 
     /// Returns the current incarnation's lease.
@@ -135,7 +153,7 @@ impl Host {
     pub fn state(&self) -> HostState {
         match self.lease().state {
             LeaseState::Live if !self.is_draining => HostState::Ready,
-            LeaseState::Live if self.assignments.is_empty() => HostState::Drained,
+            LeaseState::Live if self.list_present_vms().next().is_none() => HostState::Drained,
             LeaseState::Live => HostState::Draining,
             LeaseState::Suspect => HostState::Suspect,
             LeaseState::Expired => HostState::Expired,
@@ -193,7 +211,7 @@ impl Host {
     /// case it is found. It takes no capacity, or a host that returns with an empty disk could stay
     /// full for ever.
     fn compute_usage(&self) -> (u64, VmSize) {
-        let (mut vm_count, mut used) = (self.vm_count(), self.used);
+        let (mut vm_count, mut used) = (self.assignments.len() as u64, self.used);
         for (incarnation, _) in self.leases().filter(|(_, lease)| lease.state == LeaseState::Lost) {
             let assignments = self.assignments.values().map(|(_, assignment)| assignment);
             for lost in assignments.filter(|assignment| assignment.incarnation == incarnation) {

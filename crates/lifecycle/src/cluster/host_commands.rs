@@ -80,7 +80,12 @@ impl Transaction<'_> {
         expected: Generation,
         is_draining: bool,
     ) -> Result<(), Refusal> {
-        let current = self.state.require_host(id)?.generation;
+        let host = self.state.require_host(id)?;
+        let current = host.generation;
+        let is_repeat = current.follows(expected) && host.is_draining == is_draining;
+        if is_repeat && !is_bug_planted("r7_repeated_drain_refused") {
+            return Ok(());
+        }
         if expected != current {
             return Err(Refusal::StaleGeneration { expected, current });
         }

@@ -2,7 +2,7 @@
 
 use super::session_commands::validate_size;
 use super::{Command, Refusal};
-use crate::{RestoreFailure, VmContents, VmEvent, VmReport};
+use crate::{MAX_MESSAGE_BYTES, RestoreFailure, VmContents, VmEvent, VmReport};
 
 const MAX_URL_BYTES: usize = 2048;
 
@@ -31,7 +31,10 @@ fn validate_report(report: &VmReport) -> Result<(), Refusal> {
     check_limit("the vm of a report", report.vm.0, report.epoch.0)?;
     match &report.event {
         VmEvent::RestoreFailed(RestoreFailure { message, .. }) => {
-            check_limit("the length of message", message.len(), RestoreFailure::MAX_MESSAGE_BYTES)
+            check_limit("the length of message", message.len(), MAX_MESSAGE_BYTES)
+        }
+        VmEvent::ExitedWithReason(reason) => {
+            check_limit("the length of the exit reason", reason.as_str().len(), MAX_MESSAGE_BYTES)
         }
         VmEvent::Unassigned(VmContents::Written(size)) => validate_size(*size),
         _ => Ok(()),

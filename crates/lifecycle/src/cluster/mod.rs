@@ -2,14 +2,18 @@
 
 mod command;
 mod encoding;
+mod extension;
 mod history;
 mod host;
 mod host_commands;
+mod integrity;
 mod limits;
 mod placement;
 mod recovery;
 mod reports;
+mod resume_stage;
 mod retention;
+mod rules;
 mod session;
 mod session_commands;
 mod shared_specs;
@@ -25,9 +29,13 @@ pub use self::command::{
 };
 pub use self::history::SessionEvent;
 pub use self::host::{Host, Lease, LeaseId, LeaseState};
+pub use self::integrity::Integrity;
+use self::integrity::VerificationKey;
 use self::placement::AvailableHosts;
 pub use self::recovery::{FoundSnapshot, RecoveryPhase, RecoveryStep};
+pub use self::resume_stage::ResumeStage;
 pub use self::retention::Retention;
+pub use self::rules::RulesVersion;
 pub use self::session::{SavedSnapshot, Session, SessionSpec, StartFailure, Template};
 use self::shared_specs::SharedSpecs;
 use self::transaction::Transaction;
@@ -37,11 +45,13 @@ use crate::{ClusterId, HostId, LogIndex, SessionId, SessionState, TemplateName, 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ClusterState {
     id: Option<ClusterId>,
+    rules_version: RulesVersion,
     sessions: OrdMap<SessionId, Arc<Session>>,
     hosts: OrdMap<HostId, Arc<Host>>,
     templates: OrdMap<TemplateName, Arc<Template>>,
     /// The existing sessions, indexed by `SessionState as usize`.
     sessions_by_state: [OrdSet<SessionId>; SessionState::ALL.len()],
+    pending_verifications: OrdSet<VerificationKey>,
     shared_specs: SharedSpecs,
     available_hosts: AvailableHosts,
     /// Every host, by the log index at which its current lease generation began.
@@ -69,11 +79,24 @@ impl ClusterState {
                 transaction.state.id.get_or_insert(id);
                 Ok(())
             }
+            Command::UpgradeRules(version) => {
+                transaction.upgrade_rules(version);
+                Ok(())
+            }
             Command::AddTemplate(template) => transaction.add_template(template),
             Command::CreateSession(request) => transaction.create_session(request),
             Command::Resume(id, options) => transaction.resume(&id, options),
             Command::Evict(id, epoch) => transaction.evict(&id, epoch),
-            Command::SetIdleTimeout(id, timeout) => transaction.set_idle_timeout(&id, timeout),
+            Command::SetIdleTimeout(id, timeout) => {
+                transaction.set_idle_timeout(&id, None, timeout)
+            }
+            Command::UpdateIdleTimeout { session, generation, timeout } => {
+                transaction.set_idle_timeout(&session, Some(generation), timeout)
+            }
+            Command::RequestVerification(id) => transaction.request_verification(&id),
+            Command::RecordVerification { session, snapshot, examined_index, damage } => {
+                transaction.record_verification(&session, snapshot, examined_index, damage)
+            }
             Command::Checkpoint(id, epoch) => transaction.checkpoint(&id, epoch),
             Command::Delete(id, epoch) => transaction.delete(&id, epoch),
             Command::ApproveCollection { session, epoch, saved } => {
@@ -95,6 +118,9 @@ impl ClusterState {
         };
         if let (Some(id), Err(refusal)) = (session_id, &result) {
             transaction.record_rejection(&id, refusal.to_string());
+            if *refusal == Refusal::AwaitingDrain {
+                transaction.effect.resume_stages.push((id, ResumeStage::AwaitingDrain));
+            }
         }
         (result.map(|()| transaction.accepted), transaction.effect)
     }

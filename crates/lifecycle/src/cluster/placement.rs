@@ -159,7 +159,10 @@ impl Transaction<'_> {
 }
 
 fn is_compatible(host: &Host, session: &Session) -> bool {
-    host.platform.as_ref() == session.spec.get_platform()
+    match (&host.platform, session.spec.get_platform()) {
+        (Some(platform), Some(required)) => platform.can_run(required),
+        (platform, required) => platform.is_none() && required.is_none(),
+    }
 }
 
 fn create_placement(session: &Session, host: &Host) -> Placement {

@@ -17,7 +17,8 @@ use super::session::{Eviction, Placement};
 use super::session_commands::validate_size;
 use super::transaction::Transaction;
 use super::{
-    ClusterState, Lease, LeaseState, Refusal, SavedSnapshot, Session, SessionSpec, Template,
+    ClusterState, Integrity, Lease, LeaseState, Refusal, SavedSnapshot, Session, SessionSpec,
+    Template,
 };
 use crate::{
     Epoch, Generation, Incarnation, LogIndex, SessionId, SnapshotOrigin, SnapshotRef, VmContents,
@@ -192,7 +193,7 @@ impl Transaction<'_> {
         let found = found.filter(|found| validate_size(found.size).is_ok());
         let Some(FoundSnapshot { snapshot, size, template }) = found else {
             if let Some(mut session) = self.state.get_session(id).cloned() {
-                session.saved.iter_mut().for_each(|saved| Arc::make_mut(saved).is_corrupt = true);
+                session.set_integrity(Integrity::Corrupt);
                 self.store_session(session);
             }
             return;
@@ -212,7 +213,7 @@ impl Transaction<'_> {
             snapshot,
             unix_millis,
             covered_index: LogIndex::default(),
-            is_corrupt: false,
+            integrity: Integrity::Intact,
         }));
         self.store_session(session);
     }

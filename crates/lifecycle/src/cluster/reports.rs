@@ -8,10 +8,10 @@ use sandplane_testpoint::{is_bug_planted, record_coverage};
 use super::recovery::MAX_ISSUED_EPOCH;
 use super::session::{Contact, Eviction, Placement};
 use super::transaction::Transaction;
-use super::{LeaseState, Refusal, SavedSnapshot, Session, SessionSpec};
+use super::{Integrity, LeaseState, Refusal, SavedSnapshot, Session, SessionSpec};
 use crate::{
-    Epoch, HostId, Incarnation, RestoreFailure, SnapshotOrigin, SnapshotPurpose, SnapshotRef,
-    StoredSnapshot, VmContents, VmEvent, VmReport, VmSize,
+    Epoch, HostId, Incarnation, RestoreFailure, RestoreFailureKind, SnapshotBasis, SnapshotOrigin,
+    SnapshotPurpose, SnapshotRef, StoredSnapshot, VmContents, VmEvent, VmReport, VmSize,
 };
 
 impl Transaction<'_> {
@@ -104,10 +104,16 @@ impl Transaction<'_> {
                 record_coverage("unconfirmed_vm_adopted");
                 self.adopt(session, reporter);
             }
-            VmEvent::Exited if is_activated => {
-                session.retire_activated_vm();
-                session.has_lost_vm = true;
+            VmEvent::Exited if is_activated => session.record_exit(),
+            VmEvent::ExitedWithReason(reason) if is_activated => {
+                session.record_exit();
+                session.extension_mut().last_vm.exit_reason = Some(reason);
             }
+            VmEvent::DamageFound if is_activated => session.request_verification(self.index()),
+            VmEvent::Absent if is_activated => {
+                session.extension_mut().last_vm.absent_in = Some(reporter.incarnation);
+            }
+            VmEvent::Rebooted { count } if is_activated => session.record_reboots(count),
             VmEvent::Unassigned(contents) => self.handle_unassigned_vm(session, reporter, contents),
             VmEvent::Destroyed { was_found } => session.retired.retain_mut(|vm| {
                 if !vm.placement.is_same_vm(&reporter) {
@@ -166,20 +172,20 @@ impl Transaction<'_> {
     }
 
     fn handle_restore_failure(&self, session: &mut Session, failure: &RestoreFailure) {
-        if !failure.is_corrupt {
-            if let Some(vm) = &mut session.starting {
-                vm.refusing_hosts.push(vm.placement.host.clone());
+        match failure.kind {
+            RestoreFailureKind::Other => {}
+            RestoreFailureKind::DamagedRead if !is_bug_planted("r20_host_read_is_verdict") => {
+                session.request_verification(self.index());
             }
-            return self.replace_starting_vm(session, &failure.message);
+            RestoreFailureKind::DamagedRead | RestoreFailureKind::Version2Corrupt => {
+                self.abandon_starting_vm(session, &failure.message);
+                return session.mark_corrupt(self.index());
+            }
         }
-        self.abandon_starting_vm(session, &failure.message);
-        if let Some(saved) = &mut session.saved {
-            Arc::make_mut(saved).is_corrupt = true;
+        if let Some(vm) = &mut session.starting {
+            vm.refusing_hosts.push(vm.placement.host.clone());
         }
-        // An unreachable VM that returns rewrites the snapshot.
-        if let Some(vm) = &mut session.activated {
-            vm.pending_checkpoint = Some(self.index());
-        }
+        self.replace_starting_vm(session, &failure.message);
     }
 
     /// Returns whether the lease that the activated VM follows ends no later than that of its host's
@@ -231,8 +237,11 @@ impl Transaction<'_> {
             }
             SnapshotPurpose::Exit => true,
         };
+        let inherits_damage = stored.basis == SnapshotBasis::Incremental
+            && saved.is_some_and(|saved| saved.integrity != Integrity::Intact);
+        // A VM that has exited cannot rewrite the snapshot.
         let builds_on_saved = stored.parent == saved_id
-            && (stored.is_full || saved.is_none_or(|saved| !saved.is_corrupt));
+            && (!inherits_damage || stored.purpose == SnapshotPurpose::Exit);
         let is_successor = (builds_on_saved && Some(stored.id) > saved_id)
             || is_bug_planted("r2_records_older_snapshot");
         if !is_successor || (is_final && session.alarm_epoch.is_some()) {
@@ -248,10 +257,30 @@ impl Transaction<'_> {
             covered_index: covered_index
                 .max(saved.map(|saved| saved.covered_index))
                 .unwrap_or_default(),
-            is_corrupt: false,
+            integrity: Integrity::Intact,
         }));
+        if inherits_damage || stored.basis == SnapshotBasis::Partial {
+            record_coverage("partial_snapshot_recorded");
+            session.set_integrity(Integrity::Incomplete);
+            session.request_verification(self.index());
+        }
         if is_final {
             session.retire_activated_vm();
         }
+    }
+}
+
+impl Session {
+    fn record_exit(&mut self) {
+        self.retire_activated_vm();
+        self.has_lost_vm = true;
+    }
+
+    /// Raises the activated VM's reboot count to `count`, and the session's total with it.
+    fn record_reboots(&mut self, count: u64) {
+        let extension = self.extension_mut();
+        let new_count = count.saturating_sub(extension.last_vm.reboot_count);
+        extension.last_vm.reboot_count += new_count;
+        extension.reboot_count = extension.reboot_count.saturating_add(new_count);
     }
 }

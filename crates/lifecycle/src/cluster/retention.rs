@@ -50,7 +50,7 @@ impl Retention {
 impl Session {
     /// Returns what the session keeps in the object store, or `None` if it keeps everything.
     pub fn retention(&self) -> Option<Retention> {
-        let is_corrupt = self.saved().is_some_and(|saved| saved.is_corrupt);
+        let is_corrupt = self.saved().is_some_and(|saved| saved.is_corrupt());
         if self.has_epoch_alarm() || self.is_unverified || is_corrupt {
             return None;
         }

@@ -18,6 +18,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::Integrity;
+use super::extension::{SessionExtension, VmStatus};
 use crate::{
     Assignment, Attempt, DeadReason, Epoch, HostId, Incarnation, Intent, LeaseId, LogIndex,
     Refusal, SessionId, SessionState, SnapshotId, SnapshotOrigin, SnapshotRef, TemplateName, VmId,
@@ -68,8 +70,8 @@ pub struct SavedSnapshot {
     /// It holds every write that was acknowledged before the entry at this index was proposed,
     /// except those that a rollback discarded.
     pub covered_index: LogIndex,
-    /// Whether a restore verified that it is corrupt.
-    pub is_corrupt: bool,
+    /// What is known about its objects.
+    pub integrity: Integrity,
 }
 
 /// The latest create or resume that no host completed.
@@ -184,6 +186,9 @@ pub struct Session {
     pub(super) is_unverified: bool,
     /// VMs and objects below this epoch belong to a session that had the same id before a restore.
     pub(super) first_epoch: Epoch,
+    /// Encoded after the other fields, from format version 3 on.
+    #[serde(skip)]
+    pub(super) extension: Option<Arc<SessionExtension>>,
 }
 
 impl Session {
@@ -207,6 +212,7 @@ impl Session {
             alarm_epoch: None,
             is_unverified: false,
             first_epoch: Epoch(counter_floor),
+            extension: None,
         }
     }
 
@@ -287,7 +293,7 @@ impl Session {
         if self.deleted_at_epoch.is_some() {
             return Some(DeadReason::Deleted);
         }
-        if self.starting.is_some() || self.saved().is_some_and(|saved| !saved.is_corrupt) {
+        if self.starting.is_some() || self.saved().is_some_and(|saved| !saved.is_corrupt()) {
             return None;
         }
         match self.activated.as_ref().map(|vm| vm.contact) {
@@ -349,6 +355,7 @@ impl Session {
                 None if is_starting => Intent::Restore,
                 None => Intent::Retire,
             };
+            let status = activated.map(|_| &self.extension().last_vm);
             let assignment = Assignment {
                 session: self.id.clone(),
                 vm: placement.vm,
@@ -361,10 +368,14 @@ impl Session {
                 saved: self.saved().map(|saved| saved.snapshot.clone()),
                 template: self.spec.template.as_ref().map(|template| template.snapshot.clone()),
                 // The template of a session that was recovered from its VM alone is unknown.
-                is_rewrite_required: self.saved().map_or(self.is_unverified, |it| it.is_corrupt),
+                is_rewrite_required: self
+                    .saved()
+                    .map_or(self.is_unverified, |saved| saved.integrity != Integrity::Intact),
                 pending_checkpoint: activated.and_then(|vm| vm.pending_checkpoint),
                 idle_timeout: self.idle_timeout,
                 resume_index: activated.map(|vm| vm.resume_index).unwrap_or_default(),
+                absent_in: status.and_then(|status| status.absent_in),
+                vm_reboot_count: status.map_or(0, |status| status.reboot_count),
             };
             (&placement.host, assignment)
         })
@@ -399,6 +410,9 @@ impl Session {
         rollback_epoch: Option<Epoch>,
     ) {
         self.last_host = Some(placement.host.clone());
+        if let Some(extension) = &mut self.extension {
+            Arc::make_mut(extension).last_vm = VmStatus::default();
+        }
         self.activated = Some(Box::new(ActivatedVm {
             placement,
             base: self.saved().map(|saved| saved.snapshot.clone()),

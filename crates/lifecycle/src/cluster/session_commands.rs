@@ -8,7 +8,7 @@ use sandplane_testpoint::is_bug_planted;
 use super::session::{Contact, Eviction};
 use super::transaction::Transaction;
 use super::{NewSession, Refusal, ResumeOptions, Session, SessionSpec, Template};
-use crate::{Epoch, SessionId, SessionState, Timeouts, VmSize};
+use crate::{Epoch, Generation, SessionId, SessionState, Timeouts, VmSize};
 
 impl Transaction<'_> {
     pub(super) fn add_template(&mut self, template: Template) -> Result<(), Refusal> {
@@ -115,7 +115,7 @@ impl Transaction<'_> {
 
     /// Starts a replacement VM. The old one is kept until the replacement is active.
     fn roll_back(&self, session: &mut Session, options: ResumeOptions) -> Result<(), Refusal> {
-        if session.saved().is_none_or(|saved| saved.is_corrupt) {
+        if session.saved().is_none_or(|saved| saved.is_corrupt()) {
             return Err(Refusal::NothingSaved);
         }
         self.start_vm(session, options.host, options.epoch)
@@ -149,6 +149,7 @@ impl Transaction<'_> {
     pub(super) fn set_idle_timeout(
         &mut self,
         id: &SessionId,
+        generation: Option<Generation>,
         timeout: Option<Duration>,
     ) -> Result<(), Refusal> {
         if let Some(idle_timeout) = timeout {
@@ -157,6 +158,16 @@ impl Transaction<'_> {
         }
         self.update_session(id, |transaction, session| {
             session.check_not_dead()?;
+            if let Some(expected) = generation {
+                let current = session.idle_timeout_generation();
+                if current.follows(expected) && session.idle_timeout == timeout {
+                    return Ok(());
+                }
+                if expected != current && !is_bug_planted("r7_late_idle_timeout_applies") {
+                    return Err(Refusal::StaleGeneration { expected, current });
+                }
+                session.extension_mut().idle_timeout_generation = current.next();
+            }
             session.idle_timeout = timeout;
             // Voids an idle report that was made under the previous timeout.
             if let Some(vm) = &mut session.activated {
@@ -185,7 +196,7 @@ impl Transaction<'_> {
             session.epoch =
                 session.epoch.max(session.alarm_epoch.take().unwrap_or_default()).next();
             session.first_epoch = Epoch::default();
-            session.saved = None;
+            (session.saved, session.extension) = (None, None);
             session.is_unverified = false;
             Ok(())
         })

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use super::{Accepted, ClusterState, Effect, Host, Refusal, Session};
+use super::{Accepted, ClusterState, Effect, Host, Refusal, ResumeStage, Session};
 use crate::{EventCause, HostId, LogIndex, SessionId};
 
 pub(super) struct Transaction<'a> {
@@ -54,7 +54,8 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    pub(super) fn store_session(&mut self, session: Session) {
+    pub(super) fn store_session(&mut self, mut session: Session) {
+        self.state.erase_obsolete_metadata(&mut session);
         let previous = self.state.sessions.get(&session.id).cloned();
         if previous.as_deref() == Some(&session) {
             return;
@@ -77,6 +78,8 @@ impl<'a> Transaction<'a> {
                     });
                 }
             }
+            let stage = ResumeStage::from_change(&previous, &session);
+            self.effect.resume_stages.extend(stage.map(|stage| (session.id.clone(), stage)));
             let was_vm_removed = session.retired.len() < previous.retired.len();
             if was_vm_removed || previous.saved_id() != session.saved_id() {
                 self.effect.collectable_sessions.push(session.id.clone());
@@ -119,6 +122,10 @@ impl ClusterState {
                 self.sessions_by_state[state as usize].insert(session.id.clone());
             }
         }
+        if let Some(key) = previous.and_then(Session::get_verification_key) {
+            self.pending_verifications.remove(&key);
+        }
+        self.pending_verifications.extend(session.get_verification_key());
         self.epoch_alarm_count += u64::from(session.has_epoch_alarm());
         self.epoch_alarm_count -= u64::from(previous.is_some_and(Session::has_epoch_alarm));
     }

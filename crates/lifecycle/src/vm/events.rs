@@ -4,8 +4,8 @@ use sandplane_testpoint::is_bug_planted;
 
 use super::{Eviction, HostView, Process, RunState, Upload, VmMachine};
 use crate::{
-    Assignment, Epoch, Instant, Intent, RestoreFailure, SnapshotPurpose, StoredSnapshot,
-    VmContents, VmEvent, VmReport,
+    Assignment, Epoch, Instant, Intent, RestoreFailure, RestoreFailureKind, SnapshotBasis,
+    SnapshotPurpose, StoredSnapshot, VmContents, VmEvent, VmReport,
 };
 
 impl VmMachine {
@@ -43,7 +43,7 @@ impl VmMachine {
                 Some(VmEvent::RestoreFailed(failure.clone()))
             }
             (Intent::Restore, Process::Exited) => Some(VmEvent::RestoreFailed(RestoreFailure {
-                is_corrupt: false,
+                kind: RestoreFailureKind::Other,
                 message: "the VM exited before it was activated".to_owned(),
             })),
             (Intent::Retire | Intent::Restore, _) => None,
@@ -100,7 +100,7 @@ impl VmMachine {
             id: upload.id,
             manifest: upload.manifest.clone()?,
             parent: upload.parent,
-            is_full: upload.is_full,
+            basis: if upload.is_full { SnapshotBasis::Full } else { SnapshotBasis::Incremental },
             checkpoint: upload.checkpoint,
             purpose,
         })

@@ -31,8 +31,8 @@ fn begin_restore(fixture: &mut Fixture) {
 fn failed_create_is_repeated_with_a_larger_size() {
     let mut fixture = Fixture::new();
     fixture.commit(Command::CreateSession(create_small_request()));
-    fixture.report("a", create_restore_failure(false));
-    fixture.report("b", create_restore_failure(false));
+    fixture.report("a", create_restore_failure(RestoreFailureKind::Other));
+    fixture.report("b", create_restore_failure(RestoreFailureKind::Other));
     let destruction = fixture.create_report("b", VmEvent::Destroyed { was_found: true });
     fixture.commit(Command::CreateSession(create_request("s")));
     fixture.commit(destruction);
@@ -44,7 +44,7 @@ fn commands_beyond_the_limits_are_refused() {
     let mut fixture = Fixture::new();
     fixture.commit(Command::CreateSession(create_request("s")));
     let Command::RegisterHost(registration) = fixture.create_registration("c") else { panic!() };
-    let failure = RestoreFailure { is_corrupt: false, message: "x".repeat(100_000) };
+    let failure = RestoreFailure { kind: RestoreFailureKind::Other, message: "x".repeat(100_000) };
     let huge_size = VmSize { memory_bytes: u64::MAX, disk_bytes: u64::MAX };
     let unassigned_report = |vm, contents| create_unassigned_report(vm, 1, contents);
     let reports = vec![unassigned_report(0, VmContents::Disposable); 10_000];
@@ -59,7 +59,10 @@ fn commands_beyond_the_limits_are_refused() {
         let refusal = fixture.assert_no_effect(command).unwrap_err();
         assert!(refusal.to_string().contains(field), "{refusal}");
     }
-    fixture.report("a", VmEvent::RestoreFailed(RestoreFailure::new(false, "€".repeat(100_000))));
+    fixture.report(
+        "a",
+        VmEvent::RestoreFailed(RestoreFailure::new(RestoreFailureKind::Other, "€".repeat(100_000))),
+    );
 }
 
 #[test]
@@ -109,14 +112,20 @@ fn create_command(rng: &mut ChaCha8Rng, fixture: &Fixture) -> Command {
     if rng.random_ratio(1, 8) {
         commands.push(Command::Delete(get_session_id(), None));
     }
-    if fixture.get_host(host).vm_count() > 0 {
+    if !fixture.get_host(host).get_assignment_update(LogIndex(0)).assignments.is_empty() {
         let events = [
             VmEvent::Restored,
             VmEvent::Serving,
             VmEvent::Present,
             VmEvent::Exited,
             VmEvent::Destroyed { was_found: rng.random() },
-            create_restore_failure(rng.random()),
+            create_restore_failure(RestoreFailureKind::Other),
+            create_restore_failure(RestoreFailureKind::Version2Corrupt),
+            create_restore_failure(RestoreFailureKind::DamagedRead),
+            VmEvent::DamageFound,
+            VmEvent::Absent,
+            VmEvent::Rebooted { count: rng.random() },
+            VmEvent::ExitedWithReason(ExitReason::new(String::new())),
             fixture.create_stored_event(host, SnapshotPurpose::Checkpoint),
             fixture.create_stored_event(host, SnapshotPurpose::Exit),
         ];

@@ -153,7 +153,11 @@ impl Fixture {
             },
             manifest: ManifestDigest::new(1, [0; 32]),
             parent: assignment.saved_id(),
-            is_full: assignment.is_rewrite_required,
+            basis: if assignment.is_rewrite_required {
+                SnapshotBasis::Full
+            } else {
+                SnapshotBasis::Incremental
+            },
             checkpoint: assignment.pending_checkpoint,
             purpose,
         })
@@ -172,6 +176,17 @@ impl Fixture {
         self.commit(Command::Evict(get_session_id(), self.get_session().epoch()));
         self.commit(self.create_completion(host));
         self.report(host, VmEvent::Destroyed { was_found: true });
+    }
+
+    /// Returns the command that ends the pending verification with `integrity`.
+    pub(crate) fn create_verdict(&self, integrity: Integrity) -> Command {
+        let session = self.get_session();
+        Command::RecordVerification {
+            session: get_session_id(),
+            snapshot: session.saved_id().expect("the session is saved"),
+            examined_index: session.pending_verification().expect("a verification is pending"),
+            damage: (integrity == Integrity::Corrupt).then(|| "object x is missing".to_owned()),
+        }
     }
 
     pub(crate) fn resume(&mut self) -> Outcome {
@@ -205,6 +220,6 @@ pub(crate) fn create_rollback(epoch: u64) -> Command {
     )
 }
 
-pub(crate) fn create_restore_failure(is_corrupt: bool) -> VmEvent {
-    VmEvent::RestoreFailed(RestoreFailure { is_corrupt, message: "test failure".to_owned() })
+pub(crate) fn create_restore_failure(kind: RestoreFailureKind) -> VmEvent {
+    VmEvent::RestoreFailed(RestoreFailure { kind, message: "test failure".to_owned() })
 }

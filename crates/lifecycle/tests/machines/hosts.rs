@@ -28,6 +28,23 @@ fn placement_respects_vm_slots_and_memory() {
 }
 
 #[test]
+fn only_a_host_platform_for_any_cpu_runs_other_platforms() {
+    let required: VmPlatform = parse_name("qemu1_tcg_pc-q35-2.10_qemu64_2cpu");
+    assert_eq!(required.get_cpu_count(), Some(2));
+    for (platform, expected) in [
+        ("qemu1_tcg_pc-q35-2.10_qemu64_2cpu", true),
+        ("qemu1_tcg_pc-q35-2.10_anycpu", true),
+        ("qemu1_tcg_pc-q35-2.10_qemu64_1cpu", false),
+        ("qemu1_tcg_pc-q35-2.1_anycpu", false),
+        ("qemu1_kvm_pc-q35-2.10_anycpu", false),
+        ("qemu1_tcg_pc-q35-2.10", false),
+    ] {
+        let platform: VmPlatform = parse_name(platform);
+        assert_eq!(platform.can_run(&required), expected, "{platform}");
+    }
+}
+
+#[test]
 fn placement_requires_the_platform_of_the_template() {
     let mut fixture = Fixture::new();
     let platform: Option<VmPlatform> = Some(parse_name("qemu"));
@@ -112,7 +129,7 @@ fn rollback_keeps_the_old_vm_until_its_replacement_is_active() {
     let mut fixture = Fixture::with_saved_session();
     fixture.degrade_lease("a", LeaseState::Expired);
     fixture.commit(create_rollback(1));
-    fixture.report("b", create_restore_failure(false));
+    fixture.report("b", create_restore_failure(RestoreFailureKind::Other));
     fixture.assert_state(Unreachable, 3);
     fixture.report("b", VmEvent::Destroyed { was_found: true });
 
@@ -130,12 +147,13 @@ fn returning_vm_rewrites_a_corrupt_snapshot() {
     let incremental = fixture.create_stored_event("a", SnapshotPurpose::Checkpoint);
     fixture.degrade_lease("a", LeaseState::Expired);
     fixture.commit(create_rollback(1));
-    fixture.report("b", create_restore_failure(true));
+    fixture.report("b", create_restore_failure(RestoreFailureKind::DamagedRead));
+    fixture.commit(fixture.create_verdict(Integrity::Corrupt));
     fixture.assert_state(Unreachable, 3);
     fixture.return_host("a");
     fixture.assert_no_effect(fixture.create_report("a", incremental)).unwrap();
     fixture.report("a", fixture.create_stored_event("a", SnapshotPurpose::Checkpoint));
-    assert!(!fixture.get_session().saved().unwrap().is_corrupt);
+    assert!(!fixture.get_session().saved().unwrap().is_corrupt());
 }
 
 #[test]

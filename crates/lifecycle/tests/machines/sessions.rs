@@ -56,12 +56,12 @@ fn failed_create_moves_to_another_host_and_leaves_only_its_epoch() {
     let mut fixture = Fixture::new();
     fixture.commit(Command::CreateSession(create_request("s")));
     let late_success = fixture.create_report("a", VmEvent::Restored);
-    fixture.report("a", create_restore_failure(false));
+    fixture.report("a", create_restore_failure(RestoreFailureKind::Other));
     fixture.assert_state(Resuming, 2);
     assert_eq!(fixture.get_assignment("a").intent, Intent::Retire);
     fixture.assert_no_effect(late_success).unwrap();
 
-    fixture.report("b", create_restore_failure(false));
+    fixture.report("b", create_restore_failure(RestoreFailureKind::Other));
     assert!(fixture.state.get_session(&get_session_id()).is_none());
     assert_eq!(fixture.state.list_sessions(None, None, None).count(), 0);
     assert!(fixture.commit(Command::CreateSession(create_request("s"))).is_new);
@@ -196,7 +196,10 @@ fn corrupt_snapshot_kills_an_idle_session_and_keeps_its_objects() {
     let mut fixture = Fixture::with_active_session();
     fixture.evict_completely("a");
     fixture.resume().unwrap();
-    fixture.report("a", create_restore_failure(true));
+    for host in ["a", "b"] {
+        fixture.report(host, create_restore_failure(RestoreFailureKind::DamagedRead));
+    }
+    fixture.commit(fixture.create_verdict(Integrity::Corrupt));
     assert_eq!(fixture.resume(), Err(Refusal::Dead(DeadReason::SnapshotCorrupt)));
     assert_eq!(fixture.get_session().retention(), None);
 }

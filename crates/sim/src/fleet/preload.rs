@@ -13,8 +13,8 @@ use futures::future::try_join_all;
 use sandplane_consensus::{Backup, Replica, ReplicaConfig, StateMachine};
 use sandplane_lifecycle::{
     ClusterId, ClusterState, Command, Effect, Epoch, HostId, Incarnation, LogIndex, ManifestDigest,
-    NewSession, Outcome, Registration, SnapshotId, SnapshotOrigin, SnapshotPurpose, SnapshotRef,
-    StoredSnapshot, Template, Term, VmEvent, VmId, VmReport,
+    NewSession, Outcome, Registration, SnapshotBasis, SnapshotId, SnapshotOrigin, SnapshotPurpose,
+    SnapshotRef, StoredSnapshot, Template, Term, VmEvent, VmId, VmReport,
 };
 use sandplane_protocol::guest::ByteRange;
 use sandplane_protocol::rpc::encode_message;
@@ -164,7 +164,7 @@ impl Preloader {
             id: FIRST_SNAPSHOT,
             manifest: self.store_snapshot(&session, working_set)?,
             parent: None,
-            is_full: false,
+            basis: SnapshotBasis::Incremental,
             checkpoint: None,
             purpose: SnapshotPurpose::Exit,
         };

@@ -187,6 +187,9 @@ fn describe_command(command: &Command) -> Vec<(Option<SessionId>, String)> {
         | Command::Evict(session, _)
         | Command::Checkpoint(session, _)
         | Command::SetIdleTimeout(session, _)
+        | Command::UpdateIdleTimeout { session, .. }
+        | Command::RequestVerification(session)
+        | Command::RecordVerification { session, .. }
         | Command::Delete(session, _)
         | Command::ApproveCollection { session, .. } => Some(session),
         _ => None,
@@ -316,7 +319,7 @@ impl Change<'_> {
     fn check_loss(&self, truth: &SessionTruth, may_leases_expire: bool) -> Result<(), Finding> {
         let record = self.record;
         require!(
-            record.saved().is_none_or(|saved| !saved.is_corrupt),
+            record.saved().is_none_or(|saved| !saved.is_corrupt()),
             P4,
             "needless_corruption",
             "snapshot {:?} was declared corrupt, but it is intact",

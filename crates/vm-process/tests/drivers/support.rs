@@ -47,6 +47,8 @@ fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
         idle_timeout: None,
         is_drain: false,
         is_rewrite_required: false,
+        absent_in: None,
+        vm_reboot_count: 0,
         pending_checkpoint: None,
         resume_index: Default::default(),
     };

@@ -196,7 +196,7 @@ async fn update_throttle(
 
 fn format_hosts(hosts: &[Host]) -> String {
     let rows = hosts.iter().map(|host| {
-        let Host { id, state, vm_count, incarnation, generation } = host;
+        let Host { id, state, vm_count, incarnation, generation, .. } = host;
         [
             id.to_string(),
             state.to_string(),

@@ -1,0 +1,48 @@
+//! Requesting the verification of a saved snapshot, and waiting for its result.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use sandplane_lifecycle::{Command, LogIndex, SessionId};
+use sandplane_protocol::json::Checked;
+use sandplane_protocol::{ApiError, api};
+
+use super::commit;
+use super::conversions::read_session;
+use super::wait::{TRANSFER_TIMEOUT, wait_for_session};
+use crate::node::Node;
+
+/// Read the saved snapshot and record its `integrity`. A running VM rewrites a corrupt snapshot.
+#[utoipa::path(
+    post, path = "/v1/sessions/{id}/verify", params(("id" = String, Path)),
+    responses((status = 200, description = "The session", body = api::Session), (status = "default", description = "Error", body = ApiError))
+)]
+pub(super) async fn verify_session(
+    State(node): State<Arc<Node>>,
+    Checked(Path(id)): Checked<Path<SessionId>>,
+) -> Result<Json<api::Session>, ApiError> {
+    verify_saved_snapshot(&node, &id).await?;
+    node.read(|state| read_session(&node, state, &id)).map(Json)
+}
+
+/// Returns once the state holds the result of a read that began after this call, or a snapshot that
+/// was rewritten since.
+pub(super) async fn verify_saved_snapshot(node: &Node, id: &SessionId) -> Result<(), ApiError> {
+    let accepted = commit(node, Command::RequestVerification(id.clone())).await?;
+    wait_for_verification(node, id, accepted.index, TRANSFER_TIMEOUT).await
+}
+
+/// Waits for the end of the verification that was requested at `request_index`.
+pub(super) async fn wait_for_verification(
+    node: &Node,
+    id: &SessionId,
+    request_index: LogIndex,
+    timeout: Duration,
+) -> Result<(), ApiError> {
+    wait_for_session(node, id, (timeout, "the verification of the snapshot"), |_, session| {
+        session.is_verified_since(request_index).then_some(Ok(()))
+    })
+    .await
+}

@@ -1,0 +1,140 @@
+//! The leader's own reads of the snapshots whose verification is requested.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use sandplane_lifecycle::{ClusterId, Command, LogIndex, SessionId, SnapshotRef, truncate_message};
+use sandplane_protocol::ApiError;
+use sandplane_runtime::ObjectStore;
+use sandplane_snapshot::{EngineConfig, RestoreError, SnapshotEngine};
+use tokio::sync::Mutex;
+
+use crate::node::Node;
+
+const MAX_CONCURRENT_VERIFICATIONS: usize = 8;
+/// Limits of all verifications together, so that they leave the leader's link to heartbeats.
+const MAX_STORE_REQUESTS: u32 = 4;
+const READ_BUFFER_BYTES: u32 = 128 << 20;
+/// Minimum time between two reads of one session's snapshot.
+const MIN_VERIFICATION_INTERVAL: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Debug, thiserror::Error)]
+enum VerificationError {
+    #[error(transparent)]
+    Read(#[from] RestoreError),
+    #[error(transparent)]
+    Commit(#[from] ApiError),
+}
+
+pub(crate) struct Verifier<'a> {
+    node: &'a Node,
+    engine: SnapshotEngine,
+    /// The applied log index at the start of each template's latest read that found no damage.
+    /// That read serves every request up to the index.
+    intact_templates: Mutex<BTreeMap<SnapshotRef, LogIndex>>,
+}
+
+impl<'a> Verifier<'a> {
+    pub(crate) fn new(node: &'a Node, store: Arc<dyn ObjectStore>, cluster: ClusterId) -> Self {
+        let config = EngineConfig {
+            max_requests: MAX_STORE_REQUESTS,
+            restore_buffer_bytes: READ_BUFFER_BYTES,
+            ..EngineConfig::default()
+        };
+        let engine = SnapshotEngine::new(node.runtime.clone(), store, cluster, config);
+        Self { node, engine, intact_templates: Mutex::default() }
+    }
+
+    /// Runs the pending verifications while this replica leads. They are part of the replicated
+    /// state, so one that fails or loses its leader is run again.
+    pub(crate) async fn verify_pending_snapshots(&self) {
+        let (node, runtime) = (self.node, &self.node.runtime);
+        let verify = async |id: SessionId| {
+            if let Err(error) = self.verify_session(&id).await {
+                tracing::warn!(session = %id, %error, "cannot verify the saved snapshot");
+            }
+            runtime.sleep(MIN_VERIFICATION_INTERVAL).await;
+            id
+        };
+        let (mut running_ids, mut verifications) = (BTreeSet::new(), FuturesUnordered::new());
+        loop {
+            if node.replica.leader_term().is_some() && node.is_ready() {
+                let new_ids: Vec<_> = node.read(|state| {
+                    let ids = state.list_pending_verifications();
+                    let new_ids = ids.filter(|&id| !running_ids.contains(id)).cloned();
+                    new_ids.take(MAX_CONCURRENT_VERIFICATIONS - running_ids.len()).collect()
+                });
+                running_ids.extend(new_ids.iter().cloned());
+                verifications.extend(new_ids.into_iter().map(&verify));
+            }
+            match runtime.timeout(POLL_INTERVAL, verifications.next()).await {
+                Ok(Some(id)) => _ = running_ids.remove(&id),
+                Ok(None) => runtime.sleep(POLL_INTERVAL).await,
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn verify_session(&self, id: &SessionId) -> Result<(), VerificationError> {
+        let request = self.node.read(|state| {
+            let session = state.get_session(id)?;
+            let template = session.spec().template.clone();
+            Some((session.pending_verification()?, session.saved()?.clone(), template))
+        });
+        let Some((examined_index, saved, template)) = request else { return Ok(()) };
+        let template = template.as_ref().map(|template| &template.snapshot);
+        let damage = match self.read_snapshot(&saved.snapshot, template, examined_index).await {
+            Ok(()) | Err(RestoreError::Incompatible(_)) => None,
+            Err(error @ RestoreError::Corrupt(_)) => Some(truncate_message(error.to_string())),
+            Err(error) => return Err(error.into()),
+        };
+        let command = Command::RecordVerification {
+            session: id.clone(),
+            snapshot: saved.id,
+            examined_index,
+            damage: damage.clone(),
+        };
+        // A refusal means that the snapshot was replaced, so its objects may have been collected.
+        if let (Ok(_), Some(damage)) = (self.node.propose(command).await?, damage) {
+            tracing::error!(session = %id, damage, "the saved snapshot is corrupt");
+        }
+        Ok(())
+    }
+
+    /// Checks everything that a restore of `snapshot` needs.
+    async fn read_snapshot(
+        &self,
+        snapshot: &SnapshotRef,
+        template: Option<&SnapshotRef>,
+        request_index: LogIndex,
+    ) -> Result<(), RestoreError> {
+        let read_whole_objects = async {
+            self.engine.verify_objects(snapshot).await?;
+            let Some(template) = template else { return Ok(()) };
+            self.read_template(template, request_index).await
+        };
+        match read_whole_objects.await {
+            // The damage may be confined to pages that the snapshot does not use.
+            Err(RestoreError::Corrupt(_)) => self.engine.verify(snapshot).await,
+            result => result,
+        }
+    }
+
+    async fn read_template(
+        &self,
+        template: &SnapshotRef,
+        request_index: LogIndex,
+    ) -> Result<(), RestoreError> {
+        let mut intact_templates = self.intact_templates.lock().await;
+        if intact_templates.get(template).is_none_or(|&index| index < request_index) {
+            let applied_index = self.node.replica.get_status().applied_index;
+            self.engine.verify_objects(template).await?;
+            intact_templates.insert(template.clone(), applied_index);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,58 @@
+//! The fields of a session that format version 2 lacks. They are allocated and stored only for
+//! the sessions that use one.
+
+use std::sync::{Arc, LazyLock};
+
+use serde::{Deserialize, Serialize};
+
+use super::Session;
+use crate::{ExitReason, Generation, Incarnation, LogIndex};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct SessionExtension {
+    pub(super) idle_timeout_generation: Generation,
+    /// Log index of the latest request to verify the saved snapshot.
+    pub(super) verification_request_index: LogIndex,
+    /// The latest `verification_request_index` that is answered.
+    pub(super) verified_index: LogIndex,
+    /// The error of the latest verification.
+    pub(super) damage: Option<Arc<str>>,
+    /// Number of guest reboots in all VMs of the session.
+    pub(super) reboot_count: u64,
+    pub(super) last_vm: VmStatus,
+}
+
+/// What hosts reported about the latest activated VM.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct VmStatus {
+    pub(super) reboot_count: u64,
+    /// The latest incarnation that searched for the VM and did not find it.
+    pub(super) absent_in: Option<Incarnation>,
+    pub(super) exit_reason: Option<ExitReason>,
+}
+
+impl Session {
+    pub(super) fn extension(&self) -> &SessionExtension {
+        static DEFAULT: LazyLock<SessionExtension> = LazyLock::new(SessionExtension::default);
+        self.extension.as_deref().unwrap_or(&DEFAULT)
+    }
+
+    pub(super) fn extension_mut(&mut self) -> &mut SessionExtension {
+        Arc::make_mut(self.extension.get_or_insert_default())
+    }
+
+    /// Returns the version of its idle timeout.
+    pub fn idle_timeout_generation(&self) -> Generation {
+        self.extension().idle_timeout_generation
+    }
+
+    /// Returns the number of times that its guest booted again from its disk.
+    pub fn reboot_count(&self) -> u64 {
+        self.extension().reboot_count
+    }
+
+    /// Returns why its latest activated VM exited, if the driver reported a cause.
+    pub fn exit_reason(&self) -> Option<&str> {
+        self.extension().last_vm.exit_reason.as_ref().map(ExitReason::as_str)
+    }
+}

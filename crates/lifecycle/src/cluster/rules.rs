@@ -1,0 +1,64 @@
+//! The committed switch between versions of the transitions.
+//!
+//! A log entry must replay to the same state in every later release. So a release changes what an
+//! existing command does only from the [`super::Command::UpgradeRules`] entry on.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use sandplane_testpoint::is_bug_planted;
+use serde::{Deserialize, Serialize};
+
+use super::transaction::Transaction;
+use super::{ClusterState, Session, SessionSpec};
+
+/// A version of the state machine's transitions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RulesVersion {
+    /// The rules of every log before its first switch.
+    #[default]
+    Version2,
+    /// A deleted session and a failed create keep no metadata.
+    Version3,
+}
+
+impl RulesVersion {
+    /// The version that the leader switches to.
+    pub const LATEST: Self = Self::Version3;
+}
+
+impl ClusterState {
+    /// Returns the version of the transitions that the next command follows.
+    pub fn rules_version(&self) -> RulesVersion {
+        self.rules_version
+    }
+
+    fn has_obsolete_metadata(&self, session: &Session) -> bool {
+        self.rules_version >= RulesVersion::Version3
+            && (session.deleted_at_epoch.is_some() || !session.exists())
+            && !session.spec.metadata.is_empty()
+    }
+
+    /// Removes the client's labels from the record of a deleted session or a failed create.
+    pub(super) fn erase_obsolete_metadata(&mut self, session: &mut Session) {
+        if self.has_obsolete_metadata(session) && !is_bug_planted("r16_delete_keeps_metadata") {
+            let spec =
+                SessionSpec { metadata: BTreeMap::new(), ..SessionSpec::clone(&session.spec) };
+            session.spec = self.shared_specs.share_spec(Arc::new(spec), &self.templates);
+        }
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn upgrade_rules(&mut self, version: RulesVersion) {
+        if version <= self.state.rules_version {
+            return;
+        }
+        self.state.rules_version = version;
+        for session in self.state.sessions.clone().values() {
+            if self.state.has_obsolete_metadata(session) {
+                self.store_session(Session::clone(session));
+            }
+        }
+    }
+}
