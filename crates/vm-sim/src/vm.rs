@@ -3,13 +3,14 @@
 use std::pin::pin;
 use std::sync::{Arc, Weak};
 
+use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{self, Either};
 use parking_lot::Mutex;
 use sandplane_guest::{AppliedWrite, Area, CaptureNumber, Guest, Platform};
 use sandplane_lifecycle::{Instant, SnapshotId, VmKey, VmSize};
 use sandplane_runtime::Runtime;
-use sandplane_vm::{Device, Geometry, PageSets, VmError};
+use sandplane_vm::{Device, Geometry, PageFault, PageSets, VmError};
 use tokio::sync::Notify;
 
 use crate::VmEvent;
@@ -122,6 +123,12 @@ impl SimVm {
     /// Returns the pages that the VM has yet to load.
     pub fn get_missing_pages(&self) -> PageSets {
         self.guest.get_missing_pages().pages
+    }
+
+    /// Returns the missing pages on which an access is blocked.
+    pub fn list_page_faults(&self) -> Vec<PageFault> {
+        let find_next = |previous| self.guest.wait_for_fault(previous).now_or_never();
+        std::iter::successors(find_next(None), |&fault| find_next(Some(fault))).collect()
     }
 
     /// Hashes memory and disk. Equal contents at an equal page size give an equal hash. Missing
