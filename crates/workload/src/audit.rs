@@ -35,6 +35,17 @@ impl RecordedSession {
     /// It waits while the session is `resuming`, `evicting` or `unreachable`, and accepts a rollback
     /// only once the session has settled as `idle` with `rollback_required`.
     pub async fn audit(&self, size: VmSize, settle_timeout: Duration) {
+        self.audit_with_settling(size, settle_timeout, || std::future::ready(())).await;
+    }
+
+    /// Like [`Self::audit`], and calls `wait_until_settled` whenever the session is unsettled. The
+    /// duration of that call does not count toward `settle_timeout`.
+    pub(crate) async fn audit_with_settling<F: Future<Output = ()>>(
+        &self,
+        size: VmSize,
+        settle_timeout: Duration,
+        wait_until_settled: impl Fn() -> F,
+    ) {
         let mut ranges = list_all_ranges(size);
         self.log.record(Step::Audit(ranges.clone()));
         let mut backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(2));
@@ -47,6 +58,12 @@ impl RecordedSession {
                 Err(error) if error.code() == Some(ErrorCode::NotFound) => return,
                 _ if ranges.len() < range_count => deadline = self.runtime.now() + settle_timeout,
                 _ if is_last_attempt => return,
+                Ok(false) => {
+                    let remaining = deadline - self.runtime.now();
+                    wait_until_settled().await;
+                    deadline = self.runtime.now() + remaining;
+                    backoff.wait(&self.runtime).await;
+                }
                 _ => backoff.wait(&self.runtime).await,
             }
         }

@@ -1,6 +1,7 @@
 //! What a workload needs from its surroundings besides the HTTP API.
 
 use async_trait::async_trait;
+use sandplane_lifecycle::SessionId;
 use sandplane_throttle::StoreProfile;
 use serde::Serialize;
 
@@ -57,6 +58,11 @@ pub trait Environment: Send + Sync {
 
     /// Called after the load and the timeline. The audit starts when it returns.
     async fn end_load(&self) {}
+
+    /// Called when the audit finds `session` unsettled. An environment that knows the pending bytes
+    /// waits until it has settled, and checks the settling bound. That time does not count toward
+    /// `settle_timeout`.
+    async fn wait_until_settled(&self, _session: &SessionId) {}
 
     /// Injects `fault`, and returns once it has healed. It returns at once if `fault` has no
     /// `duration`.

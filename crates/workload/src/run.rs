@@ -10,8 +10,6 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use sandplane_client::{Cause, Client, ClientError};
 use sandplane_lifecycle::{HostId, HostState, SessionId, VmSize};
-use sandplane_protocol::ErrorCode;
-use sandplane_protocol::api::Host;
 use sandplane_runtime::{Instant, Runtime};
 
 use crate::environment::{Environment, EnvironmentError};
@@ -179,7 +177,7 @@ impl Run<'_> {
 
         self.environment.end_load().await;
         match &self.load {
-            Load::OpenLoop(generator) => generator.audit().await,
+            Load::OpenLoop(generator) => generator.audit(self.environment).await,
             Load::Random(load, _) => {
                 load.audit(runtime, client, self.workload.client.settle_timeout.0).await;
             }
@@ -265,24 +263,10 @@ impl Run<'_> {
     async fn set_draining(&self, ids: &[HostId], is_draining: bool) -> Result<(), ClientError> {
         let RunContext { client, recorder, .. } = self.context;
         let hosts = client.list_hosts().await?;
-        let requests = hosts.iter().filter(|host| ids.contains(&host.id)).map(async |host| {
-            match recorder.set_draining(client, &host.id, host.generation, is_draining).await {
-                // A retry, or the original of a duplicated request, finds the generation that
-                // another copy of the request has raised.
-                Err(error) if error.code() == Some(ErrorCode::StaleEpoch) => {
-                    let is_applied = |current: &Host| {
-                        (&current.id, current.generation) == (&host.id, host.generation.next())
-                            && match current.state {
-                                HostState::Ready => !is_draining,
-                                HostState::Draining | HostState::Drained => is_draining,
-                                HostState::Suspect | HostState::Expired | HostState::Lost => true,
-                            }
-                    };
-                    client.list_hosts().await?.iter().any(is_applied).then_some(()).ok_or(error)
-                }
-                result => result,
-            }
-        });
+        let requests = hosts
+            .iter()
+            .filter(|host| ids.contains(&host.id))
+            .map(|host| recorder.set_draining(client, &host.id, host.generation, is_draining));
         try_join_all(requests).await.map(drop)
     }
 

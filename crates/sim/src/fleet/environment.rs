@@ -5,6 +5,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
+use sandplane_lifecycle::SessionId;
 use sandplane_throttle::StoreProfile;
 use sandplane_workload::file::{Action, Fault};
 use sandplane_workload::{Environment, EnvironmentError, Population, StoreUsage, TemplateImage};
@@ -14,6 +15,7 @@ use super::Scenario;
 use super::faults::check_action;
 use super::preload::Preloader;
 use super::scale::Scale;
+use super::settling::wait_until_settled;
 use crate::Cluster;
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -98,6 +100,10 @@ impl Environment for SimulatedEnvironment<'_> {
 
     async fn end_load(&self) {
         self.audit_release.notified().await;
+    }
+
+    async fn wait_until_settled(&self, session: &SessionId) {
+        wait_until_settled(self.scenario, self.cluster, |id| id == session).await;
     }
 
     /// `inject_scenario_faults` applies the timeline's faults, because they can overlap.

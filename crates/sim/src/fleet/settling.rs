@@ -25,8 +25,21 @@ pub(super) async fn check_settling(scenario: &Scenario, cluster: &Cluster) {
         scenario.list_node_faults().map(|(at, fault)| at + fault.duration.unwrap_or_default().0);
     world.sleep(fault_ends.fold(scenario.workload.duration.0, Duration::max)).await;
     let healed_at = world.now();
+    let deadline = wait_until_settled(scenario, cluster, |_| true).await;
+    cluster.monitor().state.lock().settling_time = Some(world.now() - healed_at);
+    cluster.wait_until_ready(deadline).await;
+}
+
+/// Waits until each session that is unsettled now, and for which `is_awaited` holds, has settled.
+/// Reports a violation at the settling bound, which counts from now. Returns the time of that bound.
+pub(super) async fn wait_until_settled(
+    scenario: &Scenario,
+    cluster: &Cluster,
+    is_awaited: impl Fn(&SessionId) -> bool,
+) -> Duration {
+    let start = cluster.world().now();
     let ids: Vec<_> = cluster.monitor().state.lock().sessions.keys().cloned().collect();
-    let (settled_ids, ids): (Vec<_>, _) =
+    let (settled_ids, mut ids): (Vec<_>, _) =
         ids.into_iter().partition(|id| cluster.check_session_settled(id).is_ok());
     let mut pending = PendingPages::default();
     ids.iter().for_each(|id| pending.add_session(cluster, id));
@@ -41,11 +54,11 @@ pub(super) async fn check_settling(scenario: &Scenario, cluster: &Cluster) {
         let sessions = &cluster.monitor().state.lock().sessions;
         let vms = serving_ids.iter().filter_map(|id| sessions[id].get_activated_vm());
         let page_count = vms.filter(|vm| !vm.can_run()).map(|vm| vm.captured_page_count).sum();
-        healed_at + pending.compute_bound(scenario, cluster, page_count)
+        start + pending.compute_bound(scenario, cluster, page_count)
     };
+    ids.retain(is_awaited);
     wait_until_each(cluster, &compute_deadline, ids, |id| cluster.check_session_settled(id)).await;
-    cluster.monitor().state.lock().settling_time = Some(world.now() - healed_at);
-    cluster.wait_until_ready(compute_deadline()).await;
+    compute_deadline()
 }
 
 /// The uncompressed pages that the unsettled sessions have to transfer.

@@ -142,25 +142,23 @@ impl Generator {
     }
 
     /// Compares an evenly spaced sample of the used sessions in full.
-    pub(crate) async fn audit(self: &Arc<Self>) {
+    pub(crate) async fn audit(&self, environment: &dyn Environment) {
         let limits = self.population.workload.client;
         let used: Vec<u32> = self.sessions.lock().keys().copied().collect();
         let count = (used.len() as f64 * limits.audit_share.0).ceil() as usize;
-        let audit_session = |number| {
+        let audit_session = async |number: usize| {
             let index = used[number * used.len() / count];
             let session = self.open_session(index);
             let size = self.population.get_compared_size(index);
-            self.context.runtime.spawn(async move {
-                let was_idle = session.get().await.is_ok_and(|it| it.binding.is_none());
-                session.audit(size, limits.settle_timeout.0).await;
-                // The hosts may have no room for the whole sample.
-                if was_idle && let Ok(resumed) = session.get().await {
-                    session.evict(resumed.epoch).await.ok();
-                }
-            })
+            let was_idle = session.get().await.is_ok_and(|it| it.binding.is_none());
+            let wait_until_settled = || environment.wait_until_settled(&session.id);
+            session.audit_with_settling(size, limits.settle_timeout.0, wait_until_settled).await;
+            // The hosts may have no room for the whole sample.
+            if was_idle && let Ok(resumed) = session.get().await {
+                session.evict(resumed.epoch).await.ok();
+            }
         };
-        let tasks = stream::iter(0..count).map(audit_session);
-        tasks.buffer_unordered(self.get_concurrency()).collect().await
+        stream::iter(0..count).for_each_concurrent(self.get_concurrency(), audit_session).await;
     }
 
     fn get_concurrency(&self) -> usize {
