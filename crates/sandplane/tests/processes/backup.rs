@@ -13,7 +13,9 @@ use crate::support::{
 };
 
 async fn start_cluster() -> TestCluster {
-    TestCluster::start_with(|options| options.timeouts.lease_duration = 4 * SECOND).await
+    // The recovery must find writes that are only in a VM.
+    TestCluster::start_without_checkpoints(|options| options.timeouts.lease_duration = 4 * SECOND)
+        .await
 }
 
 /// Replaces the state of all replicas with `backup.bin`, and waits for the end of the recovery.
@@ -191,7 +193,8 @@ async fn rollback_of_all_replicas_raises_epoch_alarms_that_a_restore_resolves() 
 
 #[tokio::test]
 async fn damaged_backup_is_refused_and_a_backup_never_replaces_data() {
-    let cluster = TestCluster::start().await;
+    // A checkpoint would change `saved_snapshot` of a session that must be unchanged.
+    let cluster = TestCluster::start_without_checkpoints(|_| {}).await;
     cluster.run_cli("fleet backup missing/backup.bin").expect_failure(1, &["missing/backup.bin"]);
     cluster.run_cli("fleet backup backup.bin").expect_text();
     let sandbox = Sandbox::create(&cluster.client, "later").await;

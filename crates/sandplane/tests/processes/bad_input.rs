@@ -34,7 +34,8 @@ fn assert_error(
 
 #[tokio::test]
 async fn bad_api_requests_name_their_cause() {
-    let cluster = TestCluster::start().await;
+    // A checkpoint would change `saved_snapshot` of a session that must be unchanged.
+    let cluster = TestCluster::start_without_checkpoints(|_| {}).await;
     let sandbox = Sandbox::create(&cluster.client, "s").await;
     let long_id = format!(r#"{{"id": "{}"}}"#, "x".repeat(129));
     let large_metadata = format!(r#"{{"id": "m", "metadata": {{"k": "{}"}}}}"#, "x".repeat(5000));

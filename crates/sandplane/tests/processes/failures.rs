@@ -64,7 +64,8 @@ async fn calls_succeed_while_the_leader_is_killed_erased_or_paused() {
 
 #[tokio::test]
 async fn guest_is_served_without_coordinators_and_state_survives_their_restart() {
-    let cluster = TestCluster::start().await;
+    // A checkpoint would change `saved_snapshot` of a session that must be unchanged.
+    let cluster = TestCluster::start_without_checkpoints(|_| {}).await;
     let mut sandbox = Sandbox::create(&cluster.client, "unattended").await;
     for id in ["1", "2", "3"] {
         cluster.kill_node(id).await.unwrap();
@@ -94,7 +95,9 @@ async fn eviction_outlasts_a_restart_of_the_store() {
 
 /// Returns a session whose host is paused past its lease, and its contents at its last checkpoint.
 async fn create_unreachable_session() -> (TestCluster, Sandbox, Sandbox) {
-    let cluster = TestCluster::start_with(|it| it.timeouts.lease_duration = 4 * SECOND).await;
+    // The last write must be unsaved when the lease expires.
+    let cluster =
+        TestCluster::start_without_checkpoints(|it| it.timeouts.lease_duration = 4 * SECOND).await;
     let mut sandbox = Sandbox::create(&cluster.client, "silent").await;
     assert_eq!(sandbox.checkpoint().await.state, SessionState::Active);
     let saved = sandbox.clone();
@@ -147,7 +150,8 @@ async fn requested_rollback_restores_the_checkpoint_and_fences_the_old_vm() {
 
 #[tokio::test]
 async fn confirming_a_lost_host_settles_its_sessions() {
-    let cluster = TestCluster::start_with(|options| {
+    // Session `unsaved` must have no snapshot.
+    let cluster = TestCluster::start_without_checkpoints(|options| {
         options.host_count = 1;
         options.timeouts.suspect_timeout = 3 * SECOND;
     })
@@ -184,7 +188,8 @@ async fn confirming_a_lost_host_settles_its_sessions() {
 
 #[tokio::test]
 async fn killed_vm_requires_a_rollback_or_is_dead() {
-    let cluster = TestCluster::start_with(|options| options.host_count = 1).await;
+    // Session `unsaved` must have no snapshot.
+    let cluster = TestCluster::start_without_checkpoints(|options| options.host_count = 1).await;
     let client = &cluster.client;
     let [saved, unsaved] =
         [Sandbox::create(client, "saved").await, Sandbox::create(client, "unsaved").await];

@@ -15,7 +15,8 @@ use crate::support::{MIB, SECOND, Sandbox, TestCluster, assert_refused, wait_unt
 
 #[tokio::test]
 async fn upload_continues_from_the_packs_that_a_killed_agent_stored() {
-    let cluster = TestCluster::start().await;
+    // The eviction's upload must be the session's first.
+    let cluster = TestCluster::start_without_checkpoints(|_| {}).await;
     let request =
         CreateSession { disk_bytes: Some(18 * MIB as u64), ..Sandbox::create_request("continued") };
     let mut sandbox = Sandbox::create_empty(&cluster.client, &request).await;

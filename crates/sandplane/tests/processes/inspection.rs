@@ -9,7 +9,8 @@ use crate::support::{
 
 #[tokio::test]
 async fn history_has_transitions_and_rejections_and_outlasts_a_replica() {
-    let cluster = TestCluster::start().await;
+    // A checkpoint would add an event to the expected history.
+    let cluster = TestCluster::start_without_checkpoints(|_| {}).await;
     let mut sandbox = Sandbox::create(&cluster.client, "s1").await;
     let (first_host, first_epoch) = (sandbox.get_host(), sandbox.session.epoch);
     let second_host = cluster.get_other_host(&first_host);

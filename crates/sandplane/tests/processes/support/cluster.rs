@@ -34,11 +34,27 @@ impl TestCluster {
     }
 
     pub(crate) async fn start_with(configure: impl FnOnce(&mut ClusterOptions)) -> Self {
-        let directory = tempfile::tempdir().unwrap();
+        Self::start_in(tempfile::tempdir().unwrap(), configure).await
+    }
+
+    /// Starts a cluster that saves a session only on request. The caller states why it needs that.
+    pub(crate) async fn start_without_checkpoints(
+        configure: impl FnOnce(&mut ClusterOptions),
+    ) -> Self {
+        Self::start_with(|options| {
+            options.set_checkpoint_policy(CheckpointPolicy::DISABLED);
+            configure(options);
+        })
+        .await
+    }
+
+    /// Starts a cluster on the nodes' data in `directory`.
+    pub(crate) async fn start_in(
+        directory: TempDir,
+        configure: impl FnOnce(&mut ClusterOptions),
+    ) -> Self {
         let mut options =
             ClusterOptions { host_count: 2, ..ClusterOptions::new(PROGRAM, directory.path()) };
-        // No timer may save a session that a test expects to be unsaved.
-        options.set_checkpoint_policy(CheckpointPolicy::DISABLED);
         configure(&mut options);
         let cluster = LocalCluster::start(&options).await.unwrap();
         let config = create_client_config(&cluster);
