@@ -54,6 +54,8 @@ impl<P: Platform> Guest<P> {
             {
                 return;
             }
+            // The write may have replaced a missing page for which a request waits.
+            self.faults.resolved.notify_waiters();
         }
     }
 }

@@ -1,4 +1,7 @@
 //! Serving guest requests: admission, buffering, and execution one at a time.
+//!
+//! A request never holds the execution lock while it waits for a missing page. A page of a running
+//! guest never becomes missing, so a request that has waited for its pages does not block again.
 
 use std::io;
 use std::pin::pin;
@@ -22,7 +25,7 @@ use sandplane_runtime::{Body, Request, Response};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use sandplane_vm::VmError;
 use sha2::{Digest as _, Sha256};
-use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, MutexGuard as AsyncMutexGuard, Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::guest::State;
 use crate::paging::Access;
@@ -63,7 +66,7 @@ impl AsRef<[u8]> for Buffer {
     }
 }
 
-/// A valid request whose whole body has arrived.
+/// A valid request whose whole body has arrived. No missing page blocks a `Write` or a `Read`.
 enum Operation {
     Write(ByteRange, Buffer),
     Read(ByteRange, Option<OwnedSemaphorePermit>),
@@ -76,6 +79,26 @@ enum Operation {
 enum Refusal {
     Frozen,
     Error(ApiError),
+}
+
+/// The execution lock, and the guest's write counters at the time at which it was acquired.
+struct Execution<'a> {
+    _guard: AsyncMutexGuard<'a, ()>,
+    write_sequence: u64,
+    background_write_count: u64,
+}
+
+impl Execution<'_> {
+    /// Returns a value that every write changes.
+    fn get_content_version(&self) -> (u64, u64) {
+        (self.write_sequence, self.background_write_count)
+    }
+}
+
+impl From<ApiError> for Refusal {
+    fn from(error: ApiError) -> Self {
+        Self::Error(error)
+    }
 }
 
 impl From<io::Error> for Refusal {
@@ -156,15 +179,16 @@ impl<P: Platform> Guest<P> {
             let message = format!("the guest has {MAX_OPEN_REQUESTS} open requests");
             return Ok(ErrorCode::Overloaded.with_message(message).into_response());
         };
-        let operation = match future::select(run_ended, pin!(self.receive(request))).await {
+        let reception = pin!(self.receive(run_number, request));
+        let result = match future::select(run_ended, reception).await {
             Either::Left(_) => {
                 record_coverage("freeze_during_request_body");
                 return Err(VmError::Frozen);
             }
-            Either::Right((Err(error), _)) => return Ok(error.into_response()),
-            Either::Right((Ok(operation), _)) => operation,
+            Either::Right((Err(error), _)) => Err(error),
+            Either::Right((Ok(operation), _)) => self.execute(run_number, operation).await,
         };
-        let response = match self.execute(run_number, operation).await {
+        let response = match result {
             Ok(response) => response,
             Err(Refusal::Frozen) => return Err(VmError::Frozen),
             Err(Refusal::Error(error)) => return Ok(error.into_response()),
@@ -200,6 +224,27 @@ impl<P: Platform> Guest<P> {
         self.lock_present_range(range, access, || self.lock_running(run_number)).await
     }
 
+    async fn wait_for_pages(
+        &self,
+        run_number: u64,
+        range: ByteRange,
+        access: Access,
+    ) -> Result<(), Refusal> {
+        self.lock_range(run_number, range, access).await.map(drop)
+    }
+
+    /// Waits until no other request is executing, and makes the background writes that are due.
+    async fn start_execution(&self, run_number: u64) -> Result<Execution<'_>, Refusal> {
+        let guard = self.admission.execution.lock().await;
+        let mut state = self.lock_running(run_number)?;
+        self.catch_up(&mut state);
+        Ok(Execution {
+            _guard: guard,
+            write_sequence: state.device_state.write_sequence,
+            background_write_count: state.device_state.background_write_count,
+        })
+    }
+
     async fn read_range(
         &self,
         run_number: u64,
@@ -212,16 +257,19 @@ impl<P: Platform> Guest<P> {
         Ok(state.pages.read(range.device, range.offset, buffer)?)
     }
 
-    async fn receive(&self, request: Request) -> Result<Operation, ApiError> {
+    async fn receive(&self, run_number: u64, request: Request) -> Result<Operation, Refusal> {
         let (head, body) = request.into_parts();
         Ok(match parse_route(&head, self.geometry)? {
             Route::Write { device, offset } => {
                 let body = self.admission.receive_body(&head, body, MAX_TRANSFER_BYTES).await?;
                 let range = ByteRange { device, offset, length: body.data.len() as u64 };
                 validate_range(range, self.geometry)?;
+                self.wait_for_pages(run_number, range, Access::Write).await?;
                 Operation::Write(range, body)
             }
             Route::Read(range) => {
+                // Before the reservation, which would otherwise delay other large transfers.
+                self.wait_for_pages(run_number, range, Access::Read).await?;
                 Operation::Read(range, self.admission.reserve_buffer(range.length).await)
             }
             Route::Digest => {
@@ -241,20 +289,18 @@ impl<P: Platform> Guest<P> {
     }
 
     async fn execute(&self, run_number: u64, operation: Operation) -> Result<Response, Refusal> {
-        let _execution = self.admission.execution.lock().await;
-        let write_sequence = {
-            let mut state = self.lock_running(run_number)?;
-            self.catch_up(&mut state);
-            state.device_state.write_sequence
-        };
+        let execution = self.start_execution(run_number).await?;
+        let write_sequence = execution.write_sequence;
         match operation {
             Operation::Write(range, body) => {
                 let write_sequence = write_sequence.saturating_add(1);
                 {
-                    let mut state = self.lock_range(run_number, range, Access::Write).await?;
+                    let mut state = self.lock_running(run_number)?;
                     state.pages.write(range.device, range.offset, &body.data)?;
                     state.device_state.write_sequence = write_sequence;
                 }
+                // The write may have replaced a missing page for which another request waits.
+                self.faults.resolved.notify_waiters();
                 self.platform.observe_write(AppliedWrite { range, write_sequence }, &body.data);
                 self.platform.yield_after_io(range.length).await;
                 Ok(Json(GuestStatus { write_sequence }).into_response())
@@ -267,8 +313,8 @@ impl<P: Platform> Guest<P> {
                 Ok(([(WRITE_SEQUENCE_HEADER, write_sequence)], body).into_response())
             }
             Operation::Digest { request, _reservation } => {
-                let sha256 = self.compute_digest(run_number, &request).await?;
-                Ok(Json(Digest { sha256, write_sequence }).into_response())
+                Ok(Json(self.compute_digest(run_number, execution, &request).await?)
+                    .into_response())
             }
             Operation::Status => Ok(Json(GuestStatus { write_sequence }).into_response()),
             Operation::SetBackgroundWrites(setting) => {
@@ -281,11 +327,32 @@ impl<P: Platform> Guest<P> {
         }
     }
 
-    async fn compute_digest(
-        &self,
+    /// Hashes the contents of one instant, in at most two attempts.
+    async fn compute_digest<'a>(
+        &'a self,
         run_number: u64,
+        mut execution: Execution<'a>,
         request: &DigestRequest,
-    ) -> Result<String, Refusal> {
+    ) -> Result<Digest, Refusal> {
+        loop {
+            if let Some(digest) = self.try_compute_digest(run_number, execution, request).await? {
+                return Ok(digest);
+            }
+            for &range in &request.ranges {
+                self.wait_for_pages(run_number, range, Access::Read).await?;
+            }
+            execution = self.start_execution(run_number).await?;
+        }
+    }
+
+    /// Returns `None` if the guest was written while the digest waited for a missing page.
+    async fn try_compute_digest<'a>(
+        &'a self,
+        run_number: u64,
+        mut execution: Execution<'a>,
+        request: &DigestRequest,
+    ) -> Result<Option<Digest>, Refusal> {
+        let content_version = execution.get_content_version();
         let mut hasher = Sha256::new_with_prefix(&request.nonce);
         let mut data = Vec::new();
         let mut step_bytes = 0;
@@ -294,6 +361,14 @@ impl<P: Platform> Guest<P> {
             for offset in (range.offset..end).step_by(DIGEST_STEP_BYTES as usize) {
                 let length = DIGEST_STEP_BYTES.min(end - offset);
                 let step = ByteRange { device: range.device, offset, length };
+                if self.state.lock().pages.find_blocking_page(step, Access::Read).is_some() {
+                    drop(execution);
+                    self.wait_for_pages(run_number, step, Access::Read).await?;
+                    execution = self.start_execution(run_number).await?;
+                    if execution.get_content_version() != content_version {
+                        return Ok(None);
+                    }
+                }
                 self.read_range(run_number, step, &mut data).await?;
                 hasher.update(&data);
                 step_bytes += length;
@@ -303,6 +378,7 @@ impl<P: Platform> Guest<P> {
             }
         }
         self.platform.yield_after_io(step_bytes).await;
-        Ok(hex::encode(hasher.finalize()))
+        let sha256 = hex::encode(hasher.finalize());
+        Ok(Some(Digest { sha256, write_sequence: execution.write_sequence }))
     }
 }

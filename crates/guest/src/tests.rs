@@ -1,6 +1,7 @@
 //! States that the drivers' contract tests cannot reach: they need a manual clock, storage that
 //! fails even to overwrite, or exact control over polling.
 
+mod blocked_requests;
 mod paging;
 
 use std::io;
