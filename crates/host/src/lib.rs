@@ -2,10 +2,11 @@
 //! proxies guest requests.
 //!
 //! Every decision is made by [`sandplane_lifecycle::VmMachine`]. This crate performs the actions,
-//! with one task for heartbeats, one for reports and one for each VM. The agent stores nothing:
-//! after a restart it learns its state from the coordinator and from the VMs.
+//! with one task for heartbeats, one for reports and one for each VM. The agent stores only a
+//! cache: after a restart it learns its state from the coordinator and from the VMs.
 
 mod access_sampler;
+mod cache_purge;
 mod coordinators;
 mod heartbeat;
 mod host;
@@ -47,6 +48,9 @@ pub const DEFAULT_MAX_REQUESTS: usize = 4096;
 /// Default of [`HostConfig::cache_bytes`].
 pub const DEFAULT_CACHE_BYTES: u64 = 10 << 30;
 
+/// Default of [`HostConfig::cache_purge_interval`].
+pub const DEFAULT_CACHE_PURGE_INTERVAL: Duration = Duration::from_secs(20);
+
 /// When a restored VM is activated.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -86,6 +90,8 @@ pub struct HostConfig {
     pub restore_mode: RestoreMode,
     /// Limit on the cache of templates and snapshots. 0 disables the cache.
     pub cache_bytes: u64,
+    /// Maximum time between two removals of deleted sessions from the cache.
+    pub cache_purge_interval: Duration,
     /// Open guest requests beyond this many get 429, as do those beyond a quarter of it to one VM.
     pub max_requests: usize,
 }
@@ -153,7 +159,9 @@ async fn run_agent(
     registered: Arc<OnceLock<Arc<Host>>>,
 ) -> AgentError {
     let cache = ObjectCache::open(runtime.clone(), cache_disk, config.cache_bytes).await;
-    let host = match registration::register_host(config, runtime, driver, store, cache).await {
+    let _space_task = runtime.spawn(cache.clone().watch_free_space());
+    let registration = registration::register_host(config, runtime, driver, store, cache.clone());
+    let host = match registration.await {
         Ok(host) => registered.get_or_init(|| host),
         Err(error) => return error,
     };
@@ -161,6 +169,7 @@ async fn run_agent(
     let heartbeats = host.runtime.spawn(heartbeat::send_heartbeats(host.clone()));
     let reports = host.runtime.spawn(reporter::send_reports(host.clone()));
     let _lease_task = host.runtime.spawn(heartbeat::watch_lease(host.clone()));
+    let _purge_task = host.runtime.spawn(cache_purge::run_cache_purges(host.clone(), cache));
     let (fenced, _) = futures::future::select(heartbeats, reports).await.factor_first();
     fenced.into()
 }

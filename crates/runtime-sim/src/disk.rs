@@ -10,10 +10,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use sandplane_runtime::{Disk, File};
+use sandplane_runtime::{Disk, DiskSpace, File};
 
 use crate::executor::{Executor, Sleep, to_nanos};
 use crate::inode::{Change, Inode};
+
+/// The reported size of every disk. Only [`SimDisk::set_full`] reduces the available space.
+const DISK_BYTES: u64 = 1 << 40;
 
 /// Speed of a disk. Each operation takes 50% to 150% of its latency.
 #[derive(Clone, Debug, PartialEq)]
@@ -106,6 +109,11 @@ impl SimDisk {
         self.state.lock().stalled_until_nanos = self.executor.now_nanos() + to_nanos(duration);
     }
 
+    /// Returns the names of all files, without taking simulated time.
+    pub fn list_file_names(&self) -> Vec<String> {
+        self.state.lock().cached.keys().cloned().collect()
+    }
+
     /// Copies all files as reads would return them.
     pub fn take_image(&self) -> DiskImage {
         let state = self.state.lock();
@@ -195,7 +203,7 @@ impl Disk for SimDisk {
 
     async fn list(&self) -> io::Result<Vec<String>> {
         self.wait_for_transfer(0).await;
-        Ok(self.state.lock().cached.keys().cloned().collect())
+        Ok(self.list_file_names())
     }
 
     async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -219,6 +227,11 @@ impl Disk for SimDisk {
             change.apply(&mut state.durable);
         }
         Ok(())
+    }
+
+    async fn get_space(&self) -> io::Result<DiskSpace> {
+        let available_bytes = self.check_space().map_or(0, |()| DISK_BYTES);
+        Ok(DiskSpace { total_bytes: DISK_BYTES, available_bytes })
     }
 }
 

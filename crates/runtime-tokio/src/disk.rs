@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use sandplane_runtime::{Disk, File};
+use sandplane_runtime::{Disk, DiskSpace, File};
 
 /// An exclusive lock on a directory, held until it is dropped or the process ends.
 #[derive(Debug)]
@@ -134,6 +134,19 @@ impl Disk for DirectoryDisk {
 
     async fn sync_directory(&self) -> io::Result<()> {
         self.run_locked(|lock| lock.directory.sync_all()).await
+    }
+
+    async fn get_space(&self) -> io::Result<DiskSpace> {
+        let status = self.run_locked(|lock| Ok(rustix::fs::fstatvfs(&lock.directory)?)).await?;
+        // A file system without a limit, such as ramfs, reports no blocks.
+        let to_bytes = |block_count: u64| match status.f_blocks {
+            0 => u64::MAX,
+            _ => block_count.saturating_mul(status.f_frsize),
+        };
+        Ok(DiskSpace {
+            total_bytes: to_bytes(status.f_blocks),
+            available_bytes: to_bytes(status.f_bavail),
+        })
     }
 }
 

@@ -19,6 +19,17 @@ pub trait Disk: Send + Sync {
     async fn remove(&self, name: &str) -> io::Result<()>;
     /// Makes all completed creations, renames and removals durable.
     async fn sync_directory(&self) -> io::Result<()>;
+    /// Measures the file system that holds the directory, which other programs may share.
+    async fn get_space(&self) -> io::Result<DiskSpace>;
+}
+
+/// The size of a file system.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskSpace {
+    /// Its capacity.
+    pub total_bytes: u64,
+    /// The space that an unprivileged process can still allocate.
+    pub available_bytes: u64,
 }
 
 /// An open file. A power loss can drop or tear any write that no `sync` has covered.

@@ -11,7 +11,7 @@ mod scheduler;
 mod transport;
 
 pub use backoff::Backoff;
-pub use disk::{Disk, File};
+pub use disk::{Disk, DiskSpace, File};
 pub use object_store::{ObjectInfo, ObjectPage, ObjectStore, StoreError};
 pub use sandplane_lifecycle::Instant;
 pub use scheduler::{CpuWork, Elapsed, Runtime, Scheduler, Task};

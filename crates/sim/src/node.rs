@@ -226,6 +226,9 @@ impl Cluster {
             snapshot: settings.engine.clone(),
             restore_mode: settings.restore_mode,
             cache_bytes: settings.cache_bytes,
+            cache_purge_interval: settings
+                .sweep_interval
+                .min(sandplane_host::DEFAULT_CACHE_PURGE_INTERVAL),
             max_requests: sandplane_host::DEFAULT_MAX_REQUESTS,
         };
         let driver = self.get_vms(number).create_driver(process.runtime());

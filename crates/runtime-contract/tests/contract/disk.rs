@@ -11,7 +11,15 @@ declare_contract_tests!(
     rename_replaces_the_target,
     removed_file_stays_readable,
     missing_file_is_not_found,
+    writable_disk_reports_available_space,
 );
+
+async fn writable_disk_reports_available_space(Environment { disk, .. }: Environment) {
+    const FILE_BYTES: usize = 1 << 20;
+    let space = disk.get_space().await.unwrap();
+    disk.open("file").await.unwrap().write_at(0, vec![1; FILE_BYTES].into()).await.unwrap();
+    assert!((FILE_BYTES as u64..=space.total_bytes).contains(&space.available_bytes), "{space:?}");
+}
 
 async fn open_creates_a_file_and_keeps_an_existing_one(Environment { disk, .. }: Environment) {
     assert!(disk.list().await.unwrap().is_empty());

@@ -9,7 +9,8 @@ use anyhow::{Context, ensure};
 use clap::builder::RangedU64ValueParser;
 use sandplane_client::parse_base_url;
 use sandplane_host::{
-    Agent, DEFAULT_EVICTION_GRACE_PERIOD, DEFAULT_MAX_REQUESTS, HostConfig, RestoreMode,
+    Agent, DEFAULT_CACHE_PURGE_INTERVAL, DEFAULT_EVICTION_GRACE_PERIOD, DEFAULT_MAX_REQUESTS,
+    HostConfig, RestoreMode,
 };
 use sandplane_lifecycle::{Capacity, CheckpointPolicy, HostId, VmSize};
 use sandplane_runtime_tokio::{DirectoryDisk, S3Store, get_connection_limit, lock_directory};
@@ -82,7 +83,8 @@ pub(crate) struct HostArguments {
     #[arg(long, env = "SANDPLANE_MAX_REQUESTS", value_name = "N", default_value_t = DEFAULT_MAX_REQUESTS,
         value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     max_requests: usize,
-    /// Limit on the cache of templates and snapshots in the data directory; 0 disables it
+    /// Limit on the cache of templates and snapshots in the data directory, which also shrinks when
+    /// the disk has little free space; 0 disables it
     #[arg(long, env = "SANDPLANE_CACHE_SIZE", value_name = "SIZE", value_parser = parse_size,
         default_value = "10GiB")]
     cache_size: u64,
@@ -172,6 +174,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         snapshot: EngineConfig::default(),
         restore_mode: if arguments.eager_restore { RestoreMode::Eager } else { RestoreMode::Lazy },
         cache_bytes: arguments.cache_size,
+        cache_purge_interval: DEFAULT_CACHE_PURGE_INTERVAL,
         max_requests: arguments.max_requests.min(get_connection_limit()),
     };
     let process = process.with_reload(move || {

@@ -3,6 +3,7 @@
 // Test support code outside `#[test]` functions is not covered by `allow-unwrap-in-tests`.
 #![allow(clippy::unwrap_used)]
 
+mod cache;
 mod corruption;
 mod fixture;
 mod generations;

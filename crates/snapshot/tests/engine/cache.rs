@@ -1,0 +1,292 @@
+//! Removal of cache files: deleted sessions, replaced packs and a full disk.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use sandplane_runtime::{Disk, DiskSpace, File};
+use sandplane_runtime_sim::{DiskImage, SimDisk, Simulation};
+use sandplane_snapshot::{ObjectCache, SnapshotEngine};
+
+use crate::fixture::{Fixture, Session, create_config};
+use crate::store::TestStore;
+
+const CACHE_BYTES: u64 = 1 << 30;
+const DISK_BYTES: u64 = 4 << 20;
+const RESERVE_BYTES: u64 = DISK_BYTES / 2;
+const SECOND: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct DiskState {
+    /// Space that files outside the cache occupy.
+    external_bytes: u64,
+    open_delay: Duration,
+    next_open_error: Option<io::ErrorKind>,
+    is_removal_failing: bool,
+    removal_count: usize,
+    space_query_count: usize,
+}
+
+/// A disk of `DISK_BYTES` with faults.
+struct TestDisk {
+    inner: SimDisk,
+    runtime: sandplane_runtime::Runtime,
+    state: Mutex<DiskState>,
+}
+
+impl TestDisk {
+    fn get_used_bytes(&self) -> u64 {
+        self.inner.take_image().files.values().map(|data| data.len() as u64).sum()
+    }
+
+    fn count_files(&self, session: &Session) -> usize {
+        let names = self.inner.list_file_names();
+        let owners = names.iter().filter_map(|name| ObjectCache::parse_file_session(name));
+        owners.filter(|owner| *owner == session.name).count()
+    }
+}
+
+#[async_trait]
+impl Disk for TestDisk {
+    async fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let delay = self.state.lock().open_delay;
+        self.runtime.sleep(delay).await;
+        self.state.lock().next_open_error.take().map_or(Ok(()), Err)?;
+        self.inner.open(name).await
+    }
+
+    async fn list(&self) -> io::Result<Vec<String>> {
+        self.inner.list().await
+    }
+
+    async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.inner.rename(from, to).await
+    }
+
+    async fn remove(&self, name: &str) -> io::Result<()> {
+        self.state.lock().removal_count += 1;
+        if self.state.lock().is_removal_failing {
+            return Err(io::ErrorKind::ReadOnlyFilesystem.into());
+        }
+        self.inner.remove(name).await
+    }
+
+    async fn sync_directory(&self) -> io::Result<()> {
+        self.inner.sync_directory().await
+    }
+
+    async fn get_space(&self) -> io::Result<DiskSpace> {
+        let mut state = self.state.lock();
+        state.space_query_count += 1;
+        let used_bytes = self.get_used_bytes() + state.external_bytes;
+        Ok(DiskSpace {
+            total_bytes: DISK_BYTES,
+            available_bytes: DISK_BYTES.saturating_sub(used_bytes),
+        })
+    }
+}
+
+struct CacheFixture {
+    fixture: Fixture,
+    disk: Arc<TestDisk>,
+    cache: Arc<ObjectCache>,
+}
+
+fn run_cache_test(test: impl AsyncFnOnce(CacheFixture)) {
+    let simulation = Simulation::new(1);
+    let process = simulation.start_process("host");
+    let (runtime, inner) = (process.runtime(), process.machine().disk());
+    let disk = Arc::new(TestDisk { inner, runtime: runtime.clone(), state: Mutex::default() });
+    simulation.block_on(async {
+        let store = Arc::new(TestStore::new(runtime.clone()));
+        let cache = ObjectCache::open(runtime.clone(), disk.clone(), CACHE_BYTES).await;
+        let engine = SnapshotEngine::with_cache(
+            runtime.clone(),
+            store.clone(),
+            "blue".parse().unwrap(),
+            create_config(),
+            Some(cache.clone()),
+        );
+        engine.write_cluster_marker().await.unwrap();
+        test(CacheFixture { fixture: Fixture { runtime, store, engine }, disk, cache }).await;
+    });
+}
+
+impl CacheFixture {
+    /// Uploads a session of four packs, and waits one second for the cache writes.
+    async fn save_session(&self, name: &str) -> Session {
+        let mut session = Session::with_packs(name, 4);
+        self.fixture.save_session(&mut session, false).await;
+        self.fixture.runtime.sleep(SECOND).await;
+        session
+    }
+
+    async fn reopen_cache(&self, capacity_bytes: u64) -> Arc<ObjectCache> {
+        ObjectCache::open(self.fixture.runtime.clone(), self.disk.clone(), capacity_bytes).await
+    }
+}
+
+#[test]
+fn sessions_are_listed_and_removed_separately_after_a_restart() {
+    run_cache_test(async |host| {
+        host.fixture.create_template_session().await;
+        host.fixture.runtime.sleep(SECOND).await;
+        let template_files = host.disk.inner.list_file_names();
+        assert!(!template_files.is_empty());
+        let mut sessions = Vec::new();
+        for name in ["a", "a-1", "a.pack", "a_", "base", &"z".repeat(128)] {
+            sessions.push(host.save_session(name).await);
+        }
+        assert!(host.disk.inner.list_file_names().iter().all(|name| name.len() <= 255));
+        let cache = host.reopen_cache(CACHE_BYTES).await;
+        for (index, session) in sessions.iter().enumerate() {
+            let mut listed = cache.list_sessions();
+            listed.sort();
+            assert!(listed.iter().eq(sessions[index..].iter().map(|it| &it.name)), "{listed:?}");
+            assert_eq!(host.disk.count_files(session), 5);
+            cache.remove_sessions(&listed[..1]).await;
+        }
+        assert_eq!(host.disk.inner.list_file_names(), template_files);
+    });
+}
+
+#[test]
+fn write_that_races_a_removal_leaves_no_unlisted_file() {
+    run_cache_test(async |host| {
+        host.disk.state.lock().open_delay = 10 * SECOND;
+        let session = host.save_session("alice").await;
+        host.cache.remove_sessions(&host.cache.list_sessions()).await;
+        host.fixture.runtime.sleep(20 * SECOND).await;
+        assert_eq!(host.disk.count_files(&session), 0);
+
+        host.save_session("alice").await;
+        assert_eq!(host.cache.list_sessions(), [session.name]);
+    });
+}
+
+#[test]
+fn failed_removal_is_retried() {
+    run_cache_test(async |host| {
+        let session = host.save_session("alice").await;
+        host.disk.state.lock().is_removal_failing = true;
+        host.cache.remove_sessions(&host.cache.list_sessions()).await;
+        assert_eq!(host.disk.count_files(&session), 5);
+        host.disk.state.lock().is_removal_failing = false;
+        host.cache.remove_orphaned_files().await;
+        assert_eq!(host.disk.count_files(&session), 0);
+    });
+}
+
+#[test]
+fn opening_removes_files_without_an_owner_and_those_of_a_disabled_cache() {
+    run_cache_test(async |host| {
+        let session = host.save_session("alice").await;
+        let DiskImage { mut files } = host.disk.inner.take_image();
+        let hashed_name = format!("{}-{}.cached", "0".repeat(16), "1".repeat(32));
+        files.extend([(hashed_name.clone(), vec![1]), ("notes.txt".to_owned(), vec![1])]);
+        host.disk.inner.restore_image(DiskImage { files });
+        host.reopen_cache(CACHE_BYTES).await;
+        assert!(!host.disk.inner.list_file_names().contains(&hashed_name));
+        assert_eq!(host.disk.count_files(&session), 5);
+        host.reopen_cache(0).await;
+        assert_eq!(host.disk.inner.list_file_names(), ["notes.txt"]);
+    });
+}
+
+#[test]
+fn files_of_other_clusters_are_removed() {
+    run_cache_test(async |host| {
+        let session = host.save_session("alice").await;
+        for (cluster, expected_count) in [("blue", 5), ("green", 0)] {
+            host.cache.remove_other_clusters(&cluster.parse().unwrap()).await;
+            assert_eq!(host.disk.count_files(&session), expected_count);
+        }
+    });
+}
+
+#[test]
+fn writes_keep_the_reserve_free() {
+    run_cache_test(async |host| {
+        let old_session = host.save_session("alice").await;
+        let usable_bytes = host.disk.get_used_bytes() * 3;
+        host.disk.state.lock().external_bytes = DISK_BYTES - RESERVE_BYTES - usable_bytes;
+        for name in ["bob", "carol", "dave", "erin"] {
+            let session = host.save_session(name).await;
+            assert_eq!(host.disk.count_files(&session), 5);
+            assert!(host.disk.get_used_bytes() <= usable_bytes);
+        }
+        assert_eq!(host.disk.count_files(&old_session), 0);
+    });
+}
+
+#[test]
+fn cache_shrinks_when_another_writer_fills_the_disk_and_grows_afterwards() {
+    run_cache_test(async |host| {
+        let runtime = &host.fixture.runtime;
+        let _task = runtime.spawn(host.cache.clone().watch_free_space());
+        host.save_session("alice").await;
+        let recent_session = host.save_session("bob").await;
+        let usable_bytes = host.disk.get_used_bytes() * 3 / 4;
+        host.disk.state.lock().external_bytes = DISK_BYTES - RESERVE_BYTES - usable_bytes;
+        runtime.sleep(SECOND).await;
+        assert!(host.disk.get_used_bytes() <= usable_bytes);
+        assert_eq!(host.cache.get_capacity_bytes(), usable_bytes);
+        assert_eq!(host.disk.count_files(&recent_session), 5);
+
+        host.disk.state.lock().external_bytes = DISK_BYTES;
+        host.save_session("carol").await;
+        assert_eq!((host.disk.get_used_bytes(), host.cache.get_capacity_bytes()), (0, 0));
+
+        host.disk.state.lock().external_bytes = 0;
+        let session = host.save_session("dave").await;
+        assert_eq!(host.disk.count_files(&session), 5);
+    });
+}
+
+#[test]
+fn full_disk_that_refuses_removals_causes_no_busy_loop() {
+    run_cache_test(async |host| {
+        host.save_session("alice").await;
+        let file_count = host.disk.inner.list_file_names().len();
+        *host.disk.state.lock() = DiskState {
+            external_bytes: DISK_BYTES,
+            is_removal_failing: true,
+            ..DiskState::default()
+        };
+        let watch = host.cache.clone().watch_free_space();
+        host.fixture.runtime.timeout(60 * SECOND, watch).await.unwrap_err();
+        let state = host.disk.state.lock();
+        assert_eq!(state.removal_count, file_count);
+        assert!(state.space_query_count <= 610, "{} queries", state.space_query_count);
+    });
+}
+
+#[test]
+fn write_that_lacks_space_evicts_half_of_the_cache() {
+    for error in [io::ErrorKind::StorageFull, io::ErrorKind::QuotaExceeded] {
+        run_cache_test(async |host| {
+            let old_session = host.save_session("alice").await;
+            host.save_session("bob").await;
+            host.disk.state.lock().next_open_error = Some(error);
+            let session = host.save_session("carol").await;
+            assert_eq!([&old_session, &session].map(|it| host.disk.count_files(it)), [0, 4]);
+        });
+    }
+}
+
+#[test]
+fn stored_range_reports_its_eviction() {
+    run_cache_test(async |host| {
+        let (cache, key) = (&host.cache, "00/blue/templates/base/01/02.pack");
+        assert!(cache.watch_eviction(key).is_none());
+        assert!(cache.store_range(key, 0, "data".into()).await);
+        let eviction = cache.watch_eviction(key).unwrap();
+        assert!(cache.store_range(key, 4, "data".into()).await);
+        assert!(host.fixture.runtime.timeout(SECOND, eviction.clone()).await.is_err());
+        host.disk.state.lock().external_bytes = DISK_BYTES;
+        assert!(!cache.store_range(key, 8, "data".into()).await);
+        assert!(host.fixture.runtime.timeout(SECOND, eviction).await.is_ok());
+    });
+}
