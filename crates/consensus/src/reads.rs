@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use openraft::ReadPolicy;
+use openraft::raft::linearizable_read::LinearizerOption;
 use sandplane_testpoint::is_bug_planted;
 use tokio::sync::{Notify, Semaphore};
 
@@ -83,7 +84,11 @@ impl<M: StateMachine> Node<M> {
 
     async fn run_quorum_round(&self) -> Option<Position> {
         let raft = self.get_raft().ok()?;
-        let (read_log_id, _) = raft.get_read_log_id(ReadPolicy::ReadIndex).await.ok()?;
+        // The library's default is one election timeout. A round can take two round trips, because
+        // its heartbeat follows the one in flight.
+        let option = LinearizerOption::from(ReadPolicy::ReadIndex)
+            .with_wait_timeout(self.config.tuning.election_timeout * 2);
+        let (read_log_id, _) = raft.get_read_log_id(option).await.ok()?;
         Some((*read_log_id.log_id()).into())
     }
 

@@ -119,6 +119,11 @@ impl<M: StateMachine> Replica<M> {
         Term(leader.await.term)
     }
 
+    /// Waits until this replica has heard of a leader whose id is not `id`.
+    pub async fn wait_for_leader_other_than(&self, id: u64) {
+        self.node.log.leader.wait_until(|leader| leader.is_some_and(|it| it.id != id)).await;
+    }
+
     /// Returns the replica's term and log indexes.
     pub fn get_status(&self) -> ReplicaStatus {
         let node = &self.node;
@@ -182,7 +187,7 @@ impl<M: StateMachine> Replica<M> {
             )
         })?;
         raft.trigger().transfer_leader(target).await.ok()?;
-        self.node.log.leader.wait_until(|leader| leader.is_some_and(|it| it.id != id)).await;
+        self.wait_for_leader_other_than(id).await;
         Some(())
     }
 

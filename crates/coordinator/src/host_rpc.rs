@@ -1,12 +1,12 @@
 //! The endpoints that host agents call.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::State;
 use axum::middleware::from_fn_with_state;
 use axum::routing::post;
 use axum::{Extension, Router};
+use futures::{FutureExt, select_biased};
 use sandplane_lifecycle::{
     ClusterState, Command, Host, LogIndex, RecoveryPhase, Refusal, Registration, Timeouts,
 };
@@ -16,8 +16,6 @@ use sandplane_protocol::{ApiError, AuthenticatedHost, ErrorCode, require_host_to
 
 use crate::leases::grant_lease;
 use crate::node::{Node, get_cluster_id};
-
-const FORWARD_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Reply<M> = Result<Message<<M as Rpc>::Reply>, ApiError>;
 
@@ -111,16 +109,35 @@ async fn handle_heartbeat(
     let replica = &node.config.replica;
     let other_leader =
         node.replica.leader().filter(|&leader| leader != replica.id && !heartbeat.is_forwarded);
-    let Some(leader_url) = other_leader.and_then(|leader| replica.peers.get(&leader)) else {
-        return grant_lease(&node, &heartbeat).await.map(Message);
-    };
-    let reply = node
-        .create_host_client(&heartbeat.sender.host)
-        .call(leader_url, &Heartbeat { is_forwarded: true, ..heartbeat }, FORWARD_TIMEOUT)
-        .await;
-    reply.map(Message).map_err(|error| {
-        ErrorCode::Unavailable.with_message(format_args!("cannot reach the leader: {error}"))
-    })
+    match other_leader.and_then(|leader| replica.peers.get_key_value(&leader)) {
+        Some((&leader_id, url)) => forward_heartbeat(&node, leader_id, url, heartbeat).await,
+        None => grant_lease(&node, &heartbeat).await.map(Message),
+    }
+}
+
+/// Waits for the reply for as long as `leader_id` leads and a grant could extend the host's lease.
+async fn forward_heartbeat(
+    node: &Node,
+    leader_id: u64,
+    leader_url: &str,
+    heartbeat: Heartbeat,
+) -> Reply<Heartbeat> {
+    let heartbeat = Heartbeat { is_forwarded: true, ..heartbeat };
+    let host = &heartbeat.sender.host;
+    let lease_duration = node.read(|state| state.get_host(host).map(|host| host.lease().duration));
+    let timeout = lease_duration.unwrap_or(node.config.timeouts.lease_duration);
+    let client = node.create_host_client(host);
+    select_biased! {
+        reply = client.call(leader_url, &heartbeat, timeout).fuse() => {
+            reply.map(Message).map_err(|error| {
+                let message = format!("cannot reach the leader: {error}");
+                ErrorCode::Unavailable.with_message(message)
+            })
+        }
+        () = node.replica.wait_for_leader_other_than(leader_id).fuse() => {
+            Err(ErrorCode::Unavailable.with_message("the leader changed"))
+        }
+    }
 }
 
 /// Commits a host's events. An idle VM's event starts its eviction, so every replica evicts.

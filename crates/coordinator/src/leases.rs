@@ -1,12 +1,13 @@
 //! Granting and expiring leases, on the leader.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use sandplane_lifecycle::{ClusterState, GrantDecision, LeaseState, LeaseTimers, Term};
+use sandplane_lifecycle::{ClusterState, Command, GrantDecision, LeaseState, LeaseTimers, Term};
 use sandplane_protocol::node::{Fenced, Heartbeat, HeartbeatReply};
 use sandplane_protocol::{ApiError, ErrorCode};
-use sandplane_testpoint::{is_bug_planted, record_coverage};
+use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
 
 use crate::host_rpc::{find_sender, get_host_timeouts};
 use crate::node::Node;
@@ -46,7 +47,8 @@ pub(crate) async fn grant_lease(
             }
             let timeouts = get_host_timeouts(node, host);
             let is_receiving = heartbeat.silence < timeouts.silence_before(LeaseState::Suspect);
-            let decision = is_receiving.then(|| timers.request_grant(host, node.runtime.now()));
+            let decision = is_receiving
+                .then(|| timers.request_grant(host, &node.config.timeouts, node.runtime.now()));
             let is_granted = decision == Some(GrantDecision::Granted);
             Ok((decision, HeartbeatReply { is_granted, timeouts, update }))
         };
@@ -66,26 +68,48 @@ pub(crate) async fn grant_lease(
 
 /// Proposes the state changes of silent leases while this replica leads.
 pub(crate) async fn expire_leases(node: Arc<Node>) {
-    let timeouts = &node.config.timeouts;
+    let interval = node.config.timeouts.heartbeat_interval() / 4;
+    futures::join!(advance_timers(&node, interval), propose_due_commands(&node, interval));
+}
+
+/// Runs the timers for as long as this replica passes the check that a grant needs.
+async fn advance_timers(node: &Node, interval: Duration) {
     loop {
-        node.runtime.sleep(timeouts.heartbeat_interval() / 4).await;
-        let Some(term) = node.replica.leader_term() else { continue };
-        // The confirmation ensures that the timers start after every grant of earlier terms.
-        if node.lease_timers.lock().term() != term
-            && node.replica.confirm_leadership().await != Ok(term)
-        {
+        node.runtime.sleep(interval).await;
+        // The confirmation also ensures that the timers start after every grant of earlier terms.
+        if let Ok(term) = node.replica.confirm_leadership().await {
+            with_timers(node, term, |timers, _| {
+                timers.record_quorum(&node.config.timeouts, node.runtime.now());
+            });
+        }
+    }
+}
+
+async fn propose_due_commands(node: &Node, interval: Duration) {
+    loop {
+        node.runtime.sleep(interval).await;
+        let term = node.lease_timers.lock().term();
+        if node.replica.leader_term() != Some(term) {
             continue;
         }
-        let commands = with_timers(&node, term, |timers, state| {
-            timers.collect_due_commands(state, timeouts, node.runtime.now())
+        let commands = with_timers(node, term, |timers, state| {
+            timers.collect_due_commands(state, &node.config.timeouts)
         });
-        let propose = async |command| {
-            tracing::warn!(?command, "host is silent");
-            // A command that did not take effect is due again in the next round.
-            node.propose(command).await.ok();
-        };
         stream::iter(commands.unwrap_or_default())
-            .for_each_concurrent(MAX_CONCURRENT_PROPOSALS, propose)
+            .for_each_concurrent(MAX_CONCURRENT_PROPOSALS, |command| propose_command(node, command))
             .await;
     }
+}
+
+/// A command that does not take effect is due again in the next round.
+async fn propose_command(node: &Node, command: Command) {
+    tracing::warn!(?command, "host is silent");
+    // Commits can stall while confirmations succeed, because only commits wait for disks.
+    if buggify("lease_proposal_stalls") {
+        node.runtime.sleep(node.config.replica.tuning.request_timeout).await;
+        if matches!(command, Command::DegradeLease { state: LeaseState::Suspect, .. }) {
+            return;
+        }
+    }
+    node.propose(command).await.ok();
 }

@@ -2,9 +2,11 @@
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::task::Poll;
 use std::time::Duration;
 
-use futures::future;
+use futures::FutureExt;
+use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
 use sandplane_protocol::rpc::{Rpc, RpcClient, RpcError};
 use sandplane_runtime::{Backoff, Instant, Runtime};
@@ -19,6 +21,8 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(150);
 /// A hedge waits this many times the recent latency, so that it adds no load to coordinators that
 /// are merely slow.
 const HEDGE_LATENCY_FACTOR: u32 = 4;
+/// Keeps a reply that a partition has held back from disabling hedges long after it.
+const MAX_RECORDED_LATENCY: Duration = Duration::from_millis(2500);
 
 /// Sends messages to one coordinator until it fails, and then to the next. Hosts start at random
 /// ones, which spreads them over the replicas.
@@ -79,6 +83,11 @@ impl Coordinators {
         future::select(pin!(call), pin!(hedge)).await.factor_first().0
     }
 
+    /// Sends later messages to the next coordinator.
+    pub(crate) fn change_replica(&self) {
+        self.leave_replica(self.current_index.load(Ordering::Relaxed));
+    }
+
     async fn call_replica<M: Rpc>(
         &self,
         index: usize,
@@ -98,7 +107,7 @@ impl Coordinators {
 
     fn record_latency(&self, sent_at: Instant) {
         let mut latency = self.recent_latency.lock();
-        *latency = (self.runtime.now() - sent_at).max(*latency * 3 / 4);
+        *latency = (self.runtime.now() - sent_at).min(MAX_RECORDED_LATENCY).max(*latency * 3 / 4);
     }
 
     /// Moves to the replica after `index`, unless a concurrent call has already moved on.
@@ -107,6 +116,53 @@ impl Coordinators {
         self.current_index
             .compare_exchange(index, next_index, Ordering::Relaxed, Ordering::Relaxed)
             .ok();
+    }
+}
+
+/// Calls that still wait for their replies, oldest first.
+///
+/// A sender cannot tell a lost message from a slow one. If it cancelled each call to send the next,
+/// any latency above its retry interval would fail them all. So a retry leaves earlier calls open.
+pub(crate) struct OpenCalls<'a, T> {
+    calls: Vec<(Instant, BoxFuture<'a, T>)>,
+    capacity: usize,
+}
+
+impl<'a, T> OpenCalls<'a, T> {
+    pub(crate) fn new(capacity: usize) -> Self {
+        Self { calls: Vec::new(), capacity }
+    }
+
+    /// Adds `call`. At the capacity it replaces the newest call, whose reply would come last.
+    pub(crate) fn push(&mut self, sent_at: Instant, call: impl Future<Output = T> + Send + 'a) {
+        self.calls.truncate(self.capacity - 1);
+        self.calls.push((sent_at, call.boxed()));
+    }
+
+    /// Cancels the calls that were sent before `time`.
+    pub(crate) fn cancel_before(&mut self, time: Instant) {
+        self.calls.retain(|(sent_at, _)| *sent_at >= time);
+    }
+
+    /// Waits until a call completes, and returns when it was sent and its result.
+    pub(crate) async fn wait_for_result(&mut self) -> (Instant, T) {
+        future::poll_fn(|context| {
+            for index in 0..self.calls.len() {
+                if let Poll::Ready(result) = self.calls[index].1.poll_unpin(context) {
+                    return Poll::Ready((self.calls.remove(index).0, result));
+                }
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    pub(crate) fn clear(&mut self) {
+        self.calls.clear();
     }
 }
 

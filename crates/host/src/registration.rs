@@ -3,19 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sandplane_lifecycle::Incarnation;
-use sandplane_protocol::node::{Register, RegisterReply};
-use sandplane_protocol::rpc::RpcClient;
+use sandplane_lifecycle::{AssignmentUpdate, Incarnation, Timeouts};
+use sandplane_protocol::node::{HostIdentity, Register, RegisterReply};
+use sandplane_protocol::rpc::{RpcClient, RpcError};
 use sandplane_runtime::{ObjectStore, Runtime};
 use sandplane_snapshot::{ObjectCache, SnapshotEngine};
 use sandplane_testpoint::is_bug_planted;
 use sandplane_vm::VmDriver;
 
-use crate::coordinators::{Coordinators, create_backoff};
+use crate::coordinators::{Coordinators, OpenCalls, create_backoff};
 use crate::host::Host;
 use crate::{AgentError, HostConfig};
 
-const REGISTER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Time without a reply after which the next coordinator is asked as well.
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_OPEN_REGISTRATIONS: usize = 4;
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Only every this many failed attempts is logged.
 const LOGGED_FAILURE_INTERVAL: u64 = 20;
@@ -30,7 +32,7 @@ pub(crate) async fn register_host(
     let rpc = RpcClient::new(runtime.clone(), config.host_tokens.clone());
     let coordinators = Coordinators::new(&runtime, rpc, config.coordinator_urls.clone())?;
     let listed_vms = driver.list_vms().await.map_err(AgentError::ListVms)?;
-    let mut request = Register {
+    let request = Register {
         host: config.id.clone(),
         previous_incarnation: Incarnation::default(),
         start_nonce: runtime.random_u64(),
@@ -38,23 +40,7 @@ pub(crate) async fn register_host(
         capacity: config.capacity,
         platform: config.platform.clone(),
     };
-    let mut backoff = create_backoff(MAX_RETRY_DELAY);
-    let mut failure_count = 0_u64;
-    let (identity, timeouts, update) = loop {
-        match coordinators.call(&request, REGISTER_TIMEOUT).await {
-            Ok(RegisterReply::Registered { identity, timeouts, update }) => {
-                break (identity, timeouts, update);
-            }
-            Ok(RegisterReply::WrongIncarnation(current)) => request.previous_incarnation = current,
-            Err(error) => {
-                failure_count += 1;
-                if failure_count.is_multiple_of(LOGGED_FAILURE_INTERVAL) {
-                    tracing::warn!(%error, failure_count, "cannot register with a coordinator");
-                }
-                backoff.wait(&runtime).await;
-            }
-        }
-    };
+    let (identity, timeouts, update) = commit_incarnation(&runtime, &coordinators, request).await;
     tracing::info!(cluster = %identity.cluster, incarnation = %identity.incarnation, "host registered");
 
     let (own_vms, foreign_vms): (Vec<_>, Vec<_>) = listed_vms.into_iter().partition(|key| {
@@ -74,4 +60,41 @@ pub(crate) async fn register_host(
         Arc::new(Host::new(config, runtime, driver, engine, coordinators, identity, timeouts));
     host.load_vms(own_vms, update);
     Ok(host)
+}
+
+/// Sends `request` until it is committed.
+async fn commit_incarnation(
+    runtime: &Runtime,
+    coordinators: &Coordinators,
+    mut request: Register,
+) -> (HostIdentity, Timeouts, AssignmentUpdate) {
+    // Only the reply has the cluster's own value.
+    let timeout = Timeouts::default().lease_duration;
+    let mut calls = OpenCalls::new(MAX_OPEN_REGISTRATIONS);
+    let mut backoff = create_backoff(MAX_RETRY_DELAY);
+    let mut failure_count = 0_u64;
+    loop {
+        let attempt = request.clone();
+        calls.push(runtime.now(), async move { coordinators.call(&attempt, timeout).await });
+        let error = match runtime.timeout(RETRY_INTERVAL, calls.wait_for_result()).await {
+            Ok((_, Ok(RegisterReply::Registered { identity, timeouts, update }))) => {
+                return (identity, timeouts, update);
+            }
+            Ok((_, Ok(RegisterReply::WrongIncarnation(current)))) => {
+                request.previous_incarnation = current;
+                calls.clear();
+                continue;
+            }
+            Ok((_, Err(error))) => error,
+            Err(_) => {
+                coordinators.change_replica();
+                RpcError::Timeout(RETRY_INTERVAL)
+            }
+        };
+        failure_count += 1;
+        if failure_count.is_multiple_of(LOGGED_FAILURE_INTERVAL) {
+            tracing::warn!(%error, failure_count, "cannot register with a coordinator");
+        }
+        backoff.wait(runtime).await;
+    }
 }

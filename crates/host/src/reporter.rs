@@ -7,13 +7,14 @@ use std::time::Duration;
 use sandplane_lifecycle::{Command, Instant, VmEvent, VmReport};
 use sandplane_protocol::node::{Fenced, Report};
 
-use crate::coordinators::create_backoff;
+use crate::coordinators::{OpenCalls, create_backoff};
 use crate::host::{Host, HostState};
 use crate::report_schedule::{CheckTimes, SlotKey};
 
 /// Delay before a report that was committed without effect is sent again.
 const REPEAT_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_OPEN_REPORTS: usize = 4;
 
 #[derive(Default)]
 struct Reporter {
@@ -24,20 +25,23 @@ struct Reporter {
 
 /// Sends reports until the coordinators fence this incarnation.
 pub(crate) async fn send_reports(host: Arc<Host>) -> Fenced {
-    let runtime = &host.runtime;
+    let (runtime, coordinators) = (&host.runtime, &host.coordinators);
+    let mut calls = OpenCalls::new(MAX_OPEN_REPORTS);
     let mut reporter = Reporter::default();
     let mut backoff = None;
     loop {
-        let (request, timeout) = {
+        let (request, retry_interval, timeout) = {
             let state = host.state.lock();
             let request = Report {
                 sender: host.identity.clone(),
                 applied_index: state.applied_index,
                 reports: reporter.collect_due_reports(&host, &state),
             };
-            (request, state.call_timeout())
+            let retry_interval = state.call_timeout();
+            (request, retry_interval, state.timeouts.lease_duration.max(retry_interval))
         };
         if request.reports.is_empty() {
+            calls.clear();
             let change = host.changed_vms.wait_for_change();
             match reporter.check_times.get_earliest_time() {
                 Some(time) => runtime.timeout(time - runtime.now(), change).await.unwrap_or(()),
@@ -45,8 +49,16 @@ pub(crate) async fn send_reports(host: Arc<Host>) -> Fenced {
             }
             continue;
         }
-        let result = host.coordinators.call_with_hedging(&request, timeout).await;
-        host.changed_vms.extend(request.reports.iter().map(get_slot_key));
+        let keys: Vec<_> = request.reports.iter().map(get_slot_key).collect();
+        calls.push(runtime.now(), async move {
+            (coordinators.call_with_hedging(&request, timeout).await, request.reports)
+        });
+        let completed = runtime.timeout(retry_interval, calls.wait_for_result()).await;
+        host.changed_vms.extend(keys);
+        let Ok((_, (result, reports))) = completed else {
+            coordinators.change_replica();
+            continue;
+        };
         let update = match result {
             Ok(Ok(update)) => update,
             Ok(Err(fenced)) => return fenced,
@@ -57,10 +69,11 @@ pub(crate) async fn send_reports(host: Arc<Host>) -> Fenced {
             }
         };
         backoff = None;
+        calls.clear();
         let mut state = host.state.lock();
         host.apply_update(&mut state, update);
         let repeat_at = runtime.now() + REPEAT_DELAY;
-        for report in request.reports {
+        for report in reports {
             let key = get_slot_key(&report);
             if matches!(report.event, VmEvent::Destroyed { .. }) {
                 state.vms.remove(&key);

@@ -1,7 +1,9 @@
 //! The leader's side of the hosts' leases. Heartbeats stay out of the log, so these timers exist
-//! only in the leader's memory, and each term starts them anew.
+//! only in the leader's memory, and each term starts them anew. They count only the time in which
+//! the leader could have granted a lease (rule R21).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use sandplane_testpoint::is_bug_planted;
 
@@ -9,6 +11,35 @@ use crate::{
     ClusterState, Command, Generation, Host, HostId, Incarnation, Instant, Lease, LeaseId,
     LeaseState, LogIndex, Term, Timeouts,
 };
+
+/// Confirmations by a slow but working quorum are never this far apart. If they counted as outages,
+/// one grace period would follow another and no lease would expire.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(2);
+
+/// A clock that advances only between quorum confirmations that are close together. It is never
+/// faster than the leader's own clock, so it can delay an expiry but not hasten one.
+#[derive(Debug, Default)]
+struct QuorumClock {
+    /// The reading of the leader's own clock at the latest confirmation.
+    confirmed_at: Option<Instant>,
+    now: Instant,
+}
+
+impl QuorumClock {
+    /// Advances to a confirmation at `confirmed_at`, and returns whether that ends an outage.
+    fn advance(&mut self, confirmed_at: Instant, max_step: Duration) -> bool {
+        let gap = confirmed_at - self.confirmed_at.replace(confirmed_at).unwrap_or(confirmed_at);
+        if is_bug_planted("r21_counts_silence_without_quorum") {
+            self.now = self.now + gap;
+            return false;
+        }
+        let is_outage = gap > max_step.max(MIN_OUTAGE_DURATION);
+        if !is_outage {
+            self.now = self.now + gap.min(max_step);
+        }
+        is_outage
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 struct Timer {
@@ -34,10 +65,13 @@ pub enum GrantDecision {
     RenewFirst(Command),
 }
 
-/// The lease timers of one leader's term.
+/// The lease timers of one leader's term. The instants that they store are those of `clock`.
 #[derive(Debug)]
 pub struct LeaseTimers {
     term: Term,
+    clock: QuorumClock,
+    /// No command is due before this, so that hosts have time to reach the leader after an outage.
+    grace_period_end: Instant,
     hosts: BTreeMap<HostId, HostTimers>,
     /// The `check_at` of each host that has one. A grant leaves it unchanged.
     checks: BTreeSet<(Instant, HostId)>,
@@ -65,8 +99,8 @@ impl HostTimers {
 impl LeaseTimers {
     /// Creates the timers of `term`. Each starts when its lease is first examined.
     pub fn new(term: Term) -> Self {
-        let (hosts, checks, examined_index) = Default::default();
-        Self { term, hosts, checks, examined_index }
+        let (clock, grace_period_end, hosts, checks, examined_index) = Default::default();
+        Self { term, clock, grace_period_end, hosts, checks, examined_index }
     }
 
     /// Returns the term of these timers.
@@ -74,9 +108,31 @@ impl LeaseTimers {
         self.term
     }
 
+    /// Advances the timers. A quorum has just confirmed the caller's leadership in this term.
+    ///
+    /// At most one heartbeat interval counts between two calls. After an outage, in which the
+    /// leader had no quorum or did not run, hosts get the time that would make them suspect.
+    pub fn record_quorum(&mut self, timeouts: &Timeouts, now: Instant) {
+        if self.clock.advance(now, timeouts.heartbeat_interval()) {
+            self.grace_period_end = self.clock.now + timeouts.silence_before(LeaseState::Suspect);
+            if is_bug_planted("r21_forgets_proposed_expiry") {
+                let timers = self.hosts.values_mut().flat_map(|host| host.timers.values_mut());
+                timers.for_each(|timer| timer.is_expiry_proposed = false);
+            }
+        }
+    }
+
     /// Decides on a heartbeat of `host`'s current incarnation. The caller has confirmed its
     /// leadership in this term with a quorum after the heartbeat arrived.
-    pub fn request_grant(&mut self, host: &Host, now: Instant) -> GrantDecision {
+    pub fn request_grant(
+        &mut self,
+        host: &Host,
+        timeouts: &Timeouts,
+        now: Instant,
+    ) -> GrantDecision {
+        // Otherwise the time before this grant would later count as silence after it.
+        self.record_quorum(timeouts, now);
+        let now = self.clock.now;
         let lease = host.lease();
         let timers = self.hosts.entry(host.id().clone()).or_default();
         let timer = timers.get_timer(host.incarnation(), lease, now);
@@ -95,8 +151,8 @@ impl LeaseTimers {
         &mut self,
         state: &ClusterState,
         timeouts: &Timeouts,
-        now: Instant,
     ) -> Vec<Command> {
+        let now = self.clock.now;
         let mut ids = BTreeSet::new();
         for (index, id) in state.list_lease_starts(self.examined_index) {
             self.examined_index = self.examined_index.max(*index);
@@ -129,10 +185,12 @@ impl LeaseTimers {
             let timer = timers.get_timer(incarnation, lease, now);
             let timeouts = timeouts.with_lease_duration(lease.duration);
             let started_at = timer.started_at;
+            let get_due_time =
+                |state| (started_at + timeouts.silence_before(state)).max(self.grace_period_end);
             let mut transitions = [LeaseState::Suspect, LeaseState::Expired, LeaseState::Lost]
                 .into_iter()
                 .filter(|&state| state > lease.state)
-                .map(|state| (state, started_at + timeouts.silence_before(state)));
+                .map(|state| (state, get_due_time(state)));
             let next_time = transitions.clone().map(|(_, time)| time).min();
             if let Some((state, _)) = transitions.rfind(|&(_, time)| time <= now) {
                 timer.is_expiry_proposed |= state >= LeaseState::Expired;

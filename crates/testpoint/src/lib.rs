@@ -65,3 +65,26 @@ pub fn is_bug_planted(name: &'static str) -> bool {
         && OBSERVER
             .with_borrow(|observer| observer.as_ref().is_some_and(|it| it.is_bug_enabled(name)))
 }
+
+/// Runs `body` on the current thread with only the deliberate bug `name` enabled.
+#[cfg(feature = "planted-bugs")]
+pub fn run_with_planted_bug<T>(name: &'static str, body: impl FnOnce() -> T) -> T {
+    struct PlantedBug(&'static str);
+
+    impl Observer for PlantedBug {
+        fn should_take_branch(&self, _name: &'static str) -> bool {
+            false
+        }
+
+        fn record_coverage(&self, _name: &'static str) {}
+
+        fn is_bug_enabled(&self, name: &'static str) -> bool {
+            name == self.0
+        }
+    }
+
+    let previous = OBSERVER.replace(Some(Rc::new(PlantedBug(name))));
+    let output = body();
+    set_observer(previous);
+    output
+}

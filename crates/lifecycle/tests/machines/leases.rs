@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use sandplane_lifecycle::HostState::{Expired, Lost, Ready, Suspect};
 use sandplane_lifecycle::*;
+use sandplane_testpoint::run_with_planted_bug;
 
 use crate::fixture::*;
 
@@ -10,12 +12,47 @@ fn at_second(second: u64) -> Instant {
     Instant::default() + Duration::from_secs(second)
 }
 
-/// Returns the commands that are due for host `a`.
-fn collect_commands(timers: &mut LeaseTimers, fixture: &Fixture, second: u64) -> Vec<Command> {
-    let mut commands =
-        timers.collect_due_commands(&fixture.state, &Timeouts::default(), at_second(second));
-    commands.retain(|command| matches!(command, Command::DegradeLease { lease, .. } if lease.host.as_str() == "a"));
-    commands
+/// The timers of a leader with the default timeouts, and its clock.
+struct Leader {
+    timers: LeaseTimers,
+    second: u64,
+}
+
+impl Leader {
+    fn new(term: Term) -> Self {
+        let mut leader = Self { timers: LeaseTimers::new(term), second: 0 };
+        leader.confirm_quorum_at(0);
+        leader
+    }
+
+    fn confirm_quorum_at(&mut self, second: u64) {
+        self.second = second;
+        self.timers.record_quorum(&Timeouts::default(), at_second(second));
+    }
+
+    /// Confirms the quorum every second until `second`, and returns the due commands of host `a`.
+    fn collect_commands(&mut self, fixture: &Fixture, second: u64) -> Vec<Command> {
+        (self.second..=second).for_each(|second| self.confirm_quorum_at(second));
+        let mut commands = self.timers.collect_due_commands(&fixture.state, &Timeouts::default());
+        commands.retain(|command| matches!(command, Command::DegradeLease { lease, .. } if lease.host.as_str() == "a"));
+        commands
+    }
+
+    /// Answers a heartbeat of host `a` at `second`, without any confirmation before its own.
+    fn request_grant(&mut self, fixture: &Fixture, second: u64) -> GrantDecision {
+        self.second = second;
+        self.timers.request_grant(fixture.get_host("a"), &Timeouts::default(), at_second(second))
+    }
+
+    /// Commits the commands that are due by each second, and compares the state of host `a`.
+    fn assert_states(&mut self, fixture: &mut Fixture, expected_states: &[(u64, HostState)]) {
+        for &(second, expected) in expected_states {
+            for command in self.collect_commands(fixture, second) {
+                fixture.commit(command);
+            }
+            assert_eq!(fixture.get_host("a").state(), expected, "at second {second}");
+        }
+    }
 }
 
 #[test]
@@ -35,45 +72,93 @@ fn host_counts_from_sending_and_starts_a_new_period_after_a_lapse() {
 
 #[test]
 fn leader_expires_a_lease_only_after_the_drift_allowance() {
-    let (mut fixture, mut timers) = (Fixture::with_saved_session(), LeaseTimers::new(TERM));
-    assert_eq!(timers.request_grant(fixture.get_host("a"), at_second(0)), GrantDecision::Granted);
-    for (second, expected) in [
-        (9, HostState::Ready),
-        (10, HostState::Suspect),
-        (122, HostState::Suspect),
-        (123, HostState::Expired),
-        (600, HostState::Lost),
-    ] {
-        for command in collect_commands(&mut timers, &fixture, second) {
-            fixture.commit(command);
-        }
-        assert_eq!(fixture.get_host("a").state(), expected, "at second {second}");
-    }
+    let (mut fixture, mut leader) = (Fixture::with_saved_session(), Leader::new(TERM));
+    assert_eq!(leader.request_grant(&fixture, 0), GrantDecision::Granted);
+    let expected = [(9, Ready), (10, Suspect), (122, Suspect), (123, Expired), (600, Lost)];
+    leader.assert_states(&mut fixture, &expected);
+}
+
+#[test]
+fn silence_without_a_quorum_does_not_count() {
+    let collect_commands_after_outage = || {
+        let (fixture, mut leader) = (Fixture::with_active_session(), Leader::new(TERM));
+        leader.request_grant(&fixture, 0);
+        leader.confirm_quorum_at(1000);
+        leader.collect_commands(&fixture, 1009)
+    };
+    assert_eq!(collect_commands_after_outage(), []);
+    let bug = "r21_counts_silence_without_quorum";
+    assert_eq!(run_with_planted_bug(bug, collect_commands_after_outage).len(), 1);
+}
+
+#[test]
+fn timers_continue_after_an_outage() {
+    let (mut fixture, mut leader) = (Fixture::with_saved_session(), Leader::new(TERM));
+    leader.assert_states(&mut fixture, &[(0, Ready), (100, Suspect)]);
+    leader.confirm_quorum_at(1000);
+    leader.assert_states(&mut fixture, &[(1022, Suspect), (1023, Expired)]);
+}
+
+#[test]
+fn host_gets_one_suspect_timeout_after_an_outage() {
+    let (mut fixture, mut leader) = (Fixture::with_saved_session(), Leader::new(TERM));
+    leader.assert_states(&mut fixture, &[(0, Ready), (122, Suspect)]);
+    leader.confirm_quorum_at(1000);
+    leader.assert_states(&mut fixture, &[(1009, Suspect), (1010, Expired)]);
+}
+
+#[test]
+fn time_before_a_grant_does_not_count_after_it() {
+    let (mut fixture, mut leader) = (Fixture::with_saved_session(), Leader::new(TERM));
+    leader.request_grant(&fixture, 2);
+    leader.assert_states(&mut fixture, &[(124, Suspect), (125, Expired)]);
+}
+
+#[test]
+fn slow_confirmations_delay_the_timers_but_do_not_stop_them() {
+    let (fixture, mut timers) = (Fixture::new(), LeaseTimers::new(TERM));
+    let timeouts = Timeouts { suspect_timeout: Duration::from_secs(1), ..Timeouts::default() };
+    let first_due_second = (0..100).find(|&second| {
+        timers.record_quorum(&timeouts, at_second(second));
+        !timers.collect_due_commands(&fixture.state, &timeouts).is_empty()
+    });
+    assert_eq!(first_due_second, Some(4));
 }
 
 #[test]
 fn no_grant_is_given_while_an_expiry_can_still_commit() {
-    let (mut fixture, mut timers) = (Fixture::with_active_session(), LeaseTimers::new(TERM));
-    timers.request_grant(fixture.get_host("a"), at_second(0));
-    let expiry = collect_commands(&mut timers, &fixture, 200).pop().unwrap();
-    let GrantDecision::RenewFirst(renewal) =
-        timers.request_grant(fixture.get_host("a"), at_second(201))
-    else {
+    let (mut fixture, mut leader) = (Fixture::with_active_session(), Leader::new(TERM));
+    leader.request_grant(&fixture, 0);
+    let expiry = leader.collect_commands(&fixture, 200).pop().unwrap();
+    let GrantDecision::RenewFirst(renewal) = leader.request_grant(&fixture, 201) else {
         panic!("the lease was granted while its expiry was in flight");
     };
     fixture.commit(renewal);
-    assert_eq!(timers.request_grant(fixture.get_host("a"), at_second(202)), GrantDecision::Granted);
+    assert_eq!(leader.request_grant(&fixture, 202), GrantDecision::Granted);
     fixture.assert_no_effect(expiry).unwrap_err();
 }
 
 #[test]
+fn proposed_expiry_outlasts_an_outage() {
+    let request_grant_after_outage = || {
+        let (fixture, mut leader) = (Fixture::with_active_session(), Leader::new(TERM));
+        leader.request_grant(&fixture, 0);
+        assert_eq!(leader.collect_commands(&fixture, 200).len(), 1);
+        leader.request_grant(&fixture, 1000)
+    };
+    assert!(matches!(request_grant_after_outage(), GrantDecision::RenewFirst(_)));
+    for bug in ["r21_forgets_proposed_expiry", "r10_grant_during_expiry"] {
+        assert_eq!(run_with_planted_bug(bug, request_grant_after_outage), GrantDecision::Granted);
+    }
+}
+
+#[test]
 fn new_leader_restarts_timers_and_voids_earlier_expiries() {
-    let mut fixture = Fixture::with_active_session();
-    let mut old_timers = LeaseTimers::new(Term(0));
-    assert_eq!(collect_commands(&mut old_timers, &fixture, 0), []);
-    let expiry = collect_commands(&mut old_timers, &fixture, 200).pop().unwrap();
+    let (mut fixture, mut old_leader) = (Fixture::with_active_session(), Leader::new(Term(0)));
+    assert_eq!(old_leader.collect_commands(&fixture, 0), []);
+    let expiry = old_leader.collect_commands(&fixture, 200).pop().unwrap();
     assert_eq!(fixture.assert_no_effect(expiry), Err(Refusal::StaleObservation));
-    assert_eq!(collect_commands(&mut LeaseTimers::new(TERM), &fixture, 200), []);
+    assert_eq!(Leader::new(TERM).collect_commands(&fixture, 200), []);
 }
 
 #[test]
@@ -85,18 +170,18 @@ fn out_of_range_timeout_is_named() {
 
 #[test]
 fn lease_that_begins_without_a_grant_is_timed() {
-    let (mut fixture, mut timers) = (Fixture::new(), LeaseTimers::new(TERM));
-    collect_commands(&mut timers, &fixture, 0);
-    let loss = collect_commands(&mut timers, &fixture, 600).pop().unwrap();
+    let (mut fixture, mut leader) = (Fixture::new(), Leader::new(TERM));
+    leader.collect_commands(&fixture, 0);
+    let loss = leader.collect_commands(&fixture, 600).pop().unwrap();
     fixture.commit(loss);
-    assert_eq!(collect_commands(&mut timers, &fixture, 601), []);
+    assert_eq!(leader.collect_commands(&fixture, 601), []);
     fixture.commit(Command::RenewLease(fixture.get_lease_id("a")));
-    assert_eq!(collect_commands(&mut timers, &fixture, 700), []);
-    assert_eq!(collect_commands(&mut timers, &fixture, 710).len(), 1);
+    assert_eq!(leader.collect_commands(&fixture, 700), []);
+    assert_eq!(leader.collect_commands(&fixture, 710).len(), 1);
     fixture.register_host("a");
-    assert_eq!(collect_commands(&mut timers, &fixture, 800), []);
+    assert_eq!(leader.collect_commands(&fixture, 800), []);
     // A command that has not taken effect is due again.
     for second in [810, 811] {
-        assert_eq!(collect_commands(&mut timers, &fixture, second).len(), 1);
+        assert_eq!(leader.collect_commands(&fixture, second).len(), 1);
     }
 }
