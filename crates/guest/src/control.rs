@@ -170,9 +170,8 @@ impl<P: Platform> Control<'_, P> {
     ) -> Result<(CaptureNumber, CaptureInfo), VmError> {
         self.require_restored()?;
         self.guest.catch_up_between_requests(&mut self.state);
-        let started = self.state.pages.start_capture(id, parent, force_full);
         let (number, pages, is_incremental) =
-            started.map_err(describe_failure("capture the VM"))?;
+            self.state.pages.start_capture(id, parent, force_full)?;
         let (geometry, device_state) = (self.guest.geometry, self.state.device_state.encode());
         Ok((number, CaptureInfo { geometry, device_state, pages, is_incremental }))
     }
@@ -193,6 +192,6 @@ impl<P: Platform> Control<'_, P> {
     }
 }
 
-fn describe_failure(action: &str) -> impl FnOnce(io::Error) -> VmError {
+pub(crate) fn describe_failure(action: &str) -> impl FnOnce(io::Error) -> VmError {
     move |error| VmError::Failed(format!("cannot {action}: {error}"))
 }

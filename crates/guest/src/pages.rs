@@ -6,10 +6,11 @@ use std::ops::Range;
 use sandplane_lifecycle::SnapshotId;
 use sandplane_protocol::guest::ByteRange;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
-use sandplane_vm::{Device, Geometry, MissingPages, PageFault, PageSets, RoaringBitmap};
+use sandplane_vm::{Device, Geometry, MissingPages, PageFault, PageSets, RoaringBitmap, VmError};
 use serde::{Deserialize, Serialize};
 
 use crate::accesses::AccessLog;
+use crate::control::describe_failure;
 use crate::dirty::{DirtyTracker, count_union};
 use crate::paging::Access;
 use crate::{Area, Storage};
@@ -271,17 +272,18 @@ impl<S: Storage> Pages<S> {
         id: SnapshotId,
         parent: Option<SnapshotId>,
         force_full: bool,
-    ) -> io::Result<(CaptureNumber, PageSets, bool)> {
-        self.apply_pending_undo()?;
+    ) -> Result<(CaptureNumber, PageSets, bool), VmError> {
+        self.apply_pending_undo().map_err(describe_failure("capture the VM"))?;
         let missing_count: u64 = self.missing.pages.iter().map(RoaringBitmap::len).sum();
-        if missing_count > 0 && (force_full || self.dirty.count_written(parent).is_none()) {
+        if missing_count > 0 && !force_full && self.dirty.count_written(parent).is_none() {
             record_coverage("full_capture_with_missing_pages");
-            let message = format!("a full capture needs {missing_count} missing pages");
-            return Err(io::Error::other(message));
+            return Err(VmError::MissingPages { page_count: missing_count });
         }
         self.end_capture();
+        let force_full =
+            force_full && !(missing_count > 0 && is_bug_planted("r22_rewrite_skips_clean_pages"));
         let written = self.dirty.record_capture(id, parent).filter(|_| !force_full);
-        let is_incremental = written.is_some();
+        let is_incremental = written.is_some() || missing_count > 0;
         let pages = written.unwrap_or_else(|| self.resident.clone());
         self.latest_capture.0 += 1;
         let capture = OpenCapture { pages: pages.clone(), preserved: PageSets::default() };

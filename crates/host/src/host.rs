@@ -1,14 +1,14 @@
 //! The state that an incarnation's tasks share.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use sandplane_lifecycle::{
-    AssignmentUpdate, HostLease, HostView, Instant, Intent, LogIndex, SessionId, Timeouts, VmId,
-    VmKey, VmMachine,
+    AssignmentUpdate, HostLease, HostView, Instant, Intent, LogIndex, Observation, SessionId,
+    Timeouts, VmId, VmKey, VmMachine,
 };
 use sandplane_protocol::RequestLimit;
 use sandplane_protocol::node::HostIdentity;
@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 use crate::HostConfig;
 use crate::access_sampler::AccessSampler;
 use crate::coordinators::Coordinators;
-use crate::paging::PagingState;
+use crate::paging::Paging;
 use crate::report_schedule::ChangedVms;
 use crate::restore_metrics::RestoreMetrics;
 use crate::upload_metrics::create_pause_histogram;
@@ -63,7 +63,8 @@ pub(crate) struct VmSlot {
     pub(crate) machine: Mutex<VmMachine>,
     /// Set before the machine observes that the VM is alive.
     pub(crate) vm: Mutex<Option<Arc<dyn Vm>>>,
-    pub(crate) paging: PagingState,
+    /// Alive while the VM may lack a page.
+    pub(crate) paging: Mutex<Weak<Paging>>,
     /// Signals the VM's task that its next action may have changed.
     pub(crate) task_signal: Notify,
     /// Signals open requests that they may have been aborted.
@@ -175,12 +176,19 @@ impl Host {
         access(&mut slot.machine.lock(), &self.create_view(&state))
     }
 
+    /// Passes `observation` to the VM's machine, and wakes the VM's task and the reporter.
+    pub(crate) fn observe(&self, slot: &VmSlot, observation: Observation) {
+        slot.observe(observation, self.runtime.now());
+        slot.task_signal.notify_one();
+        self.changed_vms.insert(&slot.key);
+    }
+
     fn start_vm_task(self: &Arc<Self>, key: VmKey, was_listed: bool) -> Arc<VmSlot> {
         let slot = Arc::new(VmSlot {
             machine: Mutex::new(VmMachine::new(key.clone(), was_listed, self.runtime.now())),
             key,
             vm: Mutex::new(None),
-            paging: PagingState::default(),
+            paging: Mutex::default(),
             task_signal: Notify::new(),
             request_signal: Notify::new(),
             access_sampler: AccessSampler::default(),
@@ -192,6 +200,13 @@ impl Host {
         });
         self.runtime.spawn_detached(run_vm_task(self.clone(), slot.clone()));
         slot
+    }
+}
+
+impl VmSlot {
+    pub(crate) fn observe(&self, observation: Observation, now: Instant) {
+        tracing::debug!(session = %self.key.session, vm = %self.key.vm, ?observation, "VM observed");
+        self.machine.lock().observe(observation, now);
     }
 }
 

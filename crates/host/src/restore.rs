@@ -1,10 +1,11 @@
 //! Creating a VM from its session's snapshot or template.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::TryFutureExt;
-use futures::future::try_join;
+use futures::future::{select, try_join};
+use futures::{FutureExt, TryFutureExt};
 use sandplane_lifecycle::{
     Assignment, Observation, RestoreFailure, RestoreFailureKind, SnapshotRef,
 };
@@ -47,18 +48,22 @@ async fn create_restored_vm(
     slot: &Arc<VmSlot>,
     assignment: &Assignment,
 ) -> Result<Arc<dyn Vm>, RestoreError> {
-    let (vm, device_state) = match (assignment.parent(), host.config.restore_mode) {
+    match (assignment.parent(), host.config.restore_mode) {
         (Some(snapshot), RestoreMode::Lazy) => {
-            restore_lazily(host, slot, assignment, snapshot).await?
+            restore_lazily(host, slot, assignment, snapshot).await
         }
-        (Some(snapshot), RestoreMode::Eager) => {
-            restore_eagerly(host, create_vm(host, slot, assignment).await?, snapshot).await?
-        }
-        (None, _) => (create_vm(host, slot, assignment).await?, Bytes::new()),
-    };
+        _ => restore_eagerly(host, create_vm(host, slot, assignment).await?, assignment).await,
+    }
+}
+
+async fn finish_restore(
+    host: &Host,
+    vm: &dyn Vm,
+    device_state: Bytes,
+    assignment: &Assignment,
+) -> Result<(), RestoreError> {
     let finish = vm.finish_restore(device_state, assignment.saved_id());
-    host.measure_phase(RestorePhase::DeviceState, finish).await.map_err(RestoreError::Writer)?;
-    Ok(vm)
+    host.measure_phase(RestorePhase::DeviceState, finish).await.map_err(RestoreError::Writer)
 }
 
 async fn create_vm(
@@ -73,10 +78,14 @@ async fn create_vm(
 async fn restore_eagerly(
     host: &Host,
     vm: Arc<dyn Vm>,
-    snapshot: &SnapshotRef,
-) -> Result<(Arc<dyn Vm>, Bytes), RestoreError> {
-    let device_state = host.engine.restore(snapshot, vm.geometry(), vm.clone()).await?;
-    Ok((vm, device_state))
+    assignment: &Assignment,
+) -> Result<Arc<dyn Vm>, RestoreError> {
+    let device_state = match assignment.parent() {
+        Some(snapshot) => host.engine.restore(snapshot, vm.geometry(), vm.clone()).await?,
+        None => Bytes::new(),
+    };
+    finish_restore(host, &*vm, device_state, assignment).await?;
+    Ok(vm)
 }
 
 async fn restore_lazily(
@@ -84,17 +93,21 @@ async fn restore_lazily(
     slot: &Arc<VmSlot>,
     assignment: &Assignment,
     snapshot: &SnapshotRef,
-) -> Result<(Arc<dyn Vm>, Bytes), RestoreError> {
+) -> Result<Arc<dyn Vm>, RestoreError> {
     let open = host.engine.open_snapshot(snapshot, assignment.template.as_ref());
     let open = host.measure_phase(RestorePhase::Manifest, open);
     let (open_snapshot, vm) = try_join(open, create_vm(host, slot, assignment)).await?;
     let Some(pager) = vm.get_pager() else {
         drop(open_snapshot);
-        return restore_eagerly(host, vm, snapshot).await;
+        return restore_eagerly(host, vm, assignment).await;
     };
     let install = open_snapshot.install_working_set(pager, vm.geometry());
     let (loader, device_state) = host.measure_phase(RestorePhase::WorkingSet, install).await?;
-    // Loading the device state can already fault.
-    start_paging(host, slot, &vm, Some(loader));
-    Ok((vm, device_state))
+    // Loading the device state can fault, and would wait forever for a page that cannot be loaded.
+    let fault_error = pin!(start_paging(host, slot, &vm, Some(loader)).map(Err));
+    select(pin!(finish_restore(host, &*vm, device_state, assignment)), fault_error)
+        .await
+        .factor_first()
+        .0?;
+    Ok(vm)
 }

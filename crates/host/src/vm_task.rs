@@ -1,12 +1,14 @@
 //! Performing one VM's actions.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{self, BoxFuture, Fuse};
-use futures::{FutureExt, select_biased};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, select_biased};
 use sandplane_lifecycle::{
-    Action, DirtySizes, Instant, Observation, SnapshotId, UploadPlan, VmContents,
+    Action, DirtySizes, ExitReason, Instant, Observation, SnapshotId, VmContents,
 };
 use sandplane_runtime::Backoff;
 use sandplane_snapshot::VmStart;
@@ -16,10 +18,11 @@ use crate::access_sampler::run_sampler;
 use crate::host::{Host, VmSlot};
 use crate::paging::start_paging;
 use crate::restore::restore_vm;
-use crate::transfers;
+use crate::transfers::save_vm;
 
 /// After this the task abandons an operation and asks for the next action, so that a VM that
-/// hangs can still be destroyed. It says nothing about the VM.
+/// hangs can still be destroyed. It says nothing about the VM. Restores and captures have no
+/// timeout, because the task performs other actions meanwhile.
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(10);
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -29,8 +32,8 @@ struct VmTask {
     slot: Arc<VmSlot>,
     /// The restore or upload. Only this task polls it, so dropping it stops it at once.
     transfer: Fuse<BoxFuture<'static, Observation>>,
-    /// Completes when the VM exits. `None` until the VM exists.
-    exit: Option<Fuse<BoxFuture<'static, ()>>>,
+    /// The VM's reboots and its exit. `None` until the VM exists.
+    events: Option<BoxStream<'static, Observation>>,
     /// Set while operations fail.
     backoff: Option<Backoff>,
     /// The saved snapshot at the restore. `None` if an earlier agent restored the VM.
@@ -44,7 +47,7 @@ pub(crate) async fn run_vm_task(host: Arc<Host>, slot: Arc<VmSlot>) {
         host,
         slot,
         transfer: Fuse::terminated(),
-        exit: None,
+        events: None,
         backoff: None,
         restored_base: None,
     };
@@ -93,10 +96,21 @@ impl VmTask {
             }
             Action::MeasureDirtySizes { saved } => {
                 let measurement = measure_dirty_sizes(get_vm(&slot), saved, self.restored_base);
-                let sizes = self.control("count dirty pages", measurement).await;
-                Some(Observation::DirtySizes(sizes.unwrap_or_default()))
+                // A VM that does not answer must not delay the reaction to a new input.
+                let first = async {
+                    select_biased! {
+                        sizes = measurement.fuse() => sizes.map(Some),
+                        () = slot.task_signal.notified().fuse() => Ok(None),
+                    }
+                };
+                let result = self.control("count dirty pages", first).await;
+                result.unwrap_or(Some(DirtySizes::default())).map(Observation::DirtySizes)
             }
-            Action::Upload(plan) => self.start_upload(plan).await,
+            Action::Upload(plan) => {
+                let vm = get_vm(&slot);
+                self.transfer = save_vm(host, slot, vm, plan).boxed().fuse();
+                None
+            }
             Action::StopWork => {
                 self.transfer = Fuse::terminated();
                 Some(Observation::WorkStopped)
@@ -106,45 +120,31 @@ impl VmTask {
                 .await
                 .map(|is_exit_verified| Observation::Destroyed { is_exit_verified }),
         };
-        if let Some(observation) = observation {
-            self.observe(observation);
+        match observation {
+            Some(Observation::Exited) => self.observe_exit().await,
+            Some(observation) => self.observe(observation),
+            None => {}
         }
     }
 
     async fn wait_for_input(&mut self, deadline: Option<Instant>) -> Option<Observation> {
-        if self.exit.is_none() {
-            let vm = self.slot.vm.lock().clone();
-            self.exit = vm.map(|vm| async move { vm.wait_for_exit().await }.boxed().fuse());
+        if self.events.is_none() {
+            self.events = self.slot.vm.lock().clone().map(watch_vm);
         }
-        let mut exit = future::OptionFuture::from(self.exit.as_mut());
+        let mut event = future::OptionFuture::from(self.events.as_mut().map(|it| it.next().fuse()));
         let mut timer = future::OptionFuture::from(
             deadline.map(|time| self.host.runtime.sleep_until(time).fuse()),
         );
         // An absent or completed future counts as terminated, and is not polled.
         select_biased! {
             observation = &mut self.transfer => Some(observation),
-            _ = exit => Some(Observation::Exited),
+            event = event => event.flatten(),
             () = self.slot.task_signal.notified().fuse() => None,
             _ = timer => None,
         }
     }
 
-    async fn start_upload(&mut self, plan: UploadPlan) -> Option<Observation> {
-        let vm = get_vm(&self.slot);
-        let is_full = plan.is_full && !self.slot.paging.has_unreadable_pages();
-        let capture = vm.capture(plan.id, plan.assignment.saved_id(), is_full);
-        let Some(capture) = self.control("capture", capture).await else {
-            self.slot.paging.request_all_pages();
-            return Some(Observation::UploadFailed { is_parent_corrupt: false });
-        };
-        self.transfer =
-            transfers::upload_capture(self.host.clone(), self.slot.clone(), plan, capture)
-                .boxed()
-                .fuse();
-        None
-    }
-
-    /// Runs a driver operation. After a failure it observes an exit, or else waits before the
+    /// Runs a driver operation. After a failure it observes any exit, and waits before the
     /// machine asks for the operation again.
     async fn control<T>(
         &mut self,
@@ -152,7 +152,7 @@ impl VmTask {
         operation: impl Future<Output = Result<T, VmError>>,
     ) -> Option<T> {
         let runtime = self.host.runtime.clone();
-        let mut operation = std::pin::pin!(runtime.timeout(CONTROL_TIMEOUT, operation).fuse());
+        let mut operation = pin!(runtime.timeout(CONTROL_TIMEOUT, operation).fuse());
         // The transfer continues meanwhile: it may hold resources that other VMs wait for.
         let result = loop {
             select_biased! {
@@ -168,22 +168,41 @@ impl VmTask {
                 self.backoff = None;
                 return Some(output);
             }
-            Err(VmError::Exited) => self.observe(Observation::Exited),
+            Err(VmError::Exited) => self.observe_exit().await,
             Err(error) => {
                 tracing::warn!(vm = %self.slot.key, operation = name, %error, "VM operation failed; retrying");
-                self.backoff
-                    .get_or_insert(Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY))
-                    .wait(&runtime)
-                    .await;
             }
         }
+        let backoff =
+            self.backoff.get_or_insert(Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY));
+        backoff.wait(&runtime).await;
         None
     }
 
-    fn observe(&self, observation: Observation) {
-        tracing::debug!(session = %self.slot.key.session, vm = %self.slot.key.vm, ?observation, "VM observed");
-        self.slot.machine.lock().observe(observation, self.host.runtime.now());
+    async fn observe_exit(&mut self) {
+        let (Host { runtime, driver, .. }, vm) = (&*self.host, &self.slot.key);
+        if let Ok(Some(reason)) =
+            runtime.timeout(CONTROL_TIMEOUT, driver.read_exit_reason(vm)).await
+        {
+            tracing::error!(%vm, reason, "VM exited");
+            self.observe(Observation::ExitReason(ExitReason::new(reason)));
+        }
+        self.observe(Observation::Exited);
     }
+
+    fn observe(&self, observation: Observation) {
+        self.slot.observe(observation, self.host.runtime.now());
+    }
+}
+
+/// Yields the reboots and the exit of `vm`. The stream never ends.
+fn watch_vm(vm: Arc<dyn Vm>) -> BoxStream<'static, Observation> {
+    let reboots = stream::unfold((vm.clone(), 0), |(vm, known_count)| async move {
+        let count = vm.wait_for_reboot(known_count).await;
+        Some((Observation::Rebooted(count), (vm, count)))
+    });
+    let exit = async move { vm.wait_for_exit().await }.map(|()| Observation::Exited);
+    stream::select(reboots, exit.into_stream()).boxed()
 }
 
 fn get_vm(slot: &VmSlot) -> Arc<dyn Vm> {
@@ -213,7 +232,7 @@ async fn find_vm(host: &Arc<Host>, slot: &Arc<VmSlot>) -> Result<Observation, Vm
                 true => VmContents::Written(vm.geometry().size),
                 false => VmContents::Disposable,
             };
-            start_paging(host, slot, &vm, None);
+            drop(start_paging(host, slot, &vm, None));
             *slot.vm.lock() = Some(vm);
             Ok(Observation::Found { is_frozen, contents })
         }

@@ -8,10 +8,10 @@ use sandplane_vm::VmError;
 /// An upload ended without a snapshot. Object store failures never end an upload.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UploadError {
-    /// The capture is incremental and its parent is unusable. Upload a full capture instead.
+    /// The capture is incremental and its parent is unusable. Upload a rewrite instead.
     #[error("the parent snapshot is unusable: {0}")]
     ParentCorrupt(String),
-    /// The VM has exited, or a template's image cannot be read.
+    /// The VM cannot be captured or has exited, or a template's image cannot be read.
     #[error("cannot read the capture: {0}")]
     Capture(VmError),
     /// The request is inconsistent, or exceeds a limit of the format.
@@ -22,7 +22,8 @@ pub enum UploadError {
 /// Reading a snapshot failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RestoreError {
-    /// An object is verifiably missing or damaged in this cluster's store. The message names it.
+    /// This node repeatedly read an object of this cluster's store as missing or damaged. The message
+    /// names it. Other nodes may read it intact.
     #[error("{0}")]
     Corrupt(String),
     /// The store is unavailable. This says nothing about the snapshot.

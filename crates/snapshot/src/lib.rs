@@ -31,8 +31,9 @@ pub use error::{DeleteError, RestoreError, StallError, UploadError};
 pub use format::keys::format_session_prefix;
 pub use format::pack::{count_pack_pages, measure_pack_range};
 pub use image::{ImageCapture, ImageError};
-pub use lazy::{LoadScope, OpenSnapshot, PageLoader};
+pub use lazy::{LoadScope, OpenSnapshot, PageLoader, PageSource};
 pub use stats::EngineStats;
 pub use upload::{
-    AccessLog, UploadHandle, UploadOptions, UploadRequest, UploadStatus, VmStart, WorkingSetHint,
+    AccessLog, Rewrite, UploadHandle, UploadOptions, UploadRequest, UploadStatus, VmStart,
+    WorkingSetHint,
 };

@@ -19,6 +19,12 @@ pub enum VmError {
     /// The VM is frozen or its lease has expired. A guest request was not applied.
     #[error("the VM is frozen")]
     Frozen,
+    /// A capture needs pages that the VM has yet to load.
+    #[error("a full capture needs {page_count} missing pages")]
+    MissingPages {
+        /// The number of missing pages.
+        page_count: u64,
+    },
     /// Any other failure, such as a full disk. The VM may be alive, and a retry may succeed.
     #[error("{0}")]
     Failed(String),
@@ -102,7 +108,11 @@ pub trait Vm: PageWriter {
     /// incremental if `parent` is the previous capture, that capture's own parent, or the restored
     /// base. Otherwise, or if `force_full` is set, it holds every page that may be non-zero.
     /// Dropping the capture releases its resources; its pages stay dirty until it is named as a
-    /// `parent`. A capture that would not be incremental fails while any page is missing.
+    /// `parent`. A capture may take any length of time.
+    ///
+    /// While pages are missing, a capture with `force_full` holds every other page that may be
+    /// non-zero, and is incremental on the restored base. Without `force_full`, one that would not
+    /// be incremental fails with [`VmError::MissingPages`].
     async fn capture(
         &self,
         id: SnapshotId,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Device, PageSets, VmError};
 
 /// A missing page for which the guest is waiting.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PageFault {
     /// The page's device.
     pub device: Device,
@@ -41,8 +41,7 @@ pub struct AccessedPages {
 ///
 /// A guest that reads a missing page, or writes a part of one, blocks until the page is installed.
 /// A write of the whole page does not block, and the page is no longer missing afterwards. Missing
-/// pages are clean: they equal the restored base. A blocked guest can be frozen, and captured
-/// incrementally. A capture that would be full fails while any page is missing.
+/// pages are clean: they equal the restored base. A blocked guest can be frozen and captured.
 #[async_trait]
 pub trait Pager: Send + Sync {
     /// Replaces the missing pages. It is called before `finish_restore` and before any install,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
-use super::{DestroyPermit, DirtySizes, Eviction, HostView, Process, RunState, Upload, VmMachine};
+use super::{DestroyPermit, Eviction, HostView, Process, RunState, UploadPlan, VmMachine};
 use crate::{Assignment, Instant, Intent, LeasePeriod, SnapshotId};
 
 /// An operation on a VM. The agent reports its result as an `Observation`; if it reports none, the
@@ -21,13 +21,13 @@ pub enum Action {
     Run(LeasePeriod),
     /// Freeze the VM.
     Freeze,
-    /// Measure how much a capture would hold. The agent must report the result.
+    /// Measure how much a capture would hold.
     MeasureDirtySizes {
         /// The saved snapshot.
         saved: Option<SnapshotId>,
     },
-    /// Capture the VM before any later action, and upload the capture in the background. The
-    /// agent must report the result.
+    /// Capture the VM and upload the capture, both in the background. The agent must report the
+    /// result.
     Upload(UploadPlan),
     /// Stop the restore or upload.
     StopWork,
@@ -35,48 +35,7 @@ pub enum Action {
     Destroy(DestroyPermit),
 }
 
-/// Parameters of [`Action::Upload`].
-#[derive(Debug, PartialEq, Eq)]
-pub struct UploadPlan {
-    /// The new snapshot's id.
-    pub id: SnapshotId,
-    /// Names the saved snapshot and the template.
-    pub assignment: Arc<Assignment>,
-    /// Whether the snapshot must not depend on the saved one.
-    pub is_full: bool,
-    /// Whether an interrupted upload may have stored packs that this one can use.
-    pub reuse_stored_packs: bool,
-}
-
-/// How soon an upload should end. A more urgent priority compares less.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum UploadPriority {
-    /// A client waits to resume the session, or has asked for its eviction.
-    Urgent,
-    /// A requested checkpoint, or the final snapshot of a drain.
-    #[default]
-    High,
-    /// An idle eviction, or a pre-copy round.
-    Normal,
-    /// A checkpoint for which nobody waits.
-    Background,
-}
-
 impl VmMachine {
-    /// Returns the priority of the upload in flight, which changes with the assignment.
-    pub fn get_upload_priority(&self) -> UploadPriority {
-        let Some(assignment) = self.assignment() else { return UploadPriority::Background };
-        match assignment.intent {
-            Intent::Evict { is_forced: true, .. } if !assignment.is_drain => UploadPriority::Urgent,
-            Intent::Evict { is_forced: true, .. } if self.is_eviction_accepted() => {
-                UploadPriority::High
-            }
-            _ if assignment.pending_checkpoint.is_some() => UploadPriority::High,
-            Intent::Serve { .. } if self.process != Process::Exited => UploadPriority::Background,
-            _ => UploadPriority::Normal,
-        }
-    }
-
     /// Returns the next operation. The agent finishes it before it asks again, except for the
     /// background parts of `Restore` and `Upload`.
     pub fn next_action(&mut self, host: &HostView) -> Action {
@@ -99,6 +58,8 @@ impl VmMachine {
                 _ => Action::Find,
             },
             Process::Alive(run_state) => self.next_live_action(run_state, host),
+            // An upload that can never be recorded must not delay the report of the exit.
+            Process::Exited if self.is_upload_obsolete() => Action::StopWork,
             _ => Action::Wait(None),
         }
     }
@@ -164,53 +125,5 @@ impl VmMachine {
         } else {
             Eviction::Refused(attempt)
         });
-    }
-
-    /// A VM has one upload at a time, so each snapshot's parent is the saved snapshot.
-    pub(super) fn next_upload_action(
-        &mut self,
-        measurement: Option<DirtySizes>,
-        host: &HostView,
-    ) -> Action {
-        let Some(assignment) =
-            self.assignment.clone().filter(|_| self.get_leased_assignment(host).is_some())
-        else {
-            return Action::Wait(None);
-        };
-        match &self.upload {
-            Some(upload) if assignment.is_rewrite_required && !upload.is_full => {
-                return Action::StopWork;
-            }
-            None if self.is_eviction_accepted() || assignment.pending_checkpoint.is_some() => {}
-            None => return self.next_checkpoint_action(assignment, measurement, host),
-            Some(_) => return Action::Wait(None),
-        }
-        self.start_upload(assignment, host)
-    }
-
-    pub(super) fn start_upload(&mut self, assignment: Arc<Assignment>, host: &HostView) -> Action {
-        self.checkpoints.record_capture(self.has_open_requests(), host.now);
-        self.upload_count += 1;
-        let id = SnapshotId {
-            vm: self.key.vm,
-            incarnation: host.incarnation,
-            sequence: self.upload_count,
-        };
-        let is_full = self.is_parent_corrupt || assignment.is_rewrite_required;
-        self.upload = Some(Upload {
-            id,
-            start_time: host.now,
-            parent: assignment.saved_id(),
-            is_full,
-            checkpoint: assignment.pending_checkpoint,
-            is_latest_state: self.process == Process::Alive(RunState::Frozen),
-            manifest: None,
-        });
-        Action::Upload(UploadPlan {
-            id,
-            assignment,
-            is_full,
-            reuse_stored_packs: self.may_have_unrecorded_packs,
-        })
     }
 }

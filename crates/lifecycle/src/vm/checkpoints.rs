@@ -2,11 +2,14 @@
 //!
 //! These uploads are ordinary checkpoints. Their capture is never the latest state, so none of them
 //! can complete an eviction, and no decision here affects a promise.
+//!
+//! Unsaved work is measured from dirty pages, because a guest also works without requests. Only
+//! requests are activity.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use sandplane_testpoint::record_coverage;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::{Action, HostView, VmMachine};
 use crate::{Assignment, Instant, Intent};
@@ -16,6 +19,9 @@ use crate::{Assignment, Instant, Intent};
 const MAX_UPLOADED_PERCENT: u64 = 125;
 /// Work that is unsaved for this many intervals is saved whatever that costs.
 const MAX_DEFERRED_INTERVALS: u32 = 4;
+/// A running VM's dirty pages are counted this often in each interval.
+const MEASUREMENTS_PER_INTERVAL: u32 = 4;
+const MAX_MEASUREMENT_PERIOD: Duration = Duration::from_secs(60);
 /// Shorter delays and intervals are raised to this.
 const MIN_DELAY: Duration = Duration::from_millis(100);
 
@@ -25,7 +31,7 @@ pub struct CheckpointPolicy {
     /// A VM is checkpointed this long after its last request, or after half of the idle timeout if
     /// that is shorter. Zero disables these checkpoints.
     pub idle_delay: Duration,
-    /// A busy VM is checkpointed when its unsaved work is this old. Zero disables these checkpoints.
+    /// A VM is checkpointed when its unsaved work is this old. Zero disables these checkpoints.
     pub interval: Duration,
     /// Maximum number of checkpoints that a drain takes before it freezes a serving VM.
     pub precopy_rounds: u32,
@@ -49,6 +55,28 @@ impl CheckpointPolicy {
         precopy_rounds: 0,
         ..Self::DEFAULT
     };
+
+    /// Returns how often a running VM's dirty pages are counted. A write that no request caused is
+    /// known to be unsaved after at most this long, plus the time to count.
+    pub fn get_measurement_period(&self) -> Duration {
+        self.get_interval().map_or(MAX_MEASUREMENT_PERIOD, |interval| {
+            (interval / MEASUREMENTS_PER_INTERVAL).clamp(MIN_DELAY, MAX_MEASUREMENT_PERIOD)
+        })
+    }
+
+    /// Returns the longest time from a write to the start of its checkpoint, for a VM that serves
+    /// and has no upload in flight, plus the time to count. `None` if `interval` is zero.
+    pub fn compute_max_checkpoint_delay(&self) -> Option<Duration> {
+        self.get_interval().map(|interval| interval.saturating_mul(MAX_DEFERRED_INTERVALS + 1))
+    }
+
+    fn get_interval(&self) -> Option<Duration> {
+        enable_delay(self.interval)
+    }
+}
+
+fn enable_delay(delay: Duration) -> Option<Duration> {
+    (!delay.is_zero()).then_some(delay.max(MIN_DELAY))
 }
 
 /// The result of [`Action::MeasureDirtySizes`]. `None` means that the VM could not tell.
@@ -63,10 +91,18 @@ pub struct DirtySizes {
 /// What the policy remembers about one VM.
 #[derive(Debug, Default)]
 pub(super) struct Checkpoints {
-    /// Time of the earliest request that the saved snapshot may not cover.
+    /// The saved snapshot holds every write before this.
+    clean_at: Instant,
+    /// Set while the VM is known or presumed to have unsaved writes, to a time before them.
     pub(super) unsaved_since: Option<Instant>,
-    /// The same for the latest capture or measurement.
-    uncaptured_since: Option<Instant>,
+    /// Whether a request was open after `clean_at`.
+    has_unsaved_requests: bool,
+    /// The start of the latest upload or measurement.
+    examined_at: Instant,
+    /// The earliest time at which a request was open after `examined_at`.
+    unexamined_since: Option<Instant>,
+    /// The end of the latest measurement.
+    measured_at: Instant,
     /// Valid for the next decision only.
     pub(super) measurement: Option<DirtySizes>,
     /// No background checkpoint is considered before this.
@@ -78,17 +114,40 @@ pub(super) struct Checkpoints {
 }
 
 impl Checkpoints {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { clean_at: now, measured_at: now, ..Self::default() }
+    }
+
     pub(super) fn record_activity(&mut self, now: Instant) {
+        self.has_unsaved_requests = true;
         self.unsaved_since.get_or_insert(now);
-        self.uncaptured_since.get_or_insert(now);
+        self.unexamined_since.get_or_insert(now);
     }
 
-    pub(super) fn record_capture(&mut self, has_open_requests: bool, now: Instant) {
-        self.uncaptured_since = has_open_requests.then_some(now);
+    pub(super) fn mark_unsaved(&mut self) {
+        self.unsaved_since = Some(self.clean_at);
     }
 
+    pub(super) fn start_examination(&mut self, has_open_requests: bool, now: Instant) {
+        self.examined_at = now;
+        self.unexamined_since = has_open_requests.then_some(now);
+    }
+
+    pub(super) fn record_measurement(&mut self, sizes: DirtySizes, now: Instant) {
+        (self.measurement, self.measured_at) = (Some(sizes), now);
+        match sizes.unsaved_bytes {
+            Some(0) => self.record_save(),
+            None if is_bug_planted("r23_unknown_count_is_clean") => self.record_save(),
+            _ if !self.has_unsaved_requests && is_bug_planted("r23_only_requests_are_unsaved") => {}
+            _ => self.mark_unsaved(),
+        }
+    }
+
+    /// Records that the saved snapshot holds every write before `examined_at`.
     pub(super) fn record_save(&mut self) {
-        self.unsaved_since = self.uncaptured_since;
+        self.clean_at = self.examined_at;
+        self.unsaved_since = self.unexamined_since;
+        self.has_unsaved_requests = self.unexamined_since.is_some();
     }
 
     pub(super) fn reset_precopy(&mut self) {
@@ -104,44 +163,39 @@ impl VmMachine {
         measurement: Option<DirtySizes>,
         host: &HostView,
     ) -> Action {
-        let enable = |delay: Duration| (!delay.is_zero()).then_some(delay.max(MIN_DELAY));
-        let idle_delay = enable(host.checkpoints.idle_delay.min(self.get_idle_timeout(host) / 2));
-        let interval = enable(host.checkpoints.interval);
-        let is_allowed = matches!(assignment.intent, Intent::Serve { .. }) && self.is_running(host);
-        let Some(period) = idle_delay.into_iter().chain(interval).min().filter(|_| is_allowed)
-        else {
+        if !matches!(assignment.intent, Intent::Serve { .. }) || !self.is_running(host) {
             return Action::Wait(None);
-        };
+        }
+        let (policy, state) = (host.checkpoints, &self.checkpoints);
+        let idle_delay = enable_delay(policy.idle_delay.min(self.get_idle_timeout(host) / 2));
+        let interval = policy.get_interval();
+        let next_measurement = state.measured_at + policy.get_measurement_period();
         // A request that arrives after now makes no checkpoint due before this, so none has to wake
         // the VM's task.
-        let next_poll = host.now + period;
-        let Some(unsaved_since) = self.checkpoints.unsaved_since else {
-            return Action::Wait(Some(next_poll));
-        };
-        let idle_time = idle_delay.filter(|_| !self.has_open_requests());
+        let next_poll =
+            idle_delay.map_or(next_measurement, |it| next_measurement.min(host.now + it));
+        let is_quiet = state.has_unsaved_requests && !self.has_open_requests();
         let due_times = [
-            idle_time.map(|delay| self.last_activity + delay),
-            interval.map(|interval| unsaved_since + interval),
+            idle_delay.filter(|_| is_quiet).map(|delay| self.last_activity + delay),
+            state.unsaved_since.and(interval).map(|interval| state.clean_at + interval),
         ];
-        let due_time = due_times.into_iter().flatten().fold(next_poll, Instant::min);
-        let due_time = due_time.max(self.checkpoints.next_attempt);
-        if host.now < due_time {
-            return Action::Wait(Some(due_time));
-        }
-        let Some(DirtySizes { unsaved_bytes, total_bytes }) = measurement else {
-            return self.start_measurement(&assignment, host);
+        let due_time = due_times.into_iter().flatten().min().map(|it| it.max(state.next_attempt));
+        let is_due = due_time.is_some_and(|due_time| due_time <= host.now);
+        let DirtySizes { unsaved_bytes, total_bytes } = match measurement {
+            Some(sizes) if is_due => sizes,
+            None if is_due || next_measurement <= host.now => {
+                return self.start_measurement(&assignment, host);
+            }
+            _ => return Action::Wait(Some(due_time.map_or(next_poll, |it| it.min(next_poll)))),
         };
 
         let state = &mut self.checkpoints;
-        state.next_attempt = next_poll;
-        if unsaved_bytes == Some(0) {
-            state.record_save();
-            return Action::Wait(Some(next_poll));
-        }
+        state.next_attempt =
+            host.now + idle_delay.into_iter().chain(interval).min().unwrap_or_default();
         let uploaded_bytes = state.uploaded_bytes + unsaved_bytes.unwrap_or(0);
         let dirty_bytes = total_bytes.or(unsaved_bytes).unwrap_or(0);
         let is_overdue = interval.is_some_and(|interval| {
-            unsaved_since + interval.saturating_mul(MAX_DEFERRED_INTERVALS) <= host.now
+            state.clean_at + interval.saturating_mul(MAX_DEFERRED_INTERVALS) <= host.now
         });
         if uploaded_bytes * 100 > dirty_bytes * MAX_UPLOADED_PERCENT && !is_overdue {
             record_coverage("background_checkpoint_deferred");
@@ -154,7 +208,8 @@ impl VmMachine {
 
     /// Returns the next step of a drain's pre-copy, or `None` if the VM is not to keep serving.
     ///
-    /// The rounds end when the remainder is small, or when a round did not halve it.
+    /// The rounds end when the remainder is small, or when a round did not halve it. A VM that
+    /// cannot count its dirty pages gets one round.
     pub(super) fn next_precopy_action(
         &mut self,
         measurement: Option<DirtySizes>,
@@ -175,7 +230,7 @@ impl VmMachine {
             return Some(self.start_measurement(&assignment, host));
         };
         let state = &mut self.checkpoints;
-        let unsaved_bytes = measurement.unsaved_bytes?;
+        let unsaved_bytes = measurement.unsaved_bytes.unwrap_or(u64::MAX);
         let is_converging = state.last_precopy_bytes.is_none_or(|last| unsaved_bytes <= last / 2);
         if unsaved_bytes < policy.precopy_min_bytes || !is_converging {
             return None;
@@ -187,7 +242,7 @@ impl VmMachine {
     }
 
     fn start_measurement(&mut self, assignment: &Assignment, host: &HostView) -> Action {
-        self.checkpoints.record_capture(self.has_open_requests(), host.now);
+        self.checkpoints.start_examination(self.has_open_requests(), host.now);
         Action::MeasureDirtySizes { saved: assignment.saved_id() }
     }
 }

@@ -2,10 +2,10 @@
 
 use sandplane_testpoint::is_bug_planted;
 
-use super::{Eviction, HostView, Process, RunState, Upload, VmMachine};
+use super::{Damage, Eviction, HostView, Process, RunState, Upload, VmMachine};
 use crate::{
-    Assignment, Epoch, Instant, Intent, RestoreFailure, RestoreFailureKind, SnapshotBasis,
-    SnapshotPurpose, StoredSnapshot, VmContents, VmEvent, VmReport,
+    Assignment, Epoch, Instant, Intent, RestoreFailure, RestoreFailureKind, SnapshotPurpose,
+    StoredSnapshot, VmContents, VmEvent, VmReport,
 };
 
 impl VmMachine {
@@ -42,13 +42,29 @@ impl VmMachine {
             (Intent::Restore, Process::RestoreFailed(failure)) => {
                 Some(VmEvent::RestoreFailed(failure.clone()))
             }
-            (Intent::Restore, Process::Exited) => Some(VmEvent::RestoreFailed(RestoreFailure {
-                kind: RestoreFailureKind::Other,
-                message: "the VM exited before it was activated".to_owned(),
-            })),
+            (Intent::Restore, Process::Exited) => {
+                let mut message = "the VM exited before it was activated".to_owned();
+                message.extend(self.exit_reason.iter().flat_map(|it| [": ", it.as_str()]));
+                Some(VmEvent::RestoreFailed(RestoreFailure::new(
+                    RestoreFailureKind::Other,
+                    message,
+                )))
+            }
             (Intent::Retire | Intent::Restore, _) => None,
+            // These two precede the reports that retire the VM.
+            _ if self.reboot_count > assignment.vm_reboot_count => {
+                Some(VmEvent::Rebooted { count: self.reboot_count })
+            }
+            _ if self.damage == Damage::Unreported && assignment.saved.is_some() => {
+                Some(VmEvent::DamageFound)
+            }
+            (_, Process::Absent) => {
+                (assignment.absent_in != Some(host.incarnation)).then_some(VmEvent::Absent)
+            }
             // An upload that outlives its VM is recorded before the exit is.
-            (_, Process::Exited) if self.upload.is_none() => Some(VmEvent::Exited),
+            (_, Process::Exited) if self.upload.is_none() => {
+                Some(self.exit_reason.clone().map_or(VmEvent::Exited, VmEvent::ExitedWithReason))
+            }
             _ if self.get_leased_assignment(host).is_some() => {
                 self.get_binding_event(assignment, host)
             }
@@ -68,7 +84,8 @@ impl VmMachine {
         if is_running && assignment.intent == (Intent::Serve { is_confirmed: false }) {
             return Some(VmEvent::Serving);
         }
-        if let Some(stored) = self.upload.as_ref().and_then(|upload| self.describe_upload(upload)) {
+        let upload = self.upload.as_ref().filter(|_| !self.is_upload_obsolete());
+        if let Some(stored) = upload.and_then(|upload| self.describe_upload(upload)) {
             return Some(VmEvent::SnapshotStored(stored));
         }
         match assignment.intent {
@@ -100,7 +117,7 @@ impl VmMachine {
             id: upload.id,
             manifest: upload.manifest.clone()?,
             parent: upload.parent,
-            basis: if upload.is_full { SnapshotBasis::Full } else { SnapshotBasis::Incremental },
+            basis: upload.basis,
             checkpoint: upload.checkpoint,
             purpose,
         })

@@ -17,20 +17,23 @@ mod admission;
 mod checkpoints;
 mod events;
 mod permit;
+mod uploads;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use self::actions::{Action, UploadPlan, UploadPriority};
+pub use self::actions::Action;
 pub use self::admission::{AdmissionError, RequestTicket};
 use self::checkpoints::Checkpoints;
 pub use self::checkpoints::{CheckpointPolicy, DirtySizes};
 pub use self::permit::DestroyPermit;
+use self::uploads::{Damage, Upload};
+pub use self::uploads::{UploadPlan, UploadPriority};
 use sandplane_testpoint::is_bug_planted;
 
 use crate::{
-    Assignment, Attempt, HostLease, Incarnation, Instant, Intent, LeasePeriod, LogIndex,
-    ManifestDigest, RestoreFailure, SnapshotId, VmContents, VmKey,
+    Assignment, Attempt, ExitReason, HostLease, Incarnation, Instant, Intent, LeasePeriod,
+    ManifestDigest, RestoreFailure, VmContents, VmKey,
 };
 
 /// The state of the host that a VM's decisions depend on.
@@ -50,7 +53,7 @@ pub struct HostView {
     pub checkpoints: CheckpointPolicy,
 }
 
-/// The result of an [`Action`], or a VM's exit.
+/// The result of an [`Action`], or an event of the VM.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Observation {
     /// `Find` has found the VM's process, and waits for its answer.
@@ -74,13 +77,23 @@ pub enum Observation {
     Frozen,
     /// `MeasureDirtySizes` ended.
     DirtySizes(DirtySizes),
+    /// `Upload` has captured the VM, and continues.
+    Captured {
+        /// Whether the capture omits pages that are not zero.
+        is_incremental: bool,
+    },
     /// `Upload` stored the whole snapshot.
     Uploaded(ManifestDigest),
     /// `Upload` ended without a snapshot.
-    UploadFailed {
-        /// Whether the saved snapshot cannot be built on.
-        is_parent_corrupt: bool,
-    },
+    UploadFailed,
+    /// The capture of `Upload` could not be incremental, and the VM lacks pages.
+    CaptureLacksPages,
+    /// Reads of the session's stored data failed verification. A failed request is not damage.
+    DamageFound,
+    /// The guest has rebooted this often since the VM was created.
+    Rebooted(u64),
+    /// Why the VM's process has ended. It precedes `Exited` if the driver knows.
+    ExitReason(ExitReason),
     /// `StopWork` succeeded: no restore or upload is in flight.
     WorkStopped,
     /// The VM's process has verifiably ended.
@@ -122,20 +135,6 @@ enum Eviction {
     Accepted { grace_deadline: Instant },
 }
 
-/// An upload, from its capture until it is recorded or stopped.
-#[derive(Clone, Debug, PartialEq, Eq)]
-struct Upload {
-    id: SnapshotId,
-    start_time: Instant,
-    parent: Option<SnapshotId>,
-    is_full: bool,
-    checkpoint: Option<LogIndex>,
-    /// Whether the VM was frozen at the capture and has not been started since.
-    is_latest_state: bool,
-    /// Set once the snapshot is completely stored.
-    manifest: Option<ManifestDigest>,
-}
-
 /// The host's state machine for one VM.
 #[derive(Debug)]
 pub struct VmMachine {
@@ -159,7 +158,13 @@ pub struct VmMachine {
     paused_at: Option<Instant>,
     /// Whether an interrupted upload may have stored packs that no snapshot refers to yet.
     may_have_unrecorded_packs: bool,
-    is_parent_corrupt: bool,
+    /// Number of uploads that have failed since one was stored.
+    upload_failure_count: u32,
+    damage: Damage,
+    /// Whether the VM lacks pages and cannot tell which of the others differ from the saved snapshot.
+    is_parent_untracked: bool,
+    reboot_count: u64,
+    exit_reason: Option<ExitReason>,
     open_request_count: u32,
     /// Rises whenever the open requests are aborted, which voids their tickets.
     abort_count: u64,
@@ -180,10 +185,14 @@ impl VmMachine {
             eviction: None,
             upload: None,
             upload_count: 0,
-            checkpoints: Checkpoints::default(),
+            checkpoints: Checkpoints::new(now),
             paused_at: None,
             may_have_unrecorded_packs: false,
-            is_parent_corrupt: false,
+            upload_failure_count: 0,
+            damage: Damage::None,
+            is_parent_untracked: false,
+            reboot_count: 0,
+            exit_reason: None,
             open_request_count: 0,
             abort_count: 0,
             last_activity: now,
@@ -200,17 +209,17 @@ impl VmMachine {
         self.assignment.as_deref()
     }
 
-    /// Returns whether an upload is between its capture and its record.
+    /// Returns whether an upload is between its start and its record.
     pub fn has_upload_in_flight(&self) -> bool {
         self.upload.is_some()
     }
 
-    /// Returns when the upload in flight was captured.
+    /// Returns when the upload in flight started.
     pub fn get_upload_start(&self) -> Option<Instant> {
         self.upload.as_ref().map(|upload| upload.start_time)
     }
 
-    /// Returns the time of the earliest guest request that the saved snapshot may not cover.
+    /// Returns a time no later than the oldest unsaved write, or `None` if none is known.
     pub fn get_unsaved_since(&self) -> Option<Instant> {
         self.checkpoints.unsaved_since.filter(|_| self.intent() != Some(Intent::Retire))
     }
@@ -242,11 +251,7 @@ impl VmMachine {
         {
             self.last_activity = now;
         }
-        if self.upload.take_if(|upload| Some(upload.id) == assignment.saved_id()).is_some() {
-            self.may_have_unrecorded_packs = false;
-            self.is_parent_corrupt = false;
-            self.checkpoints.record_save();
-        }
+        self.apply_saved_snapshot(&assignment);
         let is_new_epoch =
             self.assignment().is_some_and(|previous| previous.epoch != assignment.epoch);
         if is_new_epoch
@@ -265,7 +270,7 @@ impl VmMachine {
         self.assignment = Some(assignment);
     }
 
-    /// Applies the result of an action, or the VM's exit.
+    /// Applies the result of an action, or an event of the VM.
     pub fn observe(&mut self, observation: Observation, now: Instant) {
         match observation {
             Observation::Located => (self.was_found, self.awaits_freeze) = (true, true),
@@ -284,26 +289,36 @@ impl VmMachine {
                 self.process = Process::Exited
             }
             Observation::NotFound => self.process = Process::Absent,
-            Observation::Restored => self.process = Process::Alive(RunState::Frozen),
+            Observation::Restored => {
+                self.process = Process::Alive(RunState::Frozen);
+                self.checkpoints = Checkpoints::new(now);
+            }
             Observation::RestoreFailed(failure) => self.process = Process::RestoreFailed(failure),
             Observation::Running(period) => self.set_run_state(RunState::Running(period)),
             Observation::Frozen => {
                 self.awaits_freeze = false;
+                // A frozen VM is not measured.
+                self.checkpoints.mark_unsaved();
                 self.set_run_state(RunState::Frozen);
             }
-            Observation::DirtySizes(sizes) => self.checkpoints.measurement = Some(sizes),
+            Observation::DirtySizes(sizes) => self.checkpoints.record_measurement(sizes, now),
+            Observation::Captured { is_incremental } => self.record_capture(is_incremental),
             Observation::Uploaded(manifest) => {
+                self.upload_failure_count = 0;
                 if let Some(upload) = &mut self.upload {
                     upload.manifest = Some(manifest);
                 }
             }
-            Observation::UploadFailed { is_parent_corrupt } => {
-                self.upload = None;
-                self.may_have_unrecorded_packs = true;
-                self.is_parent_corrupt |= is_parent_corrupt;
+            Observation::UploadFailed => {
+                self.end_upload();
+                self.upload_failure_count = self.upload_failure_count.saturating_add(1);
             }
+            Observation::CaptureLacksPages => self.is_parent_untracked = true,
+            Observation::DamageFound => self.record_damage(),
+            Observation::Rebooted(count) => self.reboot_count = self.reboot_count.max(count),
+            Observation::ExitReason(reason) => self.exit_reason = Some(reason),
             Observation::WorkStopped => {
-                self.upload = None;
+                self.end_upload();
                 if self.process == Process::Restoring {
                     self.process = Process::Absent;
                 }

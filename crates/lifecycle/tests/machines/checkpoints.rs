@@ -50,6 +50,32 @@ impl Agent {
         self.send_report();
     }
 
+    /// Performs every action for `duration` without a request, and returns the seconds at which
+    /// measurements and uploads started. `get_sizes` receives the current second.
+    fn run_without_requests(
+        &mut self,
+        duration: Duration,
+        get_sizes: fn(u64) -> DirtySizes,
+    ) -> (Vec<u64>, Vec<u64>) {
+        let (mut measurement_times, mut upload_times) = (Vec::new(), Vec::new());
+        let end = self.view.now + duration;
+        loop {
+            let second = (self.view.now - Instant::default()).as_secs();
+            match self.next_action() {
+                Action::Wait(Some(time)) if time > end => return (measurement_times, upload_times),
+                Action::Wait(Some(time)) if time > self.view.now => self.view.now = time,
+                Action::MeasureDirtySizes { .. } => {
+                    measurement_times.push(second);
+                    self.observe(Observation::DirtySizes(get_sizes(second)));
+                }
+                action => {
+                    upload_times.push(second);
+                    self.finish_upload(&action);
+                }
+            }
+        }
+    }
+
     fn assert_waits(&mut self, duration: Duration) {
         assert_eq!(self.next_action(), Action::Wait(Some(self.view.now + duration)));
     }
@@ -67,6 +93,7 @@ fn idle_vm_is_checkpointed_once_and_keeps_serving() {
     assert_eq!(agent.cluster.get_session().state(), SessionState::Active);
     assert_eq!(agent.machine.get_unsaved_since(), None);
     agent.advance_time(100 * SECOND);
+    assert!(matches!(agent.measure_sizes(0, 100), Action::Wait(_)));
     agent.assert_waits(SECOND);
 }
 
@@ -84,6 +111,7 @@ fn busy_vm_is_checkpointed_after_the_interval_and_stays_unsaved_from_the_capture
     let mut agent = start_agent();
     agent.admit_request(1).unwrap();
     agent.advance_time(POLICY.interval - SECOND);
+    assert!(matches!(agent.measure_sizes(100, 100), Action::Wait(_)));
     agent.assert_waits(SECOND);
     agent.advance_time(SECOND);
     let (action, capture_time) = (agent.measure_sizes(100, 100), agent.view.now);
@@ -147,4 +175,61 @@ fn evict_call_ends_the_precopy_and_makes_its_upload_urgent() {
     agent.finish_upload(&precopy);
     assert_eq!(agent.cluster.get_session().state(), SessionState::Evicting);
     assert!(matches!(agent.next_action(), Action::Upload(_)));
+}
+
+fn count_growing_writes(second: u64) -> DirtySizes {
+    DirtySizes { unsaved_bytes: Some(1), total_bytes: Some(second) }
+}
+
+#[test]
+fn work_without_requests_is_checkpointed_once_in_each_interval() {
+    for get_sizes in [count_growing_writes, |_| DirtySizes::default()] {
+        let mut agent = start_agent();
+        let (_, upload_times) = agent.run_without_requests(70 * SECOND, get_sizes);
+        assert_eq!(upload_times, [20, 40, 60]);
+        assert_eq!(agent.machine.get_unsaved_since(), Some(Instant::default() + 60 * SECOND));
+    }
+}
+
+#[test]
+fn rewritten_pages_without_requests_are_checkpointed_within_the_bound() {
+    let get_sizes = |_| DirtySizes { unsaved_bytes: Some(100), total_bytes: Some(100) };
+    let (_, upload_times) = start_agent().run_without_requests(110 * SECOND, get_sizes);
+    assert_eq!(upload_times, [20, 100]);
+    assert!(Some(80 * SECOND) <= POLICY.compute_max_checkpoint_delay());
+}
+
+#[test]
+fn clean_vm_is_only_measured_and_still_gets_a_final_capture() {
+    let mut agent = start_agent();
+    let get_sizes = |_| DirtySizes { unsaved_bytes: Some(0), total_bytes: None };
+    assert_eq!(
+        agent.run_without_requests(25 * SECOND, get_sizes),
+        (vec![5, 10, 15, 20, 25], vec![])
+    );
+    assert_eq!(agent.machine.get_unsaved_since(), None);
+    agent.commit(Command::Evict(get_session_id(), Epoch(1)));
+    agent.perform(Action::Freeze, Observation::Frozen);
+    assert!(matches!(agent.next_action(), Action::Upload(_)));
+}
+
+#[test]
+fn dirty_pages_are_unsaved_work_without_checkpoints_and_are_not_activity() {
+    let mut agent = Agent::with_running_vm();
+    assert_eq!(agent.run_without_requests(60 * SECOND, count_growing_writes), (vec![60], vec![]));
+    assert_eq!(agent.machine.get_unsaved_since(), Some(Instant::default()));
+    assert!(matches!(agent.get_pending_event(), Some(VmEvent::Idle { .. })));
+}
+
+#[test]
+fn vm_that_cannot_count_dirty_pages_gets_one_precopy_round() {
+    let mut agent = start_draining_agent();
+    let measure_unknown_sizes = |agent: &mut Agent| {
+        assert!(matches!(agent.next_action(), Action::MeasureDirtySizes { .. }));
+        agent.observe(Observation::DirtySizes(DirtySizes::default()));
+        agent.next_action()
+    };
+    let precopy = measure_unknown_sizes(&mut agent);
+    agent.finish_upload(&precopy);
+    assert_eq!(measure_unknown_sizes(&mut agent), Action::Freeze);
 }

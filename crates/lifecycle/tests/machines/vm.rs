@@ -1,5 +1,8 @@
 //! The host's VM state machine, driven by the coordinator's real assignments.
 
+mod reports;
+mod rewrites;
+
 use std::time::Duration;
 
 use sandplane_lifecycle::*;
@@ -73,6 +76,10 @@ impl Agent {
     pub(crate) fn send_report(&mut self) {
         let report = self.machine.get_pending_report(&self.view).expect("a report is pending");
         self.commit(self.cluster.wrap_report("a", report));
+    }
+
+    pub(crate) fn get_pending_event(&self) -> Option<VmEvent> {
+        self.machine.get_pending_report(&self.view).map(|report| report.event)
     }
 
     pub(crate) fn next_action(&mut self) -> Action {
@@ -232,6 +239,9 @@ fn restarted_agent_neither_restores_nor_gives_up_a_vm_that_it_cannot_find() {
     cluster.register_host("a");
     let mut agent = Agent::start(cluster, false);
     agent.perform(Action::Find, Observation::NotFound);
+    assert_eq!(agent.get_pending_event(), Some(VmEvent::Absent));
+    agent.send_report();
+    assert_ne!(agent.cluster.get_assignment("a").intent, Intent::Retire);
     assert_eq!(agent.next_action(), Action::Wait(None));
     assert_eq!(agent.machine.get_pending_report(&agent.view), None);
 }

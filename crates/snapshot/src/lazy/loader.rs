@@ -1,7 +1,7 @@
 //! Loading the missing pages of one VM.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -49,13 +49,15 @@ struct ReadAround {
 /// Installs the missing pages of one VM from one snapshot.
 pub struct PageLoader {
     engine: Arc<Shared>,
-    source: PageSource,
+    source: Arc<PageSource>,
     pager: Arc<dyn Pager>,
     geometry: Geometry,
     /// A superset of the VM's missing pages. A page leaves it only once it is installed.
     missing_pages: Mutex<RoaringBitmap>,
     read_around: Mutex<ReadAround>,
     fault_signal: Notify,
+    /// Whether [`Self::load_pages`] was called.
+    has_started: AtomicBool,
 }
 
 impl PageLoader {
@@ -68,18 +70,24 @@ impl PageLoader {
         let missing_pages = Mutex::new(&source.own_pages | &source.template_pages);
         Self {
             engine,
-            source,
+            source: source.into(),
             pager,
             geometry,
             missing_pages,
             read_around: Mutex::default(),
             fault_signal: Notify::new(),
+            has_started: false.into(),
         }
     }
 
     /// Returns the snapshot from which pages are read.
     pub fn get_snapshot(&self) -> &SnapshotRef {
         &self.source.snapshot
+    }
+
+    /// Returns where that snapshot's pages are stored.
+    pub fn get_source(&self) -> Arc<PageSource> {
+        self.source.clone()
     }
 
     /// Returns whether the VM may still lack a page.
@@ -178,9 +186,11 @@ impl PageLoader {
     /// Installs the missing pages of `scope` in order of likely use: the working set, the session's
     /// packs from the newest to the oldest, and the template.
     ///
-    /// A corrupt range does not stop the others; its error is returned at the end.
+    /// A corrupt frame does not stop the others; its error is returned at the end.
     pub async fn load_pages(&self, scope: LoadScope) -> Result<(), RestoreError> {
-        if scope == LoadScope::Session {
+        if self.has_started.swap(true, Ordering::Relaxed) || scope == LoadScope::All {
+            self.refresh_missing_pages().await?;
+        } else {
             self.engine.runtime.timeout(START_DELAY, self.fault_signal.notified()).await.ok();
         }
         let operation = Operation::for_prefetch(&self.engine);
@@ -216,7 +226,10 @@ impl PageLoader {
             async move {
                 self.yield_to_restores().await;
                 match self.load_range(operation, &pack, &read, None).await {
-                    Err(error @ RestoreError::Corrupt(_)) => *corruption.lock() = Err(error),
+                    Err(error @ RestoreError::Corrupt(_)) => {
+                        *corruption.lock() = Err(error);
+                        self.salvage_frames(operation, &pack, &read).await?;
+                    }
                     result => result?,
                 }
                 Ok::<_, RestoreError>(())
@@ -267,20 +280,28 @@ impl PageLoader {
         fetched_data: Option<Bytes>,
     ) -> Result<(), RestoreError> {
         let result = operation.read_fetched_pages(pack, read, fetched_data).await;
-        let (mut data, _reservation) = match result {
+        let (data, _reservation) = match result {
             Err(_) if is_bug_planted("r15_unreadable_frame_reads_as_zeros") => {
                 let length = read.pages.len() * u64::from(self.geometry.page_bytes);
                 (vec![0; length as usize].into(), None)
             }
             result => result.map(|(data, reservation)| (data, Some(reservation)))?,
         };
-        for (device, pages) in split_devices(&read.pages) {
+        self.install_pages(&read.pages, data).await
+    }
+
+    pub(super) async fn install_pages(
+        &self,
+        addresses: &RoaringBitmap,
+        mut data: Bytes,
+    ) -> Result<(), RestoreError> {
+        for (device, pages) in split_devices(addresses) {
             let length = pages.len() * u64::from(self.geometry.page_bytes);
             let install = self.pager.install_pages(device, &pages, data.split_to(length as usize));
             install.await.map_err(RestoreError::Writer)?;
             self.engine.stats.lock().restored_bytes += length;
         }
-        *self.missing_pages.lock() -= &read.pages;
+        *self.missing_pages.lock() -= addresses;
         Ok(())
     }
 }

@@ -3,6 +3,7 @@
 //! `docs/restore.md` describes the phases and why each is safe.
 
 mod loader;
+mod salvage;
 mod source;
 mod working_set;
 
@@ -14,7 +15,7 @@ use sandplane_lifecycle::SnapshotRef;
 use sandplane_vm::{Geometry, MissingPages, Pager};
 
 pub use self::loader::{LoadScope, PageLoader};
-use self::source::PageSource;
+pub use self::source::PageSource;
 pub(crate) use self::source::TemplateCache;
 use self::working_set::WorkingSetFetch;
 use crate::format::address::split_page_sets;

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
+use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -29,20 +30,36 @@ pub(crate) struct Template {
 /// Templates by age.
 pub(crate) type TemplateCache = VecDeque<Arc<Template>>;
 
-/// The non-zero pages of a snapshot.
-pub(super) struct PageSource {
+/// Where the non-zero pages of a snapshot are stored.
+pub struct PageSource {
     pub(super) snapshot: SnapshotRef,
     /// The session's own packs, the most recently written first.
-    pub(super) own_packs: Vec<PackPages>,
+    pub(crate) own_packs: Vec<PackPages>,
     pub(super) own_pages: RoaringBitmap,
     pub(super) template: Option<Arc<Template>>,
     /// The pages that come from `template`.
-    pub(super) template_pages: RoaringBitmap,
-    pub(super) working_set: RoaringBitmap,
+    pub(crate) template_pages: RoaringBitmap,
+    pub(crate) working_set: RoaringBitmap,
+}
+
+impl fmt::Debug for PageSource {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("PageSource").field(&self.snapshot.origin).finish()
+    }
 }
 
 impl PageSource {
-    pub(super) fn get_template_packs(&self) -> &[PackPages] {
+    pub(crate) fn get_template(&self) -> Option<&SnapshotRef> {
+        self.template.as_ref().map(|template| &template.snapshot)
+    }
+
+    /// Returns the pages of the template that are zero in the snapshot.
+    pub(crate) fn compute_zero_pages(&self) -> RoaringBitmap {
+        let Some(template) = &self.template else { return RoaringBitmap::new() };
+        &template.pages - &self.template_pages - &self.own_pages
+    }
+
+    pub(crate) fn get_template_packs(&self) -> &[PackPages] {
         self.template.as_ref().map_or(&[], |template| &template.packs)
     }
 

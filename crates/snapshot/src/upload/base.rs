@@ -26,7 +26,7 @@ const MAX_SCATTERED_INDEX_READS: usize = 32;
 const DENSE_OVERLAP_DIVISOR: u64 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Role {
+pub(super) enum Role {
     Template,
     Parent,
     /// Written by an interrupted upload.
@@ -37,7 +37,7 @@ enum Role {
 type PendingHashes = BTreeMap<u32, Hash>;
 
 /// A pack whose pages are compared with the captured pages at the same addresses.
-struct Candidate {
+pub(super) struct Candidate {
     role: Role,
     source: PackPages,
     /// Whether the index is read. Otherwise captured pages are stored even if they are equal.
@@ -58,59 +58,65 @@ pub(super) struct Overlap {
 pub(super) struct Base {
     pub(super) template: Option<SnapshotRef>,
     /// Whether pages outside the capture are the parent's; otherwise they are zero.
-    is_incremental: bool,
-    parent_zero_pages: RoaringBitmap,
+    pub(super) is_incremental: bool,
+    pub(super) parent_zero_pages: RoaringBitmap,
     pub(super) parent_working_set: RoaringBitmap,
     /// In order of preference: a page equal to the template's occupies no session storage.
-    candidates: Vec<Candidate>,
+    pub(super) candidates: Vec<Candidate>,
 }
 
 impl Upload<'_> {
     pub(super) async fn load_base(&self) -> Result<Base, AttemptError> {
-        let is_incremental = self.request.capture.info().is_incremental;
-        let mut base =
-            Base { template: self.request.template.clone(), is_incremental, ..Base::default() };
-        let mut parent_packs = Vec::new();
-        match self.request.parent.as_ref().filter(|_| is_incremental) {
+        let mut base = match &self.rewrite {
+            Some(rewrite) => self.load_rewrite_base(rewrite).await?,
+            None if self.request.capture.info().is_incremental => self.load_parent_base().await?,
+            None => {
+                let template = self.request.template.as_ref();
+                self.load_full_base(template.filter(|_| !self.has_unusable_dependency)).await?
+            }
+        };
+        base.add_candidates(Role::Unrecorded, self.find_unrecorded_packs().await?, true);
+        Ok(base)
+    }
+
+    /// Returns a base that holds only `template`.
+    pub(super) async fn load_full_base(
+        &self,
+        template: Option<&SnapshotRef>,
+    ) -> Result<Base, RestoreError> {
+        let mut base = Base { template: template.cloned(), ..Base::default() };
+        let packs = self.operation.read_template_packs(template, self.geometry).await?;
+        base.add_candidates(Role::Template, packs, true);
+        Ok(base)
+    }
+
+    async fn load_parent_base(&self) -> Result<Base, RestoreError> {
+        let mut base = match self.request.parent.as_ref() {
             Some(parent) if parent.snapshot_id().is_some() => {
                 let manifest = self.operation.read_manifest(parent, Some(self.geometry)).await?;
-                parent_packs = PackPages::from_manifest(&manifest, &parent.origin);
-                base.template = manifest.template;
+                let mut base = self.load_full_base(manifest.template.as_ref()).await?;
+                let packs = PackPages::from_manifest(&manifest, &parent.origin);
+                base.add_candidates(Role::Parent, packs, true);
                 base.parent_zero_pages = manifest.zero_pages;
                 base.parent_working_set = manifest.working_set;
+                base
             }
-            Some(template) => base.template = Some(template.clone()),
-            None => {}
-        }
-        let template_packs =
-            self.operation.read_template_packs(base.template.as_ref(), self.geometry).await?;
-        let groups = [
-            (Role::Template, template_packs),
-            (Role::Parent, parent_packs),
-            (Role::Unrecorded, self.find_unrecorded_packs().await?),
-        ];
-        for (role, sources) in groups {
-            let create_candidate =
-                |source| Candidate { role, source, is_compared: true, hashes: None.into() };
-            base.candidates.extend(sources.into_iter().map(create_candidate));
-        }
-        if is_incremental {
-            self.limit_comparisons(&mut base.candidates);
-        }
+            template => self.load_full_base(template.or(self.request.template.as_ref())).await?,
+        };
+        base.is_incremental = true;
+        self.limit_comparisons(&mut base.candidates);
         Ok(base)
     }
 
     fn limit_comparisons(&self, candidates: &mut [Candidate]) {
         let mut overlaps: Vec<_> = (candidates.iter_mut())
-            .filter(|candidate| candidate.role != Role::Unrecorded)
             .map(|candidate| (candidate.source.pages.intersection_len(&self.pages), candidate))
             .collect();
         overlaps.sort_by_key(|(page_count, _)| Reverse(*page_count));
         for (rank, (page_count, candidate)) in overlaps.into_iter().enumerate() {
             let pack_page_count = candidate.source.pack.layout.pages.len();
             let is_dense = page_count * DENSE_OVERLAP_DIVISOR >= pack_page_count;
-            candidate.is_compared =
-                !self.keeps_damaged_packs && (rank < MAX_SCATTERED_INDEX_READS || is_dense);
+            candidate.is_compared = rank < MAX_SCATTERED_INDEX_READS || is_dense;
         }
     }
 
@@ -205,6 +211,12 @@ impl Upload<'_> {
 }
 
 impl Base {
+    pub(super) fn add_candidates(&mut self, role: Role, packs: Vec<PackPages>, is_compared: bool) {
+        let create_candidate =
+            |source| Candidate { role, source, is_compared, hashes: None.into() };
+        self.candidates.extend(packs.into_iter().map(create_candidate));
+    }
+
     /// Returns those of `pages` that the parent or its template holds in a pack.
     pub(super) fn select_stored_pages(&self, pages: &RoaringBitmap) -> RoaringBitmap {
         let mut stored_pages = RoaringBitmap::new();

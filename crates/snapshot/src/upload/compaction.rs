@@ -35,7 +35,7 @@ pub(super) fn is_sparse(source: &PackPages) -> bool {
 impl Upload<'_> {
     /// Copies pages from the older packs in `packs` into new ones: the scattered part of
     /// `working_set`, and the live pages of packs that are mostly obsolete or too small.
-    pub(super) async fn rewrite_packs(
+    pub(super) async fn compact_packs(
         &self,
         packs: &mut Vec<PackPages>,
         working_set: &RoaringBitmap,

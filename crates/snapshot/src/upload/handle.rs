@@ -31,7 +31,8 @@ impl UploadHandle {
         std::mem::replace(&mut self.0.lock().priority, priority) != priority
     }
 
-    pub(super) fn reset_progress(&self, captured_bytes: u64) {
+    /// Starts the progress of an upload of `captured_bytes`.
+    pub fn reset_progress(&self, captured_bytes: u64) {
         let mut status = self.0.lock();
         (status.captured_bytes, status.stored_bytes) = (captured_bytes, 0);
     }

@@ -5,6 +5,7 @@ mod base;
 mod batch;
 mod compaction;
 mod handle;
+mod rewrite;
 mod scheduler;
 mod window;
 mod working_set;
@@ -22,6 +23,7 @@ pub use self::access_log::{AccessLog, VmStart, WorkingSetHint};
 use self::base::Base;
 use self::batch::PageSource;
 pub use self::handle::{UploadHandle, UploadStatus};
+pub use self::rewrite::Rewrite;
 use self::scheduler::QueuedUpload;
 pub(crate) use self::scheduler::UploadScheduler;
 use crate::format::MAX_MANIFEST_BYTES;
@@ -55,9 +57,9 @@ pub struct UploadOptions {
     pub working_set: WorkingSetHint,
     /// Carries the upload's priority and progress.
     pub handle: UploadHandle,
-    /// Whether the parent's and the template's packs are inherited without being read, rewritten or
-    /// checked. This saves the writes of a VM that cannot replace a damaged pack.
-    pub keeps_damaged_packs: bool,
+    /// Set if the parent or the template may be damaged. The capture must then hold every page
+    /// that its VM holds.
+    pub rewrite: Option<Rewrite>,
 }
 
 /// Why one attempt at an upload ended.
@@ -88,7 +90,9 @@ struct Upload<'a> {
     /// Addresses of the captured pages.
     pages: RoaringBitmap,
     working_set_hint: WorkingSetHint,
-    keeps_damaged_packs: bool,
+    rewrite: Option<Rewrite>,
+    /// Whether an earlier attempt could not read an object that it would have depended on.
+    has_unusable_dependency: bool,
     queued: QueuedUpload,
     /// Held while a batch waits for memory and reads its pages, so that an upload whose capture does
     /// not answer holds the memory of only one batch.
@@ -131,7 +135,8 @@ impl SnapshotEngine {
             pages,
             request,
             working_set_hint: options.working_set,
-            keeps_damaged_packs: options.keeps_damaged_packs,
+            rewrite: options.rewrite,
+            has_unusable_dependency: false,
             queued: self.shared.upload_scheduler.add_upload(options.handle),
             admission: tokio::sync::Mutex::new(()),
         };
@@ -167,13 +172,13 @@ impl Upload<'_> {
                     cause
                 }
                 Err(AttemptError::Dependency(error)) => {
-                    if self.request.capture.info().is_incremental {
+                    if self.request.capture.info().is_incremental && self.rewrite.is_none() {
                         record_coverage("snapshot_parent_corrupt");
                         return Err(UploadError::ParentCorrupt(error.to_string()));
                     }
-                    // A full capture needs no other object, so it continues without any.
+                    // The capture replaces all that can be replaced, so no object has to be read.
                     record_coverage("snapshot_upload_without_template");
-                    self.request.template = None;
+                    self.has_unusable_dependency = true;
                     self.request.reuse_stored_packs = false;
                     error.to_string()
                 }
@@ -195,9 +200,11 @@ impl Upload<'_> {
         outcomes.iter().for_each(|outcome| working_set -= &outcome.zero_pages);
         let template = base.template.clone();
         let (mut zero_pages, mut packs) = base.apply_outcomes(&self.pages, outcomes);
-        if !self.keeps_damaged_packs {
-            self.rewrite_packs(&mut packs, &working_set).await?;
-        }
+        let is_unreadable =
+            |pack: &mut PackPages| self.rewrite.is_some() && !self.is_unrecorded(&pack.writer);
+        let unreadable_packs: Vec<_> = packs.extract_if(.., is_unreadable).collect();
+        self.compact_packs(&mut packs, &working_set).await?;
+        packs.extend(unreadable_packs);
         zero_pages.optimize();
         // The order of completion must not change the manifest.
         packs.sort_by_key(|source| (source.writer.clone(), source.pack.layout.pages.min()));
@@ -290,7 +297,7 @@ impl Upload<'_> {
             if self.is_unrecorded(&source.writer) {
                 return report_loss(&key);
             }
-            if !self.keeps_damaged_packs {
+            if self.rewrite.is_none() {
                 let cause = "it is missing or truncated";
                 return Err(RestoreError::from_corruption(&source.writer, &key, cause).into());
             }

@@ -93,7 +93,8 @@ async fn run_history(mut fixture: Fixture) {
         let retained_pages = rng.random_bool(0.5).then(|| pages.clone());
         let options = UploadOptions {
             working_set: WorkingSetHint { pages: vec![pages], retained_pages },
-            keeps_damaged_packs: rng.random_bool(0.1),
+            rewrite: (rng.random_bool(0.5) && !request.capture.info().is_incremental)
+                .then(sandplane_snapshot::Rewrite::default),
             ..UploadOptions::default()
         };
         let upload = fixture.engine.upload_with_options(request, options);

@@ -1,5 +1,7 @@
 //! Lazy restore, hedged reads and the cache.
 
+mod rewrites;
+
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -115,11 +115,12 @@ async fn blocked_vm_can_be_frozen_and_captured<M: Machine>() {
     vm.freeze().await.unwrap();
     assert_eq!(write.await.unwrap(), Err(VmError::Frozen));
 
+    let partial = vm.capture(create_snapshot_id(8), Some(create_snapshot_id(2)), true).await;
+    assert_eq!(summarize(&*partial.unwrap()), (true, vec![2]), "page 2 is clean and present");
+
     let incremental = capture(&*vm, 3, Some(1)).await;
-    for (parent, force_full) in [(base, true), (untracked, false)] {
-        let full = vm.capture(create_snapshot_id(4), parent, force_full).await;
-        assert_failed(full, "needs 2 missing pages");
-    }
+    let error = vm.capture(create_snapshot_id(4), untracked, false).await.err().unwrap();
+    assert_eq!(error.to_string(), "a full capture needs 2 missing pages");
     install(&*pager, [1, 2, 3]).await.unwrap();
     assert!(read_captured(&*incremental, Device::Memory).await.unwrap() == create_pages([20]));
     assert_eq!(summarize(&*capture(&*vm, 4, Some(3)).await), (true, vec![]));

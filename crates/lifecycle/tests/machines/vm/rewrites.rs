@@ -1,0 +1,126 @@
+//! Uploads that fail, and uploads over a snapshot that may be damaged.
+
+use super::*;
+
+impl Agent {
+    /// Returns an agent that has saved a checkpoint, and has started an incremental final upload.
+    fn with_second_upload() -> Self {
+        let mut agent = Self::with_running_vm();
+        agent.commit(Command::Checkpoint(get_session_id(), Epoch(1)));
+        assert!(!agent.start_upload().is_rewrite);
+        agent.record_upload(true);
+        agent.commit(Command::Evict(get_session_id(), Epoch(1)));
+        agent.perform(Action::Freeze, Observation::Frozen);
+        assert!(!agent.start_upload().is_rewrite);
+        agent
+    }
+
+    fn start_upload(&mut self) -> UploadPlan {
+        match self.next_action() {
+            Action::Upload(plan) => plan,
+            action => panic!("expected an upload, got {action:?}"),
+        }
+    }
+
+    fn record_upload(&mut self, is_incremental: bool) -> SnapshotBasis {
+        self.observe(Observation::Captured { is_incremental });
+        self.observe(Observation::Uploaded(MANIFEST));
+        let event = self.get_pending_event();
+        let Some(VmEvent::SnapshotStored(stored)) = event else { panic!("{event:?}") };
+        self.send_report();
+        stored.basis
+    }
+
+    fn restart_as_rewrite(&mut self) {
+        self.perform(Action::StopWork, Observation::WorkStopped);
+        assert!(self.start_upload().is_rewrite);
+    }
+}
+
+#[test]
+fn required_rewrite_replaces_the_upload_in_flight_and_the_eviction_ends() {
+    for (lacks_pages, expected) in [(false, SnapshotBasis::Full), (true, SnapshotBasis::Partial)] {
+        let mut agent = Agent::with_second_upload();
+        agent.commit(Command::RequestVerification(get_session_id()));
+        agent.restart_as_rewrite();
+        assert_eq!(agent.record_upload(lacks_pages), expected);
+        assert!(matches!(agent.next_action(), Action::Destroy(_)));
+    }
+}
+
+#[test]
+fn damage_is_reported_once_and_withholds_a_stored_incremental_snapshot() {
+    let mut agent = Agent::with_second_upload();
+    agent.observe(Observation::Uploaded(MANIFEST));
+    agent.observe(Observation::DamageFound);
+    assert_eq!(agent.get_pending_event(), Some(VmEvent::DamageFound));
+    agent.send_report();
+    assert_eq!(agent.get_pending_event(), None);
+    agent.restart_as_rewrite();
+}
+
+#[test]
+fn damage_of_a_template_requires_a_rewrite_until_a_full_snapshot_is_recorded() {
+    let mut agent = Agent::with_running_vm();
+    agent.observe(Observation::DamageFound);
+    assert_eq!(agent.get_pending_event(), None, "no saved snapshot can be verified");
+    for expected in [SnapshotBasis::Full, SnapshotBasis::Incremental] {
+        agent.commit(Command::Checkpoint(get_session_id(), Epoch(1)));
+        let is_incremental = !agent.start_upload().is_rewrite;
+        assert_eq!(agent.record_upload(is_incremental), expected);
+    }
+}
+
+#[test]
+fn upload_is_replaced_if_the_delayed_report_of_a_stopped_one_is_recorded() {
+    let mut agent = Agent::with_running_vm();
+    agent.commit(Command::Checkpoint(get_session_id(), Epoch(1)));
+    agent.start_upload();
+    agent.observe(Observation::Uploaded(MANIFEST));
+    let delayed_report = agent.machine.get_pending_report(&agent.view).unwrap();
+    agent.observe(Observation::DamageFound);
+    agent.commit(Command::Evict(get_session_id(), Epoch(1)));
+    agent.perform(Action::Freeze, Observation::Frozen);
+    agent.restart_as_rewrite();
+    agent.commit(agent.cluster.wrap_report("a", delayed_report));
+    agent.restart_as_rewrite();
+    assert_eq!(agent.get_pending_event(), Some(VmEvent::DamageFound));
+    agent.send_report();
+    agent.record_upload(false);
+    agent.cluster.assert_state(SessionState::Idle, 1);
+}
+
+#[test]
+fn exited_vm_keeps_only_a_final_upload_when_a_rewrite_is_required() {
+    for has_run in [false, true] {
+        let mut agent = Agent::with_second_upload();
+        if has_run {
+            agent.commit(Command::Resume(get_session_id(), ResumeOptions::default()));
+            agent.perform(Action::Run(LeasePeriod(1)), Observation::Running(LeasePeriod(1)));
+        }
+        agent.observe(Observation::Exited);
+        agent.commit(Command::RequestVerification(get_session_id()));
+        if has_run {
+            agent.perform(Action::StopWork, Observation::WorkStopped);
+            assert_eq!(agent.get_pending_event(), Some(VmEvent::Exited));
+        } else {
+            assert_eq!(agent.next_action(), Action::Wait(None));
+            agent.record_upload(true);
+            assert!(matches!(agent.next_action(), Action::Destroy(_)));
+        }
+    }
+}
+
+#[test]
+fn failed_uploads_back_off_and_only_missing_pages_cause_a_rewrite() {
+    let mut agent = Agent::with_second_upload();
+    let retry_upload = |agent: &mut Agent| {
+        agent.observe(Observation::UploadFailed);
+        agent.start_upload()
+    };
+    let plans: Vec<_> = (0..100).map(|_| retry_upload(&mut agent)).collect();
+    assert!(plans.iter().all(|plan| !plan.is_rewrite));
+    assert_eq!([0, 1, 2, 99].map(|index| plans[index].delay.as_millis()), [100, 200, 400, 5000]);
+    agent.observe(Observation::CaptureLacksPages);
+    assert!(retry_upload(&mut agent).is_rewrite);
+}

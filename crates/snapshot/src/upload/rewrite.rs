@@ -1,0 +1,62 @@
+//! Choosing what a snapshot may refer to when stored objects may be damaged.
+
+use std::sync::Arc;
+
+use sandplane_lifecycle::SnapshotRef;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
+
+use super::base::{Base, Role};
+use super::{AttemptError, Upload};
+use crate::reader::PackPages;
+use crate::{PageSource, RestoreError, UploadError};
+
+/// An upload that stores each captured page again, unless it equals a page of a template that the
+/// upload has verified whole. It does not read the parent.
+#[derive(Clone, Debug, Default)]
+pub struct Rewrite {
+    /// Where the pages that the VM lacks are stored. An incremental capture requires it. Its packs
+    /// are inherited for those pages alone, without being read or checked.
+    pub page_source: Option<Arc<PageSource>>,
+}
+
+impl Upload<'_> {
+    pub(super) async fn load_rewrite_base(&self, rewrite: &Rewrite) -> Result<Base, AttemptError> {
+        if !self.request.capture.info().is_incremental {
+            let template = self.request.template.as_ref();
+            let is_intact = self.verify_template(template).await?;
+            return Ok(self.load_full_base(template.filter(|_| is_intact)).await?);
+        }
+        let source = rewrite.page_source.as_deref().ok_or_else(|| {
+            let cause = "a rewrite of an incremental capture requires page_source";
+            AttemptError::Fatal(UploadError::Invalid(cause.to_owned()))
+        })?;
+        record_coverage("snapshot_partial_rewrite");
+        let mut base = Base {
+            is_incremental: true,
+            parent_zero_pages: source.compute_zero_pages(),
+            parent_working_set: source.working_set.clone(),
+            ..Base::default()
+        };
+        let is_intact = self.verify_template(source.get_template()).await?;
+        if is_intact || !source.template_pages.is_subset(&self.pages) {
+            base.template = source.get_template().cloned();
+            base.add_candidates(Role::Template, source.get_template_packs().to_vec(), is_intact);
+        }
+        let inherit_pack = |pack: &PackPages| PackPages { is_working_set: false, ..pack.clone() };
+        let packs = source.own_packs.iter().map(inherit_pack).collect();
+        base.add_candidates(Role::Parent, packs, false);
+        Ok(base)
+    }
+
+    /// Returns whether pages may be deduplicated against `template`. It reads every byte, because an
+    /// intact index says nothing about its frames. Damage ends the attempt, and the next gets `false`.
+    async fn verify_template(&self, template: Option<&SnapshotRef>) -> Result<bool, RestoreError> {
+        let Some(template) = template.filter(|_| !self.has_unusable_dependency) else {
+            return Ok(false);
+        };
+        if !is_bug_planted("r22_rewrite_trusts_template") {
+            self.operation.verify_objects(template).await?;
+        }
+        Ok(true)
+    }
+}

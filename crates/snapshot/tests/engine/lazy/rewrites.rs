@@ -1,0 +1,107 @@
+//! Saving a VM whose stored data is damaged.
+
+use sandplane_snapshot::Rewrite;
+
+use super::*;
+
+impl LazyFixture {
+    /// Damages the last frame of every pack whose key contains `directory`, or repairs that damage.
+    fn flip_last_frames(&self, directory: &str) {
+        let store = &self.fixture.store;
+        for key in store.find_keys(directory, ".pack") {
+            let mut data = store.objects.lock()[&key].to_vec();
+            *data.last_mut().unwrap() ^= 1;
+            store.objects.lock().insert(key, data.into());
+        }
+    }
+
+    /// Rewrites the pages that `pager` does not lack, and records the snapshot.
+    async fn rewrite_session(&mut self, pager: &ModelPager, loader: &PageLoader) {
+        let missing_pages = pager.missing.lock().pages.clone();
+        let mut capture = self.session.vm.capture(false);
+        let info = &mut Arc::get_mut(&mut capture).unwrap().info;
+        info.pages.iter_mut().zip(&missing_pages).for_each(|(pages, missing)| *pages -= missing);
+        info.is_incremental = missing_pages.iter().any(|pages| !pages.is_empty());
+        let mut request = self.session.create_request(false);
+        request.capture = capture;
+        let rewrite = Some(Rewrite { page_source: Some(loader.get_source()) });
+        let options = UploadOptions { rewrite, ..UploadOptions::default() };
+        let snapshot = self.fixture.engine.upload_with_options(request, options).await.unwrap();
+        self.session.record_snapshot(snapshot);
+    }
+
+    async fn check_saved_snapshot(&self) -> Result<(), RestoreError> {
+        self.fixture.check_restore(self.session.saved.as_ref().unwrap(), &self.session.vm).await
+    }
+
+    fn remove_objects(&self, directory: &str) {
+        self.fixture.store.objects.lock().retain(|key, _| !key.contains(directory));
+    }
+}
+
+#[test]
+fn full_rewrite_depends_on_the_template_only_if_it_is_intact() {
+    for is_template_damaged in [false, true] {
+        run_lazy_test(async |mut host| {
+            let (pager, loader) = host.restore_lazily(&host.start_engine(0, 0).await).await;
+            loader.load_pages(LoadScope::All).await.unwrap();
+            host.flip_last_frames(if is_template_damaged { "/" } else { "alice" });
+            host.rewrite_session(&pager, &loader).await;
+            host.check_saved_snapshot().await.unwrap();
+            host.remove_objects("templates");
+            assert_eq!(host.check_saved_snapshot().await.is_ok(), is_template_damaged);
+        });
+    }
+}
+
+#[test]
+fn partial_rewrite_inherits_only_unreadable_pages_and_needs_no_parent_manifest() {
+    for (unloaded, loaded) in [("templates", "/1-1-1/"), ("/1-1-1/", "templates")] {
+        run_lazy_test(async |mut host| {
+            let (pager, loader) = host.restore_lazily(&host.start_engine(0, 0).await).await;
+            host.flip_last_frames(unloaded);
+            assert!(matches!(
+                loader.load_pages(LoadScope::All).await,
+                Err(RestoreError::Corrupt(_))
+            ));
+            host.flip_last_frames(loaded);
+            host.remove_objects(&host.fixture.store.find_keys("/1-1-1/", ".manifest")[0]);
+            host.session.vm.write(Device::Memory, 0..1, 0);
+            host.session.vm.write(Device::Disk, 0..1, 0);
+            host.rewrite_session(&pager, &loader).await;
+            assert!(matches!(host.check_saved_snapshot().await, Err(RestoreError::Corrupt(_))));
+            host.flip_last_frames(unloaded);
+            host.check_saved_snapshot().await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn load_takes_each_frame_from_the_store_or_the_cache() {
+    run_lazy_test(async |host| {
+        let engine = host.start_engine(LARGE_CACHE_BYTES, 0).await;
+        let (_, other_loader) = host.restore_lazily(&engine).await;
+        other_loader.serve_fault(PageFault { device: Device::Disk, page: 63 }).await.unwrap();
+        let (pager, loader) = host.restore_lazily(&engine).await;
+        host.flip_last_frames("templates");
+        assert!(matches!(loader.load_pages(LoadScope::All).await, Err(RestoreError::Corrupt(_))));
+        let [_, disk] = pager.check_contents(&host.session);
+        let is_unreadable = |page: &u32| page % 32 >= 28 && page / 32 != 1;
+        assert_eq!(disk, (0..256).filter(is_unreadable).collect::<Vec<_>>());
+    });
+}
+
+#[test]
+fn host_whose_reads_are_all_corrupt_stores_an_intact_snapshot() {
+    run_lazy_test(async |mut host| {
+        let (pager, loader) = host.restore_lazily(&host.start_engine(0, 0).await).await;
+        host.fixture
+            .store
+            .set_faults(|method, _| (method == Method::Get).then_some(Fault::FlipBit(9)));
+        assert!(matches!(loader.load_pages(LoadScope::All).await, Err(RestoreError::Corrupt(_))));
+        host.session.vm.write(Device::Memory, 300..310, 3);
+        host.rewrite_session(&pager, &loader).await;
+        host.fixture.store.clear_faults();
+        host.check_saved_snapshot().await.unwrap();
+    });
+}
