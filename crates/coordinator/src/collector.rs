@@ -10,6 +10,7 @@ use sandplane_protocol::ApiError;
 use sandplane_snapshot::{DeleteError, RestoreError, SnapshotEngine, StallError};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
+use crate::changes::WorkSet;
 use crate::node::Node;
 
 const MAX_CONCURRENT_COLLECTIONS: usize = 16;
@@ -33,9 +34,18 @@ enum CollectionError {
     Delete(#[from] DeleteError),
 }
 
-/// Collects this replica's share of the changed sessions, and those that the sweep queues.
-pub(crate) async fn collect_changed_sessions(node: &Node, engine: &SnapshotEngine) {
-    let queue = &node.changes.collectable_sessions;
+/// Collects this replica's share of the changed sessions, and sweeps all sessions. The sweep has its
+/// own queue and concurrency limit, so that its backlog never delays a changed session.
+pub(crate) async fn run_collector(node: &Node, engine: &SnapshotEngine) {
+    let swept_sessions = WorkSet::new();
+    futures::join!(
+        collect_queued_sessions(node, engine, &node.changes.collectable_sessions),
+        collect_queued_sessions(node, engine, &swept_sessions),
+        sweep_sessions(node, &swept_sessions),
+    );
+}
+
+async fn collect_queued_sessions(node: &Node, engine: &SnapshotEngine, queue: &WorkSet<SessionId>) {
     let collect = async |id: SessionId| match collect_session(node, engine, &id).await {
         Ok(()) => {}
         // A retry would fail alike. The next change or sweep examines the session again.
@@ -59,7 +69,7 @@ pub(crate) async fn collect_changed_sessions(node: &Node, engine: &SnapshotEngin
 
 /// Queues every session once in each `sweep_interval`, evenly paced. It starts at a random
 /// session, so that a replica that restarts often still reaches all of them.
-pub(crate) async fn sweep_sessions(node: &Node) {
+async fn sweep_sessions(node: &Node, queue: &WorkSet<SessionId>) {
     let count_sessions = || {
         node.read(|state| {
             SessionState::ALL.iter().map(|&it| state.count_sessions(it)).sum::<usize>()
@@ -74,7 +84,7 @@ pub(crate) async fn sweep_sessions(node: &Node) {
             state.list_sessions(None, None, cursor.as_ref()).next().map(|it| it.id().clone())
         });
         if let Some(id) = &cursor {
-            node.changes.collectable_sessions.insert(id.clone());
+            queue.insert(id.clone());
         }
     }
 }

@@ -157,7 +157,6 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         initialization::maintain_store_marker(&node, &engine),
         recovery::run_recovery(&node, &engine),
         verifier.verify_pending_snapshots(),
-        collector::collect_changed_sessions(&node, &engine),
-        collector::sweep_sessions(&node),
+        collector::run_collector(&node, &engine),
     );
 }
