@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sandplane_lifecycle::{Epoch, HostId, HostState, SessionId, SessionState};
+use sandplane_lifecycle::{Epoch, HostId, HostState, Integrity, SessionId, SessionState};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{Host, Session};
 
@@ -33,14 +33,20 @@ impl Client {
     }
 
     /// Returns the session once its eviction at `epoch` has ended. The session is saved if it is
-    /// `idle` without `rollback_required`; it may instead have been resumed or have lost its host.
+    /// `idle` without `rollback_required`. It may instead have been resumed, have lost its host, or
+    /// be `dead` because its snapshot refers to a damaged object.
     pub async fn wait_for_eviction(
         &self,
         id: &SessionId,
         epoch: Epoch,
     ) -> Result<Session, ClientError> {
         self.wait_for_session(id, |session| {
-            session.state != SessionState::Evicting || session.epoch != epoch
+            let integrity = session.saved_snapshot.as_ref().map(|saved| saved.integrity);
+            let is_pending = match session.state {
+                SessionState::Idle => integrity == Some(Integrity::Incomplete),
+                state => state == SessionState::Evicting,
+            };
+            !is_pending || session.epoch != epoch
         })
         .await
     }

@@ -2,13 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use sandplane_consensus::{Applied, ReplicaConfig};
-use sandplane_lifecycle::{Effect, HostId, SessionId};
+use sandplane_lifecycle::{Effect, HostId, Instant, SessionId};
+use sandplane_runtime::Runtime;
 use tokio::sync::Notify;
 
 use crate::history::History;
+use crate::resume_times::ResumeTimers;
 
 /// Length at which a [`WorkSet`] drops new items. Heartbeats and sweeps cover what is dropped.
 const MAX_WORK_SET_LENGTH: usize = 100_000;
@@ -21,6 +24,9 @@ pub(crate) struct Changes {
     /// This replica's share of the sessions that may have unreachable objects.
     pub(crate) collectable_sessions: WorkSet<SessionId>,
     pub(crate) history: Mutex<History>,
+    resume_timers: Mutex<ResumeTimers>,
+    /// The end time, session and duration of each resume that is not recorded yet.
+    pub(crate) completed_resumes: WorkSet<(Instant, SessionId, Duration)>,
     replica_index: usize,
     replica_count: usize,
 }
@@ -32,15 +38,30 @@ impl Changes {
             outdated_hosts: WorkSet::new(),
             collectable_sessions: WorkSet::new(),
             history: Mutex::default(),
+            resume_timers: Mutex::default(),
+            completed_resumes: WorkSet::new(),
             replica_index: config.peers.range(..config.id).count(),
             replica_count: config.peers.len(),
         }
     }
 
-    pub(crate) fn record(&self, applied: Applied<Effect>, unix_millis: i64) {
-        let Applied::Entry(effect) = applied else { return self.notify_all_sessions() };
-        for (session, event) in effect.events {
-            self.history.lock().record(session, event, unix_millis);
+    pub(crate) fn record(&self, applied: Applied<Effect>, runtime: &Runtime) {
+        let Applied::Entry(effect) = applied else {
+            *self.resume_timers.lock() = ResumeTimers::default();
+            return self.notify_all_sessions();
+        };
+        if !effect.events.is_empty() {
+            let unix_millis = runtime.wall_time().as_millisecond();
+            let mut history = self.history.lock();
+            for (session, event) in effect.events {
+                history.record(session, event, unix_millis);
+            }
+        }
+        for (session, stage) in effect.resume_stages {
+            let now = runtime.now();
+            if let Some(duration) = self.resume_timers.lock().record_stage(&session, stage, now) {
+                self.completed_resumes.insert((now, session, duration));
+            }
         }
         let signals = self.session_signals.lock();
         effect

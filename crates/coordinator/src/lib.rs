@@ -98,6 +98,7 @@ impl Coordinator {
         let tasks = vec![
             runtime.spawn(leases::expire_leases(node.clone())),
             runtime.spawn(api::wait::watch_quorum(node.clone())),
+            runtime.spawn(resume_times::record_resume_times(node.clone())),
             runtime.spawn(push::push_assignments(node.clone())),
             runtime.spawn(push::push_after_elections(node.clone())),
             runtime.spawn(run_store_tasks(node.clone(), store)),

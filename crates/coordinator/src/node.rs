@@ -71,8 +71,7 @@ impl Node {
     ) -> Result<Self, StartError> {
         let changes = Arc::new(Changes::new(&config.replica));
         let (recorder, clock) = (changes.clone(), runtime.clone());
-        let on_apply =
-            Box::new(move |applied| recorder.record(applied, clock.wall_time().as_millisecond()));
+        let on_apply = Box::new(move |applied| recorder.record(applied, &clock));
         let backup = config.replica.backup.take().map(mark_backup_restored).transpose();
         let replica_config =
             ReplicaConfig { backup: backup.map_err(StartError::Backup)?, ..config.replica.clone() };

@@ -1,17 +1,67 @@
-//! How long this replica took to resume idle sessions.
+//! The durations of resumes that had to start a VM.
+//!
+//! They are timed from the log and not in the request handlers, because a hedged or repeated request
+//! runs on several replicas. Every replica follows the stages, and the leader records the result.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::Histogram;
-use sandplane_lifecycle::Instant;
+use sandplane_lifecycle::{Instant, ResumeStage, SessionId};
+
+use crate::node::Node;
 
 const WINDOW: Duration = Duration::from_secs(300);
 const MAX_SAMPLES: usize = 8192;
-const BUCKET_SECONDS: [f64; 12] = [0.01, 0.025, 0.05, 0.1, 0.15, 0.25, 0.5, 1., 2.5, 5., 10., 30.];
+const BUCKET_SECONDS: [f64; 14] =
+    [0.01, 0.025, 0.05, 0.1, 0.15, 0.25, 0.5, 1., 2.5, 5., 10., 30., 120., 600.];
+/// A resume that starts within this time after a drain's eviction continues the one that waited.
+const DRAIN_CONTINUATION_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The start times of the resumes in progress.
+#[derive(Default)]
+pub(crate) struct ResumeTimers {
+    timers: BTreeMap<SessionId, Timer>,
+    /// The sessions whose timers wait for a continuation, in ascending order of their deadlines.
+    deadlines: VecDeque<(Instant, SessionId)>,
+}
+
+struct Timer {
+    start_time: Instant,
+    stage: ResumeStage,
+}
+
+impl ResumeTimers {
+    /// Records that the resume of `id` reached `stage`. Returns its duration if that completes it.
+    pub(crate) fn record_stage(
+        &mut self,
+        id: &SessionId,
+        stage: ResumeStage,
+        now: Instant,
+    ) -> Option<Duration> {
+        while let Some((_, id)) = self.deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
+            if self.timers.get(&id).is_some_and(|timer| timer.stage == ResumeStage::Stopped) {
+                self.timers.remove(&id);
+            }
+        }
+        match (stage, self.timers.get_mut(id)) {
+            (ResumeStage::Served, _) => return Some(now - self.timers.remove(id)?.start_time),
+            (ResumeStage::Stopped, Some(timer)) if timer.stage == ResumeStage::AwaitingDrain => {
+                timer.stage = stage;
+                self.deadlines.push_back((now + DRAIN_CONTINUATION_TIMEOUT, id.clone()));
+            }
+            (ResumeStage::Stopped, _) => _ = self.timers.remove(id),
+            (_, Some(timer)) => timer.stage = stage,
+            (_, None) => _ = self.timers.insert(id.clone(), Timer { start_time: now, stage }),
+        }
+        None
+    }
+}
+
+/// The resumes that ended while this replica was the leader, and those that it refused.
 pub(crate) struct ResumeTimes {
     pub(crate) histogram: Histogram,
     pub(crate) failure_count: Counter,
@@ -30,8 +80,7 @@ impl Default for ResumeTimes {
 }
 
 impl ResumeTimes {
-    pub(crate) fn record_success(&self, start_time: Instant, end_time: Instant) {
-        let duration = end_time - start_time;
+    fn record_success(&self, end_time: Instant, duration: Duration) {
         self.histogram.observe(duration.as_secs_f64());
         let mut samples = self.samples.lock();
         if samples.len() == MAX_SAMPLES {
@@ -43,5 +92,48 @@ impl ResumeTimes {
     pub(crate) fn list_recent(&self, now: Instant) -> Vec<Duration> {
         let samples = self.samples.lock();
         samples.iter().filter(|(end_time, _)| now - *end_time <= WINDOW).map(|it| it.1).collect()
+    }
+}
+
+/// Records each completed resume while this replica is the leader.
+pub(crate) async fn record_resume_times(node: Arc<Node>) {
+    loop {
+        let resumes = node.changes.completed_resumes.take_all().await;
+        if node.replica.leader_term().is_some() {
+            for (end_time, _, duration) in resumes {
+                node.resume_times.record_success(end_time, duration);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sandplane_lifecycle::ResumeStage::{AwaitingDrain, Served, Started, Stopped};
+
+    use super::*;
+
+    /// Returns the durations in seconds that `stages`, each with its time in seconds, complete.
+    fn time_resumes(stages: &[(u64, ResumeStage)]) -> Vec<u64> {
+        let (mut timers, id) = (ResumeTimers::default(), "s".parse().expect("the id is valid"));
+        let durations = stages.iter().filter_map(|&(seconds, stage)| {
+            timers.record_stage(&id, stage, Instant::default() + Duration::from_secs(seconds))
+        });
+        durations.map(|duration| duration.as_secs()).collect()
+    }
+
+    #[test]
+    fn resume_is_timed_once_from_its_first_commit() {
+        assert_eq!(time_resumes(&[(0, Served), (1, Started), (3, Served), (9, Served)]), [2]);
+        assert_eq!(time_resumes(&[(1, Started), (2, Stopped), (3, Started), (4, Served)]), [1]);
+    }
+
+    #[test]
+    fn wait_for_a_drain_counts_only_if_the_resume_continues() {
+        let wait = [(0, AwaitingDrain), (1, AwaitingDrain), (60, Stopped)];
+        for (start, expected) in [(61, 62), (900, 1)] {
+            let stages = [&wait[..], &[(start, Started), (start + 1, Served)]].concat();
+            assert_eq!(time_resumes(&stages), [expected]);
+        }
     }
 }

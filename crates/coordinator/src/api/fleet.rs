@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, State};
 use bytes::Bytes;
-use sandplane_lifecycle::{ClusterState, HostId, Intent, LogIndex, VmKey};
+use sandplane_lifecycle::{Assignment, ClusterState, Host, HostId, Intent, LogIndex, VmKey};
 use sandplane_protocol::json::Checked;
 use sandplane_protocol::node::ListVms;
 use sandplane_protocol::{ApiError, ErrorCode, api};
@@ -64,12 +64,14 @@ async fn compare_vms_once(node: &Node, id: &HostId) -> Result<api::VmComparison,
     let after = read_recovered_state(node).await?;
 
     let to_api_vm = |VmKey { cluster, session, vm }| api::Vm { cluster, session, vm_id: vm };
-    let select_vms = |state: &ClusterState, filter: fn(Intent) -> bool| -> BTreeSet<_> {
-        let updates = state.get_host(id).map(|it| it.get_assignment_update(LogIndex::default()));
-        let assignments = updates.iter().flat_map(|update| &update.assignments);
+    let select_vms = |state: &ClusterState,
+                      filter: fn(&Host, &Assignment) -> bool|
+     -> BTreeSet<_> {
+        let Some(host) = state.get_host(id) else { return BTreeSet::new() };
+        let assignments = host.get_assignment_update(LogIndex::default()).assignments.into_iter();
         let cluster = &request.recipient.cluster;
         assignments
-            .filter(|assignment| filter(assignment.intent))
+            .filter(|assignment| filter(host, assignment))
             .map(|it| api::Vm {
                 cluster: cluster.clone(),
                 session: it.session.clone(),
@@ -77,9 +79,12 @@ async fn compare_vms_once(node: &Node, id: &HostId) -> Result<api::VmComparison,
             })
             .collect()
     };
-    let must_exist = |intent| !matches!(intent, Intent::Restore | Intent::Retire);
+    let must_exist = |host: &Host, assignment: &Assignment| {
+        !matches!(assignment.intent, Intent::Restore | Intent::Retire)
+            && !host.is_vm_lost(assignment)
+    };
     let required = &select_vms(&before, must_exist) & &select_vms(&after, must_exist);
-    let assigned = &select_vms(&before, |_| true) | &select_vms(&after, |_| true);
+    let assigned = &select_vms(&before, |_, _| true) | &select_vms(&after, |_, _| true);
     let listed: BTreeSet<_> = keys.into_iter().map(to_api_vm).collect();
     Ok(api::VmComparison {
         missing: required.difference(&listed).cloned().collect(),

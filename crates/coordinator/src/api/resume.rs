@@ -94,23 +94,12 @@ async fn resume(
     id: &SessionId,
     options: ResumeOptions,
 ) -> Result<api::Session, ApiError> {
-    let start_time = node.runtime.now();
-    let was_idle =
-        node.read(|state| state.get_session(id).map(Session::state)) == Some(SessionState::Idle);
-    let result = make_active(node, id, options).await;
-    match &result {
-        Ok(_) if was_idle => node.resume_times.record_success(start_time, node.runtime.now()),
-        Err(error)
-            if matches!(
-                error.code,
-                ErrorCode::Unavailable | ErrorCode::NoCapacity | ErrorCode::Overloaded
-            ) =>
-        {
+    make_active(node, id, options).await.inspect_err(|error| {
+        use ErrorCode::{NoCapacity, Overloaded, Unavailable};
+        if matches!(error.code, Unavailable | NoCapacity | Overloaded) {
             node.resume_times.failure_count.inc();
         }
-        _ => {}
-    }
-    result
+    })
 }
 
 async fn make_active(

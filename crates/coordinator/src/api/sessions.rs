@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query, RawQuery, State};
 use http::StatusCode;
-use sandplane_lifecycle::{Command, NewSession, Refusal, SessionId, SessionState};
+use sandplane_lifecycle::{Command, Integrity, NewSession, Refusal, SessionId, SessionState};
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::{ApiError, ErrorCode, api};
 
@@ -140,10 +140,17 @@ pub(super) async fn checkpoint_session(
     let saved = wait_for_session(&node, &id, (TRANSFER_TIMEOUT, "the upload"), |state, session| {
         // After a rollback, a later snapshot says nothing about the writes before the call.
         let has_same_history = session.rollback_count() == accepted.rollback_count;
-        if has_same_history
-            && session.saved().is_some_and(|saved| saved.covered_index >= accepted.index)
+        if let Some(saved) = session.saved().filter(|_| has_same_history)
+            && saved.covered_index >= accepted.index
         {
-            return Some(Ok(to_api_session(&node, state, session)));
+            return match saved.integrity {
+                Integrity::Intact => Some(Ok(to_api_session(&node, state, session))),
+                Integrity::Suspect | Integrity::Incomplete => None,
+                Integrity::Corrupt => Some(Err(ErrorCode::Unavailable.with_message(format_args!(
+                    "the snapshot is stored, but cannot be restored until an object is put back: {}",
+                    session.damage().unwrap_or("run `sandplane fleet verify`")
+                )))),
+            };
         }
         let can_upload = has_same_history
             && matches!(session.state(), SessionState::Active | SessionState::Evicting);

@@ -4,7 +4,8 @@ use sandplane_lifecycle::*;
 
 use crate::fixture::*;
 
-/// Returns a state with a retired, a starting and a deleted VM, and an older lease.
+/// Returns a state with a retired, a starting and a deleted VM, an older lease and a pending
+/// verification.
 fn create_state() -> ClusterState {
     let mut fixture = Fixture::with_saved_session();
     fixture.commit(Command::Evict(get_session_id(), Epoch(1)));
@@ -13,6 +14,8 @@ fn create_state() -> ClusterState {
     fixture.commit(Command::CreateSession(create_request("u")));
     fixture.commit(Command::Delete(parse_name("t"), None));
     fixture.register_host("b");
+    fixture.commit(Command::UpgradeRules(RulesVersion::LATEST));
+    fixture.commit(Command::RequestVerification(get_session_id()));
     fixture.state
 }
 

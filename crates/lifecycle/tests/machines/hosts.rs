@@ -292,3 +292,25 @@ fn an_unfrozen_vm_never_moves_to_a_shorter_lease() {
     fixture.report("a", VmEvent::Located);
     fixture.assert_state(Active, 2);
 }
+
+#[test]
+fn vm_stops_blocking_a_drain_once_it_is_absent_and_its_lease_is_lost() {
+    let mut fixture = Fixture::with_saved_session();
+    let lease = fixture.get_lease_id("a");
+    fixture.register_host("a");
+    let (host, generation) = (parse_name("a"), Generation(0));
+    fixture.commit(Command::SetDraining { host, generation, is_draining: true });
+    fixture.report("a", VmEvent::Absent);
+    for state in [LeaseState::Expired, LeaseState::Lost] {
+        assert_eq!(fixture.get_host("a").state(), HostState::Draining);
+        fixture.commit(Command::DegradeLease { lease: lease.clone(), term: TERM, state });
+    }
+    assert_eq!(fixture.get_host("a").state(), HostState::Drained);
+    assert!(fixture.get_session().is_rollback_required());
+
+    // The next agent may have the right disk, so the host is not drained until it has searched.
+    fixture.register_host("a");
+    assert_eq!(fixture.get_host("a").state(), HostState::Draining);
+    fixture.report("a", VmEvent::Present);
+    fixture.assert_state(SessionState::Evicting, 2);
+}

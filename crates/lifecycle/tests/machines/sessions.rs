@@ -236,3 +236,28 @@ fn listing_filters_and_continues_after_a_cursor() {
     assert_eq!(list_ids(None, Some("a"), Some("s")), "u");
     assert_eq!(list_ids(Some(Active), Some("a"), None), "s");
 }
+
+#[test]
+fn reboots_of_all_vms_are_counted_once() {
+    let mut fixture = Fixture::with_active_session();
+    for count in [2, 1, 2] {
+        fixture.report("a", VmEvent::Rebooted { count });
+    }
+    fixture.evict_completely("a");
+    fixture.resume().unwrap();
+    fixture.report("a", VmEvent::Restored);
+    assert_eq!(fixture.get_assignment("a").vm_reboot_count, 0);
+    fixture.report("a", VmEvent::Rebooted { count: 1 });
+    assert_eq!(fixture.get_session().reboot_count(), 3);
+}
+
+#[test]
+fn exit_reason_is_shown_until_the_next_activation() {
+    let mut fixture = Fixture::with_saved_session();
+    fixture.report("a", VmEvent::ExitedWithReason(ExitReason::new("no kernel".to_owned())));
+    assert_eq!(fixture.get_session().exit_reason(), Some("no kernel"));
+    fixture.report("a", VmEvent::Destroyed { was_found: true });
+    fixture.commit(create_rollback(1));
+    fixture.report("a", VmEvent::Restored);
+    assert_eq!(fixture.get_session().exit_reason(), None);
+}

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Subcommand};
@@ -226,6 +226,9 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
 
 /// Fails unless an eviction has left `session` idle with all of its writes saved.
 pub(crate) fn require_saved(session: &Session) -> anyhow::Result<()> {
+    if let Some(damage) = session.saved_snapshot.as_ref().and_then(|saved| saved.damage.as_ref()) {
+        bail!("session {} cannot resume until an object is put back: {damage}", session.id);
+    }
     let is_saved = session.state == SessionState::Idle && !session.rollback_required;
     ensure!(
         is_saved,
@@ -307,7 +310,11 @@ fn format_sessions(sessions: &[Session]) -> String {
                 session.saved_snapshot.as_ref().map(|it| format!("{:.0}", it.saved_at)),
             ),
             session.rollback_count.to_string(),
+            session.reboot_count.to_string(),
         ]
     });
-    format_table(["ID", "STATE", "EPOCH", "HOST", "MEMORY", "DISK", "SAVED", "ROLLBACKS"], rows)
+    format_table(
+        ["ID", "STATE", "EPOCH", "HOST", "MEMORY", "DISK", "SAVED", "ROLLBACKS", "REBOOTS"],
+        rows,
+    )
 }

@@ -1,7 +1,6 @@
 //! `sandplane fleet`.
 
 mod backup;
-mod drain;
 mod roll;
 mod status;
 mod verify;
@@ -17,13 +16,12 @@ use sandplane_protocol::api::{Host, HostList};
 use sandplane_runtime_tokio::create_runtime;
 use sandplane_throttle::{Latency, StoreProfile};
 
-use self::drain::set_draining;
 use super::uploads::show_uploads;
 use crate::arguments::{
     Bandwidth, ConnectionArguments, ThrottleArguments, format_duration, parse_bandwidth,
     parse_duration,
 };
-use crate::output::{OutputFormat, create_progress_bar, format_table};
+use crate::output::{OutputFormat, create_progress_bar, format_optional, format_table};
 
 #[derive(Args)]
 pub(crate) struct FleetArguments {
@@ -125,12 +123,12 @@ pub(crate) async fn run_fleet_command(arguments: FleetArguments) -> anyhow::Resu
         }
         FleetCommand::Drain { target, wait } => {
             let generation = target.resolve_generation(&client).await?;
-            let host = set_draining(&client, &target.host, generation, true).await?;
+            let host = client.drain_host(&target.host, generation).await?;
             if wait { wait_for_drain(&client, &host).await? } else { host }
         }
         FleetCommand::Undrain(target) => {
             let generation = target.resolve_generation(&client).await?;
-            set_draining(&client, &target.host, generation, false).await?
+            client.undrain_host(&target.host, generation).await?
         }
         FleetCommand::ConfirmLost { host, incarnation } => {
             client.confirm_host_lost(&host, Incarnation(incarnation)).await?
@@ -196,16 +194,18 @@ async fn update_throttle(
 
 fn format_hosts(hosts: &[Host]) -> String {
     let rows = hosts.iter().map(|host| {
-        let Host { id, state, vm_count, incarnation, generation, .. } = host;
+        let Host { id, state, vm_count, incarnation, earlier_incarnations, generation } = host;
+        let earlier: Vec<_> = earlier_incarnations.iter().map(ToString::to_string).collect();
         [
             id.to_string(),
             state.to_string(),
             vm_count.to_string(),
             incarnation.to_string(),
             generation.to_string(),
+            format_optional((!earlier.is_empty()).then(|| earlier.join(","))),
         ]
     });
-    format_table(["ID", "STATE", "VMS", "INCARNATION", "GENERATION"], rows)
+    format_table(["ID", "STATE", "VMS", "INCARNATION", "GENERATION", "EARLIER INCARNATIONS"], rows)
 }
 
 fn format_profile(profile: &StoreProfile) -> String {

@@ -1,5 +1,6 @@
 //! `sandplane fleet verify`. Snapshot bytes go from the store to this process.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -8,7 +9,9 @@ use bytesize::ByteSize;
 use futures::{StreamExt, stream};
 use sandplane_client::Client;
 use sandplane_coordinator::decode_backup;
-use sandplane_lifecycle::{ClusterState, Host, HostState, SessionId, SnapshotOrigin, SnapshotRef};
+use sandplane_lifecycle::{
+    ClusterState, Host, HostState, Session, SessionId, SnapshotOrigin, SnapshotRef,
+};
 use sandplane_protocol::api::Vm;
 use sandplane_runtime_tokio::{S3Store, create_runtime};
 use sandplane_snapshot::{EngineConfig, RestoreError, SnapshotEngine};
@@ -22,7 +25,7 @@ use crate::output::{OutputFormat, create_progress_bar};
 
 /// Limit on the successive snapshots of one session that are replaced while they are read.
 const MAX_ROUND_COUNT: usize = 16;
-const MAX_CONCURRENT_HOSTS: usize = 64;
+const MAX_CONCURRENT_REQUESTS: usize = 64;
 
 #[derive(clap::Args)]
 pub(super) struct VerifyArguments {
@@ -62,6 +65,8 @@ struct Report {
     host_count: u64,
     vm_count: u64,
     findings: Vec<Finding>,
+    #[serde(skip)]
+    corrupt_snapshots: BTreeSet<SnapshotRef>,
 }
 
 pub(super) async fn verify_fleet(
@@ -83,6 +88,7 @@ pub(super) async fn verify_fleet(
         report.add_finding(FindingKind::EpochAlarm, format!("session {}", session.id()), message);
     }
     report.verify_snapshots(client, &engine, &state, arguments.concurrency.into()).await?;
+    report.record_results(client).await?;
     format.print_result(&report, &report)?;
     ensure!(report.findings.is_empty(), "verification failed; findings: {}", report.findings.len());
     Ok(())
@@ -107,7 +113,7 @@ impl Report {
         let is_in_use = |host: &&Host| host.state() != HostState::Lost;
         let mut comparisons = stream::iter(state.hosts().filter(is_in_use))
             .map(async |host| (host.id(), client.compare_vms(host.id()).await))
-            .buffered(MAX_CONCURRENT_HOSTS);
+            .buffered(MAX_CONCURRENT_REQUESTS);
         while let Some((id, result)) = comparisons.next().await {
             let comparison = match result {
                 Ok(comparison) => comparison,
@@ -159,7 +165,10 @@ impl Report {
                     continue;
                 }
                 let kind = match error {
-                    RestoreError::Corrupt(_) => FindingKind::SnapshotCorrupt,
+                    RestoreError::Corrupt(_) => {
+                        self.corrupt_snapshots.insert(snapshot.clone());
+                        FindingKind::SnapshotCorrupt
+                    }
                     _ => FindingKind::SnapshotUnchecked,
                 };
                 self.add_finding(kind, describe_owner(&snapshot), error);
@@ -168,6 +177,37 @@ impl Report {
         for snapshot in pending {
             let message = format!("{MAX_ROUND_COUNT} snapshots were replaced while they were read");
             self.add_finding(FindingKind::SnapshotUnchecked, describe_owner(&snapshot), message);
+        }
+        Ok(())
+    }
+
+    /// Makes the coordinators verify each session whose record contradicts what was read. That
+    /// makes a VM rewrite a damaged snapshot, and revives a session whose objects were put back.
+    async fn record_results(&mut self, client: &Client) -> anyhow::Result<()> {
+        let state = fetch_state(client).await?;
+        let corrupt_snapshots = std::mem::take(&mut self.corrupt_snapshots);
+        // A later snapshot of the same session can inherit the damage.
+        let damaged_ids: BTreeSet<_> = corrupt_snapshots.iter().filter_map(get_owner).collect();
+        let is_outdated = |session: &&Session| {
+            let template = session.spec().template.as_ref();
+            let has_damaged_template =
+                template.is_some_and(|template| corrupt_snapshots.contains(&template.snapshot));
+            let is_damaged = damaged_ids.contains(session.id());
+            match session.saved() {
+                Some(saved) if saved.is_corrupt() => !is_damaged && !has_damaged_template,
+                // Only a VM can rewrite a template's pages; a resume verifies the other sessions.
+                Some(_) => is_damaged || (has_damaged_template && session.host().is_some()),
+                None => false,
+            }
+        };
+        let mut results = stream::iter(state.list_sessions(None, None, None).filter(is_outdated))
+            .map(async |session| (session.id(), client.verify_session(session.id()).await))
+            .buffered(MAX_CONCURRENT_REQUESTS);
+        while let Some((id, result)) = results.next().await {
+            if let Err(error) = result {
+                let message = format_args!("the coordinators did not record the result: {error}");
+                self.add_finding(FindingKind::SnapshotUnchecked, format!("session {id}"), message);
+            }
         }
         Ok(())
     }
@@ -203,6 +243,13 @@ impl Report {
         bar.finish_and_clear();
         failures.sort_by(|(left, _), (right, _)| left.cmp(right));
         Ok(failures)
+    }
+}
+
+fn get_owner(snapshot: &SnapshotRef) -> Option<&SessionId> {
+    match &snapshot.origin {
+        SnapshotOrigin::Session { session, .. } => Some(session),
+        SnapshotOrigin::Template { .. } => None,
     }
 }
 

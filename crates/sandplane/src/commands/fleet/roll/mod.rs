@@ -20,7 +20,6 @@ use sandplane_protocol::api::Host;
 use serde_json::json;
 
 use self::state::{Drain, RollState, Step};
-use super::drain::set_draining;
 use crate::arguments::{format_duration, parse_duration};
 use crate::output::{OutputFormat, create_progress_bar, print_diagnostic};
 
@@ -126,7 +125,7 @@ impl Roll<'_> {
                 self.report(id, "draining");
                 let generation = self.client.get_host(id).await?.generation;
                 if generation.next() == drain.generation {
-                    set_draining(self.client, id, generation, true).await?;
+                    self.client.drain_host(id, generation).await?;
                 }
                 self.wait_until_drained(id, drain, "the drain", |_| true).await?;
                 Step::RunCommand { drain }

@@ -1,0 +1,40 @@
+//! Repeats and late duplicates of the commands that name a generation.
+
+use std::time::Duration;
+
+use sandplane_lifecycle::*;
+
+use crate::fixture::*;
+
+#[test]
+fn only_a_repeat_of_the_last_drain_or_undrain_is_accepted() {
+    let create_command = |generation, is_draining| Command::SetDraining {
+        host: parse_name("a"),
+        generation: Generation(generation),
+        is_draining,
+    };
+    let mut fixture = Fixture::with_active_session();
+    for (generation, is_draining) in [(0, true), (1, false), (2, true)] {
+        fixture.commit(create_command(generation, is_draining));
+        fixture.assert_no_effect(create_command(generation, is_draining)).unwrap();
+        fixture.assert_no_effect(create_command(generation, !is_draining)).unwrap_err();
+    }
+    for generation in [0, 1, u64::MAX] {
+        fixture.assert_no_effect(create_command(generation, true)).unwrap_err();
+    }
+}
+
+#[test]
+fn duplicate_idle_timeout_is_not_activity_and_reverts_nothing() {
+    let create_command = |generation, seconds| Command::UpdateIdleTimeout {
+        session: get_session_id(),
+        generation: Generation(generation),
+        timeout: Some(Duration::from_secs(seconds)),
+    };
+    let mut fixture = Fixture::with_active_session();
+    fixture.commit(create_command(0, 60));
+    fixture.assert_no_effect(create_command(0, 60)).unwrap();
+    fixture.commit(create_command(1, 3600));
+    fixture.assert_no_effect(create_command(0, 60)).unwrap_err();
+    assert_eq!(fixture.get_assignment("a").idle_timeout, Some(Duration::from_secs(3600)));
+}

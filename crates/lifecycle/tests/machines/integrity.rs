@@ -1,0 +1,140 @@
+//! Damage reports, verifications and rewrites.
+
+use sandplane_lifecycle::Integrity::{Corrupt, Incomplete, Intact, Suspect};
+use sandplane_lifecycle::*;
+
+use crate::fixture::*;
+
+const DEAD: Outcome = Err(Refusal::Dead(DeadReason::SnapshotCorrupt));
+
+fn get_integrity(fixture: &Fixture) -> Integrity {
+    fixture.get_session().saved().expect("the session is saved").integrity
+}
+
+fn verify_snapshot(fixture: &mut Fixture, result: Integrity) {
+    fixture.commit(Command::RequestVerification(get_session_id()));
+    fixture.commit(fixture.create_verdict(result));
+}
+
+fn create_idle_session() -> Fixture {
+    let mut fixture = Fixture::with_active_session();
+    fixture.evict_completely("a");
+    fixture
+}
+
+fn create_snapshot(fixture: &Fixture, basis: SnapshotBasis, purpose: SnapshotPurpose) -> Command {
+    let VmEvent::SnapshotStored(stored) = fixture.create_stored_event("a", purpose) else {
+        unreachable!("the event is a snapshot")
+    };
+    fixture.create_report("a", VmEvent::SnapshotStored(StoredSnapshot { basis, ..stored }))
+}
+
+#[test]
+fn damaged_reads_on_every_host_do_not_kill_a_session() {
+    let mut fixture = create_idle_session();
+    fixture.resume().unwrap();
+    fixture.report("a", create_restore_failure(RestoreFailureKind::DamagedRead));
+    assert_eq!(fixture.get_assignment("b").intent, Intent::Restore);
+    fixture.report("b", create_restore_failure(RestoreFailureKind::DamagedRead));
+    fixture.assert_state(SessionState::Idle, 4);
+    assert_eq!(fixture.state.list_pending_verifications().len(), 1);
+
+    fixture.commit(fixture.create_verdict(Intact));
+    assert_eq!(get_integrity(&fixture), Intact);
+    assert_eq!(fixture.state.list_pending_verifications().len(), 0);
+}
+
+#[test]
+fn repair_revives_a_session_and_late_verdicts_change_nothing() {
+    let mut fixture = create_idle_session();
+    let mut verdicts = Vec::new();
+    for result in [Corrupt, Intact, Corrupt, Intact] {
+        fixture.commit(Command::RequestVerification(get_session_id()));
+        for late_verdict in verdicts.clone() {
+            assert_eq!(fixture.assert_no_effect(late_verdict), Err(Refusal::StaleObservation));
+        }
+        verdicts.push(fixture.create_verdict(result));
+        fixture.commit(fixture.create_verdict(result));
+        assert_eq!(get_integrity(&fixture), result);
+        if result == Corrupt {
+            assert_eq!(fixture.resume(), DEAD);
+        }
+    }
+    fixture.resume().unwrap();
+}
+
+#[test]
+fn verdict_of_a_version_2_log_replays_and_can_be_cleared() {
+    let mut fixture = create_idle_session();
+    fixture.resume().unwrap();
+    fixture.report("a", create_restore_failure(RestoreFailureKind::Version2Corrupt));
+    fixture.assert_state(SessionState::Dead, 3);
+    verify_snapshot(&mut fixture, Intact);
+    fixture.resume().unwrap();
+}
+
+#[test]
+fn revived_session_still_needs_its_rollback() {
+    let mut fixture = Fixture::with_saved_session();
+    fixture.report("a", VmEvent::Exited);
+    verify_snapshot(&mut fixture, Corrupt);
+    assert_eq!(fixture.apply(create_rollback(1)), DEAD);
+    verify_snapshot(&mut fixture, Intact);
+    assert_eq!(fixture.resume(), Err(Refusal::RollbackRequired(Epoch(1))));
+}
+
+#[test]
+fn read_that_began_before_a_report_does_not_clear_it() {
+    let mut fixture = Fixture::with_saved_session();
+    fixture.report("a", VmEvent::DamageFound);
+    let earlier_verdict = fixture.create_verdict(Intact);
+    fixture.report("a", VmEvent::DamageFound);
+    let request_index = fixture.index;
+    fixture.commit(earlier_verdict);
+    assert_eq!(get_integrity(&fixture), Suspect);
+    assert_eq!(fixture.get_session().pending_verification(), Some(request_index));
+}
+
+#[test]
+fn eviction_cannot_build_on_a_suspect_snapshot() {
+    let mut fixture = Fixture::with_saved_session();
+    fixture.commit(Command::Evict(get_session_id(), Epoch(1)));
+    let incremental = fixture.create_completion("a");
+    fixture.commit(Command::RequestVerification(get_session_id()));
+    let replaced_verdict = fixture.create_verdict(Corrupt);
+    fixture.assert_no_effect(incremental).unwrap();
+
+    fixture.commit(fixture.create_completion("a"));
+    assert_eq!(fixture.assert_no_effect(replaced_verdict), Err(Refusal::StaleObservation));
+    fixture.assert_state(SessionState::Idle, 1);
+    assert_eq!(fixture.get_session().pending_verification(), None);
+}
+
+#[test]
+fn corrupt_snapshot_is_rewritten_once_and_a_partial_one_ends_the_eviction() {
+    let mut fixture = Fixture::with_saved_session();
+    verify_snapshot(&mut fixture, Corrupt);
+    assert_eq!(fixture.get_assignment("a").pending_checkpoint, Some(fixture.index));
+    fixture.commit(create_snapshot(&fixture, SnapshotBasis::Partial, SnapshotPurpose::Checkpoint));
+    fixture.commit(fixture.create_verdict(Corrupt));
+    assert_eq!(fixture.get_assignment("a").pending_checkpoint, None);
+
+    fixture.commit(Command::Evict(get_session_id(), Epoch(1)));
+    let purpose = SnapshotPurpose::Eviction(Attempt(1));
+    fixture.commit(create_snapshot(&fixture, SnapshotBasis::Partial, purpose));
+    assert_eq!(fixture.get_assignment("a").intent, Intent::Retire);
+    assert_eq!(get_integrity(&fixture), Incomplete);
+    fixture.commit(fixture.create_verdict(Corrupt));
+    assert_eq!(fixture.resume(), DEAD);
+    assert_eq!(fixture.get_session().damage(), Some("object x is missing"));
+}
+
+#[test]
+fn last_snapshot_of_an_exited_vm_is_recorded_and_verified() {
+    let mut fixture = Fixture::with_saved_session();
+    fixture.report("a", VmEvent::DamageFound);
+    fixture.commit(create_snapshot(&fixture, SnapshotBasis::Incremental, SnapshotPurpose::Exit));
+    assert_eq!(get_integrity(&fixture), Incomplete);
+    fixture.commit(fixture.create_verdict(Intact));
+    fixture.resume().unwrap();
+}

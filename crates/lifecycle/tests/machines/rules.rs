@@ -1,0 +1,42 @@
+//! The switch between versions of the transitions.
+
+use sandplane_lifecycle::*;
+
+use crate::fixture::*;
+
+fn create_labelled_session(fixture: &mut Fixture, id: &str) {
+    let metadata = [("owner".to_owned(), format!("label of {id}"))].into();
+    fixture.commit(Command::CreateSession(NewSession { metadata, ..create_request(id) }));
+}
+
+fn is_label_stored(fixture: &Fixture, id: &str) -> bool {
+    let bytes = postcard::to_vec(&fixture.state).expect("the state is encodable");
+    String::from_utf8_lossy(&bytes).contains(&format!("label of {id}"))
+}
+
+#[test]
+fn version_3_erases_the_metadata_of_earlier_and_later_deletes() {
+    let mut fixture = Fixture::new();
+    for id in ["earlier", "later", "kept"] {
+        create_labelled_session(&mut fixture, id);
+    }
+    fixture.commit(Command::Delete(parse_name("earlier"), None));
+    assert!(is_label_stored(&fixture, "earlier"));
+    fixture.commit(Command::UpgradeRules(RulesVersion::Version3));
+    fixture.assert_no_effect(Command::UpgradeRules(RulesVersion::Version2)).unwrap();
+    fixture.commit(Command::Delete(parse_name("later"), None));
+    let labels = ["earlier", "later", "kept"].map(|id| is_label_stored(&fixture, id));
+    assert_eq!(labels, [false, false, true]);
+}
+
+#[test]
+fn failed_create_keeps_no_metadata() {
+    let mut fixture = Fixture::new();
+    fixture.commit(Command::UpgradeRules(RulesVersion::Version3));
+    create_labelled_session(&mut fixture, "s");
+    for host in ["a", "b"] {
+        assert!(is_label_stored(&fixture, "s"));
+        fixture.report(host, create_restore_failure(RestoreFailureKind::Other));
+    }
+    assert!(!is_label_stored(&fixture, "s"));
+}
