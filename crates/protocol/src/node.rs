@@ -73,7 +73,7 @@ pub enum RegisterReply {
 }
 
 impl Rpc for Register {
-    const PATH: &'static str = "/node/v1/register";
+    const PATH: &'static str = "/node/v2/register";
     type Reply = RegisterReply;
 }
 
@@ -104,7 +104,7 @@ pub struct HeartbeatReply {
 }
 
 impl Rpc for Heartbeat {
-    const PATH: &'static str = "/node/v1/heartbeat";
+    const PATH: &'static str = "/node/v2/heartbeat";
     type Reply = Result<HeartbeatReply, Fenced>;
 }
 
@@ -120,7 +120,7 @@ pub struct Report {
 }
 
 impl Rpc for Report {
-    const PATH: &'static str = "/node/v1/report";
+    const PATH: &'static str = "/node/v2/report";
     type Reply = Result<AssignmentUpdate, Fenced>;
 }
 
@@ -135,7 +135,7 @@ pub struct PushAssignments {
 }
 
 impl Rpc for PushAssignments {
-    const PATH: &'static str = "/node/v1/assignments";
+    const PATH: &'static str = "/node/v2/assignments";
     type Reply = LogIndex;
 }
 

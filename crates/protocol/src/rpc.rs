@@ -15,9 +15,12 @@ use crate::{ApiError, ErrorCode, TokenSet};
 /// Maximum length of a message.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
 
+/// Ends the error for an unknown [`Rpc::PATH`].
+pub(crate) const RELEASE_MISMATCH_HINT: &str = "; one of the two nodes runs another release";
+
 /// A request from one node to another.
 pub trait Rpc: Serialize + DeserializeOwned + Send + Sync {
-    /// The request's path, such as `/node/v1/heartbeat`. The version covers the encoding of the
+    /// The request's path, such as `/node/v2/heartbeat`. The version covers the encoding of the
     /// request and of its reply.
     const PATH: &'static str;
     /// The reply to the request.
@@ -79,9 +82,13 @@ async fn decode_reply<T: DeserializeOwned>(response: Response) -> Result<T, ApiE
     if status.is_success() {
         return decode_message(&body).map_err(|error| ErrorCode::Unavailable.with_message(error));
     }
-    Err(serde_json::from_slice(&body).unwrap_or_else(|_| {
+    let mut error: ApiError = serde_json::from_slice(&body).unwrap_or_else(|_| {
         ErrorCode::Unavailable.with_message(format_args!("unexpected HTTP status {status}"))
-    }))
+    });
+    if error.code == ErrorCode::NotFound && !error.message.ends_with(RELEASE_MISMATCH_HINT) {
+        error.message += RELEASE_MISMATCH_HINT;
+    }
+    Err(error)
 }
 
 /// Encodes a request or a reply.

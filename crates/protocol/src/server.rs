@@ -14,6 +14,7 @@ use http_body_util::{BodyExt, Limited};
 use prometheus_client::registry::Registry;
 use sandplane_runtime::{Body, Request, Response, Runtime};
 
+use crate::rpc::RELEASE_MISMATCH_HINT;
 use crate::{ApiError, ErrorCode};
 
 const MAX_DISCARDED_BYTES: usize = 128 << 20;
@@ -24,7 +25,8 @@ pub fn finish_router(router: Router, runtime: Runtime) -> Router {
     let router = router
         .route("/healthz", get(async || "ok\n"))
         .fallback(async |uri: Uri| {
-            ErrorCode::NotFound.with_message(format_args!("no route {}", uri.path()))
+            let hint = if uri.path().starts_with("/node/") { RELEASE_MISMATCH_HINT } else { "" };
+            ErrorCode::NotFound.with_message(format_args!("no route {}{hint}", uri.path()))
         })
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {
             ErrorCode::MethodNotAllowed

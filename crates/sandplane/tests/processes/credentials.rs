@@ -122,7 +122,7 @@ async fn a_host_token_cannot_act_for_another_host() {
 
     let other_token = read_token(&cluster, &format!("{other_host}-token"));
     let renamed_token = other_token.replace(other_host.as_str(), host.as_str());
-    assert_eq!(get_status(&url, "POST /node/v1/report", &renamed_token).await, 401);
+    assert_eq!(get_status(&url, "POST /node/v2/report", &renamed_token).await, 401);
     assert_eq!(get_status(&url, "POST /raft/v1/append", &other_token).await, 401);
     sandbox.verify().await;
 }
@@ -156,7 +156,7 @@ async fn node_tokens_rotate_without_a_restart_or_an_epoch_change() {
     assert_refused(old_guest.get_status().await, ErrorCode::StaleEpoch);
     assert_eq!(sandbox.fetch_session().await.epoch, epoch);
     let url = cluster.get_node("1").unwrap().url;
-    assert_eq!(get_status(&url, "POST /node/v1/report", &old_host_token).await, 401);
+    assert_eq!(get_status(&url, "POST /node/v2/report", &old_host_token).await, 401);
     assert_eq!(get_status(&url, "POST /raft/v1/append", &old_token).await, 401);
     let other_host = cluster.get_other_host(&sandbox.get_host());
     sandbox.evict().await;
