@@ -22,6 +22,13 @@ struct Entry {
     eviction: Option<(oneshot::Sender<()>, EvictionSignal)>,
 }
 
+impl Entry {
+    /// Returns whether a caller holds the entry's eviction signal.
+    fn is_watched(&self) -> bool {
+        self.eviction.as_ref().is_some_and(|(_, signal)| signal.strong_count() > Some(1))
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Index {
     entries: BTreeMap<String, Entry>,
@@ -68,12 +75,10 @@ impl Index {
         Some(signal.clone())
     }
 
-    /// Returns the length of the removed entry, or 0.
-    pub(super) fn remove_entry(&mut self, name: &str) -> u64 {
-        let Some(entry) = self.entries.remove(name) else { return 0 };
+    pub(super) fn remove_entry(&mut self, name: &str) {
+        let Some(entry) = self.entries.remove(name) else { return };
         self.names_by_use.remove(&entry.use_number);
         self.total_bytes -= entry.length;
-        entry.length
     }
 
     /// Removes the entries whose names start with `prefix` and satisfy `is_removed`, and returns
@@ -86,21 +91,26 @@ impl Index {
         let names = self.entries.range(prefix.to_owned()..).map(|(name, _)| name);
         let names = names.take_while(|name| name.starts_with(prefix));
         let names: Vec<_> = names.filter(|name| is_removed(name)).cloned().collect();
-        names.iter().for_each(|name| _ = self.remove_entry(name));
+        names.iter().for_each(|name| self.remove_entry(name));
         names
     }
 
-    /// Removes the least recently used entries until `capacity_bytes` is met, and returns their
-    /// names.
+    /// Removes the least recently used entries until `capacity_bytes` is met, watched ones last,
+    /// and returns their names.
     pub(super) fn evict_entries(&mut self, capacity_bytes: u64) -> Vec<String> {
-        let mut names = Vec::new();
-        while self.total_bytes > capacity_bytes
-            && let Some((_, name)) = self.names_by_use.pop_first()
+        let entries = self.names_by_use.values().map(|name| (name, &self.entries[name]));
+        let unwatched_entries = entries.clone().filter(|(_, entry)| !entry.is_watched());
+        let mut candidates =
+            unwatched_entries.chain(entries.filter(|(_, entry)| entry.is_watched()));
+        let (mut names, mut remaining_bytes) = (Vec::new(), self.total_bytes);
+        while remaining_bytes > capacity_bytes
+            && let Some((name, entry)) = candidates.next()
         {
             record_coverage("cache_file_evicted");
-            self.remove_entry(&name);
-            names.push(name);
+            remaining_bytes -= entry.length;
+            names.push(name.clone());
         }
+        names.iter().for_each(|name| self.remove_entry(name));
         names
     }
 }

@@ -138,7 +138,7 @@ impl ObjectCache {
     }
 
     /// Returns a future that completes when the object `key` leaves the cache, or `None` if it is
-    /// not cached.
+    /// not cached. While the future exists, the object is evicted after all unwatched ones.
     pub fn watch_eviction(&self, key: &str) -> Option<EvictionSignal> {
         let name = format_cache_file_name(key);
         self.index.lock().watch_eviction(&name)

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use sandplane_runtime::{Disk, DiskSpace, File};
+use sandplane_runtime::{Disk, DiskSpace, File, Runtime};
 use sandplane_runtime_sim::{DiskImage, SimDisk, Simulation};
 use sandplane_snapshot::{ObjectCache, SnapshotEngine};
 
@@ -32,7 +32,7 @@ struct DiskState {
 /// A disk of `DISK_BYTES` with faults.
 struct TestDisk {
     inner: SimDisk,
-    runtime: sandplane_runtime::Runtime,
+    runtime: Runtime,
     state: Mutex<DiskState>,
 }
 
@@ -288,5 +288,23 @@ fn stored_range_reports_its_eviction() {
         host.disk.state.lock().external_bytes = DISK_BYTES;
         assert!(!cache.store_range(key, 8, "data".into()).await);
         assert!(host.fixture.runtime.timeout(SECOND, eviction).await.is_ok());
+    });
+}
+
+#[test]
+fn watched_file_is_evicted_last() {
+    run_cache_test(async |host| {
+        let key = "00/blue/templates/base/01/02.pack";
+        assert!(host.cache.store_range(key, 0, "data".into()).await);
+        let eviction = host.cache.watch_eviction(key);
+        let old_session = host.save_session("alice").await;
+        let usable_bytes = host.disk.get_used_bytes() * 3 / 4;
+        host.disk.state.lock().external_bytes = DISK_BYTES - RESERVE_BYTES - usable_bytes;
+        host.save_session("bob").await;
+        assert_eq!(host.disk.count_files(&old_session), 0);
+        assert!(host.cache.watch_eviction(key).is_some());
+        drop(eviction);
+        host.save_session("carol").await;
+        assert!(host.cache.watch_eviction(key).is_none());
     });
 }
