@@ -82,7 +82,7 @@ impl SessionDriver<'_> {
             self.state.recent_runs = sample.map(|extent| extent.range).collect();
         }
 
-        let mut deferred_read = self.get_last_write_range().filter(|_| self.defers_last_write());
+        let mut deferred_read = self.split_last_write()[1];
         let (write_count, read_count) = (writes.len(), reads.len());
         let work_duration = period.end - period.start;
         let mut read_time = Some(Duration::ZERO);

@@ -148,7 +148,9 @@ impl Population {
         let InitialSession { layouts, version, .. } = self.describe_session(index);
         let mut rng = self.create_rng(0, Stream::WorkingSet, version);
         let size = self.get_class(index).working_set.size.draw(&mut rng);
-        let page_count = self.scale.draw_pages(size, &mut rng);
+        // A first answer must read data at every scale. For a preloaded session, to which the load
+        // has not written, one of these pages stands for the last write.
+        let page_count = self.scale.draw_pages(size, &mut rng).max(u64::from(size > 0.0));
         self.draw_reads(index, layouts, page_count, &mut rng)
     }
 

@@ -19,8 +19,8 @@ use crate::history::GuestRequest;
 use crate::recorded_session::{GuestRoute, RecordedSession};
 use crate::report::{LatencyKind, Sample};
 
-/// The first answer reads at most this many pages of the last acknowledged write.
-const MAX_LAST_WRITE_PAGES: u64 = 64;
+/// The first answer reads this much of the last acknowledged write, rounded up to whole pages.
+const MAX_LAST_WRITE_BYTES: u64 = 256 << 10;
 /// Keeps the JSON body of a digest below the guest's limit of 1 MiB.
 const MAX_DIGEST_RANGES: usize = 8192;
 
@@ -93,6 +93,10 @@ impl Attempt {
             resumed: None,
             bind_latency: None,
         }
+    }
+
+    fn get_remaining_time(&self, now: Instant) -> Duration {
+        (self.deadline + self.verification_time) - now
     }
 
     pub(super) fn get_latency(&self, now: Instant) -> Duration {
@@ -187,7 +191,7 @@ impl SessionDriver<'_> {
         attempt: &mut Attempt,
     ) -> Result<(), ClientError> {
         let population = &self.generator.population;
-        let last_write = self.get_last_write_range().filter(|_| !self.defers_last_write());
+        let last_write = self.split_last_write()[0];
         let ranges: Vec<_> = self.state.working_set.iter().copied().chain(last_write).collect();
         let request_count = population.get_class(self.index).working_set.dependent_reads.get();
         let nonce = rng.random();
@@ -200,18 +204,20 @@ impl SessionDriver<'_> {
         Ok(())
     }
 
-    /// Returns the part of the last write that the next period reads.
-    pub(super) fn get_last_write_range(&self) -> Option<ByteRange> {
-        let max_length =
-            MAX_LAST_WRITE_PAGES * u64::from(self.generator.population.scale.page_bytes);
-        self.state.last_write.map(|it| ByteRange { length: it.length.min(max_length), ..it })
-    }
-
-    /// Returns whether the last write is read after the first answer. Scaled pages would multiply
-    /// the size of that answer's working set.
-    pub(super) fn defers_last_write(&self) -> bool {
+    /// Returns the part of the last write that the first answer reads, and the part that the
+    /// next request reads. There is a second part only with scaled pages, of which one can stand
+    /// for more than the whole working set.
+    pub(super) fn split_last_write(&self) -> [Option<ByteRange>; 2] {
+        let Some(range) = self.state.last_write else { return [None; 2] };
         let scale = self.generator.population.scale;
-        scale.bytes_per_page > scale.page_bytes.into()
+        let page_count = MAX_LAST_WRITE_BYTES.div_ceil(scale.bytes_per_page);
+        let length = range.length.min(page_count * u64::from(scale.page_bytes));
+        let rest = ByteRange {
+            offset: range.offset + length,
+            length: range.length.min(MAX_LAST_WRITE_BYTES) - length,
+            ..range
+        };
+        [ByteRange { length, ..range }, rest].map(|part| (part.length > 0).then_some(part))
     }
 
     /// Has the guest hash `ranges`.
@@ -252,7 +258,7 @@ impl SessionDriver<'_> {
         let generator = self.generator;
         let runtime = &generator.context.runtime;
         let timeout_error = Cause::Timeout(attempt.deadline - attempt.start);
-        let remaining = (attempt.deadline + attempt.verification_time) - runtime.now();
+        let remaining = attempt.get_remaining_time(runtime.now());
         let result = match remaining.is_zero() {
             true => None,
             // Boxed, so that the state of a waiting period stays small.
@@ -299,6 +305,7 @@ impl SessionDriver<'_> {
             let is_write = matches!(request, GuestRequest::Write(_));
             if (is_write && error.outcome == Outcome::Unknown)
                 || !(is_outdated || error.is_transient())
+                || attempt.get_remaining_time(runtime.now()).is_zero()
             {
                 return Err(error);
             }
