@@ -1,9 +1,11 @@
-//! Scenario files: complete runs of a reduced fleet. `.ci/run` adds short runs of the whole one.
+//! Scenario files: complete runs of a reduced fleet. `.ci/scenarios` runs each built-in one.
 
 use std::time::Duration;
 
+use sandplane_protocol::guest::ByteRange;
 use sandplane_sim::fleet::{BUILT_IN_SCENARIOS, Scenario};
 use sandplane_sim::{RunOptions, RunReport, render_report};
+use sandplane_workload::history::{GuestRequest, Operation, Step};
 use toml::{Table, Value};
 
 /// Leaves 8 hosts and 2,000 sessions.
@@ -13,29 +15,16 @@ fn get_text(name: &str) -> &'static str {
     BUILT_IN_SCENARIOS.iter().find(|(built_in, _)| *built_in == name).expect("built-in name").1
 }
 
-/// Divides every count and the store's total bandwidths by [`DIVISOR`].
-fn reduce_fleet(key: &str, value: &mut Value) {
-    match value {
-        Value::Table(table) => table.iter_mut().for_each(|(key, value)| reduce_fleet(key, value)),
-        Value::Array(items) => items.iter_mut().for_each(|item| reduce_fleet(key, item)),
-        Value::Integer(count) if key.ends_with("count") || key == "first_index" => {
-            *count = count.unsigned_abs().div_ceil(DIVISOR) as i64;
-        }
-        Value::String(text) if key.ends_with("load_bandwidth") => {
-            let bandwidth: sandplane_throttle::ByteSize = text.parse().expect("a valid size");
-            *text = format!("{}B", bandwidth.0 / DIVISOR);
-        }
-        _ => {}
-    }
-}
-
 /// Returns the reduced form of a scenario file, with other expectations.
 fn reduce_scenario(text: &str, expectations: &str) -> Scenario {
     let parse = |text: &str| Value::Table(text.parse::<Table>().expect("valid TOML"));
     let mut document = parse(text);
-    reduce_fleet("", &mut document);
-    document["simulation"]["expect"] = parse(expectations);
-    toml::to_string(&document).expect("a table").parse().expect("a valid scenario")
+    document["simulation"]["expect"] = parse("");
+    let reduced = parse(&format!("divisor = {DIVISOR}\n[expect]\n{expectations}"));
+    document["simulation"].as_table_mut().expect("a table").insert("reduced".into(), reduced);
+    let scenario: Scenario =
+        toml::to_string(&document).expect("a table").parse().expect("a valid scenario");
+    scenario.to_reduced().expect("a valid reduced scenario")
 }
 
 fn run_reduced(text: &str, expectations: &str) -> RunReport {
@@ -56,6 +45,67 @@ fn built_in_scenarios_have_the_full_size() {
         assert_eq!(workload.cluster.host_count.get(), 800, "{name}");
         assert_eq!(session_count + race_count, 200_000, "{name}");
     }
+}
+
+#[test]
+fn reduction_divides_the_bounds_of_counts_but_not_of_times() {
+    let text = r#"
+        version = 1
+        duration = "10s"
+        cluster = { host_count = 20, idle_timeout = "10s" }
+        class = [{ name = "a", session_count = 200, active_count = 100, activity = { work_duration = "1h", wait_duration = "1s" } }]
+        timeline = [{ at = "0s", action.return_burst.count = 50 }]
+
+        [simulation]
+        bytes_per_page = "32MiB"
+        expect = { resumes.max = 35, resume_p50_seconds.min = 30, rollbacks.min = 10 }
+        reduced = { divisor = 10, expect.rollbacks.max = 0 }"#;
+    let scenario = text.parse::<Scenario>().unwrap().to_reduced().unwrap();
+    let report = scenario.run(1, &RunOptions::default(), None);
+    assert_eq!((report.host_count, report.session_count), (2, 20));
+    let [time, count] = &report.violations[..] else { panic!("{:?}", report.violations) };
+    assert!(time.message.ends_with("expected at least 30"), "{time}");
+    assert_eq!(count.message, "resumes is 5; expected at most 4");
+}
+
+#[test]
+fn first_answer_reads_the_working_set_and_the_last_write_with_scaled_pages() {
+    let text = r#"
+        version = 1
+        duration = "60s"
+        client.audit_share = 0.0
+        cluster = { host_count = 1, idle_timeout = "5s" }
+        simulation.bytes_per_page = "32MiB"
+
+        [[class]]
+        name = "a"
+        session_count = 1
+        active_count = 1
+        sandbox.resident_memory = "1GiB"
+        activity = { work_duration = "2s", wait_duration = "10s" }
+        writes.memory = "96MiB"
+        working_set.size = "4KiB""#;
+    let options = RunOptions { records_timeline: true, ..RunOptions::default() };
+    let report = text.parse::<Scenario>().unwrap().run(1, &options, None);
+    assert_eq!(report.violations, []);
+    let (mut last_write, mut is_first_request, mut answer_count) = (None, false, 0);
+    for entry in &report.timeline {
+        let Ok(Step::Invoke { operation, .. }) = serde_json::from_str(&entry.text) else {
+            continue;
+        };
+        if let Operation::Guest { request, .. } = &operation {
+            if is_first_request && let Some(written) = last_write {
+                let GuestRequest::Digest { ranges, .. } = request else { panic!("{request:?}") };
+                assert_eq!(ranges[1..], [ByteRange { length: 64, ..written }]);
+                answer_count += 1;
+            }
+            if let GuestRequest::Write(extent) = request {
+                last_write = Some(extent.range);
+            }
+        }
+        is_first_request = matches!(operation, Operation::Resume { .. });
+    }
+    assert!(answer_count >= 4, "{answer_count}");
 }
 
 #[test]
@@ -107,6 +157,38 @@ fn partition_that_outlasts_the_lease_fails_the_check_for_undisturbed_vms() {
         .replace("host_count = 800", "host_count = 800\nlease_duration = \"30s\"");
     let rules = list_rules(&run_reduced(&text, ""));
     assert!(matches!(rules[..], ["vm_stopped" | "request_failed", ..]), "{rules:?}");
+}
+
+/// Users return just before the partition, so that their VMs are still loading when it begins.
+fn get_store_partition_with_loading_vms() -> String {
+    let returns =
+        "[[timeline]]\nat = \"4s\"\naction.return_burst = { count = 2000, spread = \"500ms\" }";
+    format!("{}\n{returns}\n", get_text("heartbeat-partition-store"))
+}
+
+#[test]
+fn request_blocked_on_a_missing_page_is_answered_after_the_store_partition() {
+    let report = run_reduced(&get_store_partition_with_loading_vms(), "blocked_requests.min = 1");
+    assert_eq!(report.violations, []);
+}
+
+#[test]
+fn blocked_request_that_gets_no_answer_after_the_store_partition_fails_the_run() {
+    let text = get_store_partition_with_loading_vms()
+        + "[[timeline]]\nat = \"90s\"\naction.set_store.error_probability = 1.0\n"
+        + "[[timeline]]\nat = \"3m\"\naction.set_store = {}";
+    let text = text.replace("duration = \"110s\"", "duration = \"3m\"");
+    assert_eq!(list_rules(&run_reduced(&text, "")).first(), Some(&"request_still_fails"));
+}
+
+#[test]
+fn store_partition_does_not_excuse_a_request_that_is_not_blocked_on_a_page() {
+    let fault = r#"
+        [[timeline]]
+        at = "10s"
+        action.fault = { kind = "pause", target = "host", duration = "70s" }"#;
+    let text = format!("{}{fault}", get_text("heartbeat-partition-store"));
+    assert_eq!(list_rules(&run_reduced(&text, "")).first(), Some(&"request_failed"));
 }
 
 #[test]

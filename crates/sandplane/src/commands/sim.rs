@@ -36,8 +36,11 @@ pub(crate) struct SimArguments {
     /// Print the scenario's file, to copy and edit it, and run nothing
     #[arg(long)]
     print: bool,
+    /// Run a scenario file at its reduced size: by default a 25th of its hosts and sessions
+    #[arg(long, conflicts_with = "print")]
+    reduced: bool,
     /// Stop a scenario file's run this long after its warm-up, without the final checks
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = crate::arguments::parse_duration)]
     stop_after: Option<Duration>,
     /// Print one line of JSON for each seed
     #[arg(long)]
@@ -75,7 +78,13 @@ fn parse_planted_bug(name: &str) -> anyhow::Result<String> {
 
 pub(crate) fn run_sim(arguments: &SimArguments) -> anyhow::Result<ExitCode> {
     crate::allocator::enable_mimalloc();
-    let scenario = SimScenario::load(&arguments.scenario, arguments.stop_after)?;
+    let mut scenario = SimScenario::load(&arguments.scenario, arguments.stop_after)?;
+    if arguments.reduced {
+        let SimScenario::File { scenario, .. } = &mut scenario else {
+            bail!("--reduced applies to scenario files, not to swarm")
+        };
+        **scenario = scenario.to_reduced().context("invalid scenario at its reduced size")?;
+    }
     if arguments.print {
         let SimScenario::File { text, .. } = &scenario else {
             bail!("swarm has no scenario file: the seed picks its configuration")
@@ -211,7 +220,8 @@ fn explain_failure(
     let bug = options.planted_bug.as_ref().map(|name| format!(" --planted-bug {name}"));
     let session = report.violations[0].session.as_ref();
     let timeline = session.map(|id| format!(" --timeline --session {id}"));
-    let flags: String = [bug, timeline].into_iter().flatten().collect();
+    let size = arguments.reduced.then(|| " --reduced".to_owned());
+    let flags: String = [size, bug, timeline].into_iter().flatten().collect();
     format!("replay: sandplane sim --scenario {} --seed {}{flags}", arguments.scenario, report.seed)
 }
 

@@ -18,6 +18,7 @@ pub const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "heartbeat-partition-past-lease",
     "heartbeat-partition-past-lost-timeout",
     "heartbeat-partition-store",
+    "heartbeat-partition-store-eager",
     "idle-wave",
     "idle-wave-full",
     "replica-race",

@@ -20,6 +20,7 @@ use super::measurements::is_measurement;
 const MAX_PHASE_DURATION: Duration = Duration::from_secs(2 * 3600);
 const MAX_BYTES_PER_PAGE: u64 = 64 << 20;
 const MAX_HOST_COUNT: u32 = 10_000;
+const DEFAULT_DIVISOR: NonZeroU32 = NonZeroU32::new(25).unwrap();
 const MAX_RACE_SESSION_COUNT: u32 = 100_000;
 
 /// A validated scenario file.
@@ -47,6 +48,7 @@ pub(super) struct Settings {
     pub(super) races: Vec<Race>,
     pub(super) undisturbed_hosts: Option<UndisturbedHosts>,
     pub(super) expect: BTreeMap<String, Bounds>,
+    pub(super) reduced: ReducedSize,
 }
 
 impl Default for Settings {
@@ -61,7 +63,23 @@ impl Default for Settings {
             races: Vec::new(),
             undisturbed_hosts: None,
             expect: BTreeMap::new(),
+            reduced: ReducedSize::default(),
         }
+    }
+}
+
+/// The `[simulation.reduced]` table.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct ReducedSize {
+    pub(super) divisor: NonZeroU32,
+    /// Replace the bounds that are derived from those of the full size.
+    pub(super) expect: BTreeMap<String, Bounds>,
+}
+
+impl Default for ReducedSize {
+    fn default() -> Self {
+        Self { divisor: DEFAULT_DIVISOR, expect: BTreeMap::new() }
     }
 }
 
@@ -136,7 +154,7 @@ impl FromStr for Scenario {
 type Validity = Result<(), InvalidWorkload>;
 
 impl Scenario {
-    fn validate(&self) -> Validity {
+    pub(super) fn validate(&self) -> Validity {
         let Self { workload, settings } = self;
         let host_count = workload.cluster.host_count.get();
         let limit = format_args!("be at most {MAX_HOST_COUNT} in a simulation");
@@ -190,12 +208,17 @@ impl Scenario {
                 format_args!("not exceed the {host_count} hosts, with `first_index` added"),
             )?;
         }
-        settings.expect.iter().try_for_each(|(name, &Bounds { min, max })| {
-            let field = format!("simulation.expect.{name}");
-            require(is_measurement(name), &field, "name a measurement of docs/scenarios.md")?;
-            let is_ordered = min.unwrap_or(f64::MIN) <= max.unwrap_or(f64::MAX);
-            let is_valid = is_ordered && min.or(max).is_some();
-            require(is_valid, &field, "have a `min`, a `max`, or both in ascending order")
-        })
+        validate_expectations("simulation.expect", &settings.expect)?;
+        validate_expectations("simulation.reduced.expect", &settings.reduced.expect)
     }
+}
+
+fn validate_expectations(table: &str, expectations: &BTreeMap<String, Bounds>) -> Validity {
+    expectations.iter().try_for_each(|(name, &Bounds { min, max })| {
+        let field = format!("{table}.{name}");
+        require(is_measurement(name), &field, "name a measurement of docs/scenarios.md")?;
+        let is_ordered = min.unwrap_or(f64::MIN) <= max.unwrap_or(f64::MAX);
+        let is_valid = is_ordered && min.or(max).is_some();
+        require(is_valid, &field, "have a `min`, a `max`, or both in ascending order")
+    })
 }

@@ -7,8 +7,8 @@ use sandplane_lifecycle::{HostState, SessionState};
 use sandplane_workload::file::Action;
 use sandplane_workload::report::{LatencyKind, Report};
 
-use super::Scenario;
 use super::file::Bounds;
+use super::{Scenario, undisturbed};
 use crate::metrics::compute_quantile;
 use crate::{Invariant, RunReport, Sample, Span, Violation};
 
@@ -31,8 +31,7 @@ pub(super) struct Observations {
     /// `None` unless the run completed.
     pub(super) load: Option<Report>,
     pub(super) stale_eviction_count: u64,
-    /// The undisturbed VMs, and the requests that they answered.
-    pub(super) undisturbed_counts: Option<(usize, u64)>,
+    pub(super) undisturbed_counts: Option<undisturbed::Counts>,
 }
 
 struct Run<'a> {
@@ -92,6 +91,7 @@ const MEASUREMENTS: &[(&str, Measure)] = &[
     ("activation_p50_seconds", |run| compute_seconds(&run.report.metrics.restores, 0.5)),
     ("activation_p99_seconds", |run| compute_seconds(&run.report.metrics.restores, 0.99)),
     ("missed_resumes", |run| run.count_misses(&RETURN_KINDS)),
+    ("missed_cold_resumes", |run| run.count_misses(&[LatencyKind::ColdResume])),
     ("missed_requests", |run| run.count_misses(&[LatencyKind::Request, LatencyKind::RunningVm])),
     ("returns_during_upload", |run| run.read_coverage("return_during_upload")),
     ("verified_answers", |run| Some(run.get_load()?.check.verified_answer_count as f64)),
@@ -99,12 +99,21 @@ const MEASUREMENTS: &[(&str, Measure)] = &[
     ("leader_changes", |run| Some(run.report.metrics.leader_change_count as f64)),
     ("rejected_stale_evictions", |run| Some(run.observations.stale_eviction_count as f64)),
     ("rejected_stale_collections", |run| run.read_coverage("stale_collection_rejected")),
-    ("undisturbed_vms", |run| Some(run.observations.undisturbed_counts?.0 as f64)),
-    ("undisturbed_requests", |run| Some(run.observations.undisturbed_counts?.1 as f64)),
+    ("undisturbed_vms", |run| Some(run.observations.undisturbed_counts?.vm_count as f64)),
+    ("undisturbed_requests", |run| Some(run.observations.undisturbed_counts?.success_count as f64)),
+    ("blocked_requests", |run| Some(run.observations.undisturbed_counts?.blocked_count as f64)),
+    ("earlier_epoch_refusals", |run| {
+        Some(run.observations.undisturbed_counts?.earlier_epoch_count as f64)
+    }),
 ];
 
 pub(super) fn is_measurement(name: &str) -> bool {
     MEASUREMENTS.iter().any(|(known, _)| *known == name)
+}
+
+/// Returns whether measurement `name` grows with the number of hosts.
+pub(super) fn is_proportional_to_fleet(name: &str) -> bool {
+    !name.ends_with("_seconds") && name != "leader_changes"
 }
 
 fn compute_seconds(spans: &[Span], quantile: f64) -> Option<f64> {

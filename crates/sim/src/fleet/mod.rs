@@ -12,6 +12,7 @@ mod file;
 mod measurements;
 mod preload;
 mod race;
+mod reduction;
 mod scale;
 mod settling;
 mod undisturbed;
@@ -104,7 +105,7 @@ impl Scenario {
             observations.borrow_mut().start = cluster.world().now();
             let checks = join(
                 self.perform_additions(cluster, recorder, observations),
-                undisturbed::watch_hosts(self, cluster, undisturbed, observations),
+                undisturbed::watch_hosts(self, cluster, recorder, undisturbed, observations),
             );
             let settling = settling::check_settling(self, cluster);
             let phases = Box::pin(join(checks, settling));
@@ -131,6 +132,13 @@ impl Scenario {
         future::select(Box::pin(finish), Box::pin(checks)).await;
     }
 
+    /// Creates a client with the workload's timeouts.
+    fn create_client(&self, cluster: &Cluster) -> Client {
+        let mut config = cluster.create_client_config();
+        self.workload.apply_timeouts(&mut config);
+        Client::new(cluster.client_runtime(), config).expect("replica URLs are valid")
+    }
+
     /// Runs the workload, and reports what its checker found.
     async fn run_load(
         &self,
@@ -138,12 +146,9 @@ impl Scenario {
         recorder: &Recorder,
         environment: &SimulatedEnvironment<'_>,
     ) -> Option<Report> {
-        let runtime = cluster.client_runtime();
-        let mut config = cluster.create_client_config();
-        self.workload.apply_timeouts(&mut config);
         let context = RunContext {
-            client: Client::new(runtime.clone(), config).expect("replica URLs are valid"),
-            runtime,
+            client: self.create_client(cluster),
+            runtime: cluster.client_runtime(),
             recorder: recorder.clone(),
             scale: Scale::new(self).get_data_scale(),
             id_prefix: SESSION_PREFIX.parse().expect("the prefix is a valid id"),

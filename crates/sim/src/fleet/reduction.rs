@@ -1,0 +1,66 @@
+//! The reduced size of a scenario: fewer hosts, each with the same load and share of the store.
+
+use std::num::NonZeroU32;
+
+use sandplane_throttle::StoreProfile;
+use sandplane_workload::file::{Action, FaultTarget, InvalidWorkload};
+
+use super::Scenario;
+use super::measurements::is_proportional_to_fleet;
+
+impl Scenario {
+    /// Returns the scenario at the size that its `[simulation.reduced]` table states. Counts are
+    /// rounded up, which fails if a range of hosts then exceeds the fleet.
+    pub fn to_reduced(&self) -> Result<Self, InvalidWorkload> {
+        let Self { mut workload, mut settings } = self.clone();
+        let divisor = settings.reduced.divisor;
+        let reduce_count = |count: &mut NonZeroU32| *count = count.div_ceil(divisor);
+        let reduce_hosts = |first_index: &mut u32, count: &mut NonZeroU32| {
+            *first_index = first_index.div_ceil(divisor.get());
+            reduce_count(count);
+        };
+        let reduce_store = |store: &mut StoreProfile| {
+            for bandwidth in store.upload_bandwidth.iter_mut().chain(&mut store.download_bandwidth)
+            {
+                bandwidth.0 = bandwidth.0.div_ceil(divisor.get().into());
+            }
+        };
+
+        reduce_count(&mut workload.cluster.host_count);
+        reduce_store(&mut workload.store);
+        for class in &mut workload.classes {
+            reduce_count(&mut class.session_count);
+            class.active_count = class.active_count.div_ceil(divisor.get());
+        }
+        if let Some(random) = &mut workload.random_operations {
+            reduce_count(&mut random.session_count);
+            reduce_count(&mut random.client_count);
+        }
+        for entry in &mut workload.timeline {
+            match &mut entry.action {
+                Action::IdleWave(wave) | Action::EvictWave(wave) | Action::ReturnBurst(wave) => {
+                    reduce_count(&mut wave.count);
+                }
+                Action::Drain(drain) => reduce_hosts(&mut drain.first_index, &mut drain.count),
+                Action::SetStore(store) => reduce_store(store),
+                Action::Fault(fault) if fault.target == FaultTarget::Host => {
+                    reduce_hosts(&mut fault.first_index, &mut fault.count);
+                }
+                Action::Fault(_) => {}
+            }
+        }
+        settings.races.iter_mut().for_each(|race| reduce_count(&mut race.session_count));
+        if let Some(hosts) = &mut settings.undisturbed_hosts {
+            reduce_hosts(&mut hosts.first_index, &mut hosts.count);
+        }
+        for (name, bounds) in &mut settings.expect {
+            if is_proportional_to_fleet(name) {
+                bounds.min = bounds.min.map(|min| (min / f64::from(divisor.get())).floor());
+                bounds.max = bounds.max.map(|max| (max / f64::from(divisor.get())).ceil());
+            }
+        }
+        settings.expect.append(&mut settings.reduced.expect);
+        let reduced = Self { workload, settings };
+        reduced.validate().map(|()| reduced)
+    }
+}
