@@ -117,25 +117,33 @@ impl Connection {
         command: Command,
         payload: &[u8],
     ) -> Result<Frame<Reply>, VmError> {
-        let message = CommandMessage { instance: self.instance, command };
-        let exchange = async {
-            let stream = match stream {
-                Some(stream) => stream,
-                None => stream.insert(self.endpoint.connect(Service::Control).await?),
-            };
-            send_frame(stream, &message, payload, &[]).await?;
-            receive_frame(stream).await
-        };
-        match exchange.await {
+        match self.exchange_unordered(stream, command, payload).await {
             Ok(frame) => check_reply(frame),
             Err(error) => Err(self.endpoint.classify_failure(error).await),
         }
+    }
+
+    /// Like [`Self::send_unordered`], but interprets neither the reply nor a failure.
+    pub(crate) async fn exchange_unordered(
+        &self,
+        stream: &mut Option<UnixStream>,
+        command: Command,
+        payload: &[u8],
+    ) -> io::Result<Frame<Reply>> {
+        let stream = match stream {
+            Some(stream) => stream,
+            None => stream.insert(self.endpoint.connect(Service::Control).await?),
+        };
+        let message = CommandMessage { instance: self.instance, command };
+        send_frame(stream, &message, payload, &[]).await?;
+        receive_frame(stream).await
     }
 }
 
 fn check_reply(frame: Frame<Reply>) -> Result<Frame<Reply>, VmError> {
     match frame.message {
         Reply::Failed(message) => Err(VmError::Failed(message)),
+        Reply::LacksPages(page_count) => Err(VmError::MissingPages { page_count }),
         _ => Ok(frame),
     }
 }

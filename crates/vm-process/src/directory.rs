@@ -1,10 +1,11 @@
 //! A VM's files, in `DATA_DIR/vms/CLUSTER/SESSION@VM/`.
 
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{FallocateFlags, fallocate};
 use sandplane_lifecycle::VmKey;
 use sandplane_vm::Device;
 
@@ -13,6 +14,9 @@ use crate::process::ProcessRecord;
 
 const VMS_DIRECTORY: &str = "vms";
 const RECORD_FILE: &str = "process.json";
+/// The standard error of the VM's process, which writes to it only when it ends.
+const ERROR_LOG_FILE: &str = "error.log";
+const ERROR_LOG_BYTES: u64 = 4096;
 
 pub(crate) struct VmDirectory {
     pub(crate) path: PathBuf,
@@ -44,6 +48,22 @@ impl VmDirectory {
     pub(crate) fn remove_devices(&self) -> io::Result<()> {
         let remove = |device| ignore_missing(fs::remove_file(self.get_device_path(device)));
         Device::ALL.into_iter().try_for_each(|device| remove(device).map(drop))
+    }
+
+    /// Creates the error log, and reserves its space in case a full disk ends the VM.
+    pub(crate) fn create_error_log(&self) -> io::Result<File> {
+        let file = File::create(self.path.join(ERROR_LOG_FILE))?;
+        // Not every file system supports this.
+        fallocate(&file, FallocateFlags::KEEP_SIZE, 0, ERROR_LOG_BYTES).ok();
+        Ok(file)
+    }
+
+    /// Returns the start of the error log, unless it is empty or unreadable.
+    pub(crate) fn read_error_log(&self) -> Option<String> {
+        let mut bytes = Vec::new();
+        let file = File::open(self.path.join(ERROR_LOG_FILE)).ok()?;
+        file.take(ERROR_LOG_BYTES).read_to_end(&mut bytes).ok()?;
+        Some(String::from_utf8_lossy(&bytes).trim().to_owned()).filter(|text| !text.is_empty())
     }
 
     /// Returns `None` if the record is missing or damaged, which proves nothing.

@@ -218,7 +218,7 @@ impl Host {
             .current_dir("/")
             .stdin(OwnedFd::from(vm_stream))
             .stdout(Stdio::null())
-            .stderr(Stdio::null())
+            .stderr(directory.create_error_log()?)
             .spawn()
             .map_err(|error| io::Error::other(format!("{}: {error}", program.display())))?;
         let process = match Process::open(Pid::from_child(&child)) {
@@ -260,7 +260,13 @@ impl VmDriver for ProcessDriver {
         };
         let (mut vm, command) =
             self.run_job(create).await.map_err(describe_failure(format!("create VM {key}")))?;
-        vm.submit(command, Bytes::new()).await?;
+        let result = vm.submit(command, Bytes::new()).await;
+        if let Err(VmError::Exited) = result
+            && let Some(reason) = self.read_exit_reason(key).await
+        {
+            return Err(VmError::Failed(format!("cannot create VM {key}: {reason}")));
+        }
+        result?;
         vm.has_pager = self.host.config.is_restore_lazy;
         Ok(Arc::new(vm))
     }
@@ -268,6 +274,18 @@ impl VmDriver for ProcessDriver {
     async fn destroy_vm(&self, permit: &DestroyPermit) -> Result<bool, VmError> {
         let key = permit.key();
         self.end_vm(key).await.map_err(describe_failure(format!("destroy VM {key}")))
+    }
+
+    async fn read_exit_reason(&self, key: &VmKey) -> Option<String> {
+        let directory = VmDirectory::new(&self.host.config.data_dir, key);
+        if let Ok(Some(log)) = run_blocking(move || Ok(directory.read_error_log())).await {
+            return Some(log);
+        }
+        let vm = self.host.vms.lock().get(key).cloned();
+        let process = &vm.as_ref().filter(|vm| vm.endpoint.process.has_exited())?.endpoint.process;
+        process.wait_for_exit().await;
+        let signal = *process.terminating_signal.lock();
+        signal.map(|signal| format!("the VM's process was killed by signal {signal}"))
     }
 
     fn set_lease(&self, period: LeasePeriod, deadline: Instant) {

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal};
 use sandplane_lifecycle::VmKey;
 use sandplane_runtime_tokio::run_blocking;
 use sandplane_vm::VmError;
@@ -21,6 +21,11 @@ pub struct VmProcess {
 }
 
 impl VmProcess {
+    /// Returns the process's id.
+    pub fn get_pid(&self) -> Pid {
+        self.process.pid
+    }
+
     /// Sends `signal`, which has no effect if the process has ended.
     pub fn send_signal(&self, signal: Signal) -> io::Result<()> {
         self.process.send_signal(signal)

@@ -26,8 +26,8 @@ mod vm;
 mod wire;
 
 pub use child::{
-    Monitor, MonitoredVm, PausedGuest, ProcessGuest, ProcessPlatform, run_monitored_vm_process,
-    run_vm_process,
+    Monitor, MonitoredGuest, MonitoredVm, PausedGuest, ProcessGuest, ProcessPlatform,
+    exit_vm_process, run_monitored_vm_process, run_vm_process,
 };
 pub use directory::list_vm_directories;
 pub use driver::{ProcessDriver, ProcessDriverConfig};

@@ -4,6 +4,7 @@ use std::fs;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::process::{
@@ -19,6 +20,8 @@ use crate::identity::{HostTag, VmName};
 pub(crate) struct Process {
     pub(crate) pid: Pid,
     pidfd: AsyncFd<OwnedFd>,
+    /// The signal that ended a child that has been reaped.
+    pub(crate) terminating_signal: Mutex<Option<i32>>,
 }
 
 impl Process {
@@ -26,7 +29,7 @@ impl Process {
         let pidfd = pidfd_open(pid, PidfdFlags::empty())?;
         // SAFETY: the `AsyncFd` owns the descriptor, and nothing closes or replaces it.
         let pidfd = unsafe { AsyncFd::register_with_interest(pidfd, Interest::READABLE) }?;
-        Ok(Self { pid, pidfd })
+        Ok(Self { pid, pidfd, terminating_signal: Mutex::default() })
     }
 
     /// Opens `pid` if it still is the VM `name`.
@@ -47,8 +50,11 @@ impl Process {
             return std::future::pending().await;
         }
         let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG;
+        let mut signal = self.terminating_signal.lock();
         // This fails for an adopted process, which its new parent reaps.
-        waitid(WaitId::PidFd(self.pidfd.get_ref().as_fd()), options).ok();
+        if let Ok(Some(status)) = waitid(WaitId::PidFd(self.pidfd.get_ref().as_fd()), options) {
+            *signal = status.terminating_signal();
+        }
     }
 
     pub(crate) fn kill(&self) -> io::Result<()> {

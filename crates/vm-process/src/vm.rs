@@ -1,6 +1,8 @@
 //! The [`Vm`] interface on a connection to a VM process.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -19,6 +21,8 @@ use crate::capture::ProcessCapture;
 use crate::connection::Connection;
 use crate::identity::Service;
 use crate::wire::{Command, FROZEN_HEADER, Reply};
+
+const RECONNECT_DELAY: Duration = Duration::from_secs(1);
 
 #[async_trait]
 impl PageWriter for Connection {
@@ -51,7 +55,8 @@ impl Vm for Connection {
 
     async fn count_dirty_pages(&self, parent: Option<SnapshotId>) -> Result<Option<u64>, VmError> {
         match self.submit(Command::CountDirtyPages { parent }, Bytes::new()).await?.message {
-            Reply::DirtyPageCount(page_count) => Ok(Some(page_count)),
+            Reply::DirtyPageCount(page_count) => Ok(page_count),
+            Reply::MinDirtyPageCount(_) => Ok(None),
             _ => Err(VmError::Failed("the VM's reply is not its dirty page count".into())),
         }
     }
@@ -117,6 +122,20 @@ impl Vm for Connection {
     async fn wait_for_exit(&self) {
         self.endpoint.process.wait_for_exit().await;
     }
+
+    async fn wait_for_reboot(&self, known_count: u64) -> u64 {
+        while !self.endpoint.process.has_exited() {
+            let command = Command::WaitForReboot { known_count };
+            match self.exchange_unordered(&mut None, command, &[]).await.map(|it| it.message) {
+                Ok(Reply::RebootCount(reboot_count)) => return reboot_count,
+                Ok(_) => break,
+                // The VM is exiting, or is of a release whose guests do not reboot.
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => break,
+                Err(_) => tokio::time::sleep(RECONNECT_DELAY).await,
+            }
+        }
+        std::future::pending().await
+    }
 }
 
 impl Connection {
@@ -164,4 +183,51 @@ async fn exchange_request(
             error
         }))
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::UnixListener;
+
+    use super::*;
+    use crate::connection::Endpoint;
+    use crate::identity::{HostTag, VmName, parse_key};
+    use crate::process::Process;
+    use crate::shared_page::{LeasePage, SharedPage};
+    use crate::wire::{CommandMessage, receive_frame};
+
+    /// The first release's reply to `CountDirtyPages`, with a count of 0.
+    const OLD_COUNT_FRAME: [u8; 11] = [2, 0, 0, 0, 2, 0, 0, 0, 0, 9, 0];
+
+    #[tokio::test]
+    async fn vm_of_the_first_release_has_no_dirty_page_count_and_is_asked_once_for_reboots() {
+        let data_dir = tempfile::TempDir::new().unwrap();
+        let (host, key) =
+            (HostTag::new(data_dir.path()).unwrap(), parse_key("c", "s", "1").unwrap());
+        let name = VmName { host, key, size: sandplane_lifecycle::VmSize::DEFAULT };
+        let address = name.get_socket_address(Service::Control).unwrap();
+        let listener = UnixListener::bind_addr(&address).unwrap();
+        let endpoint =
+            Endpoint { name, process: Process::open(rustix::process::getpid()).unwrap() };
+        let lease = Arc::new(LeasePage::new(SharedPage::create().unwrap()));
+        let vm = Connection::start(endpoint, None, Default::default(), lease);
+        let answer_and_close = async |reply: &[u8]| {
+            let (mut stream, _) = listener.accept().await.unwrap();
+            receive_frame::<CommandMessage>(&mut stream).await.unwrap();
+            stream.write_all(reply).await.unwrap();
+        };
+        let (count, ()) =
+            tokio::join!(vm.count_dirty_pages(None), answer_and_close(&OLD_COUNT_FRAME));
+        assert_eq!(count, Ok(None));
+
+        let wait_for_retry = async {
+            answer_and_close(&[]).await;
+            tokio::time::timeout(2 * RECONNECT_DELAY, listener.accept()).await
+        };
+        tokio::select! {
+            reboot_count = vm.wait_for_reboot(0) => panic!("the reboot count is {reboot_count}"),
+            retry = wait_for_retry => assert!(retry.is_err(), "the command was sent again"),
+        }
+    }
 }

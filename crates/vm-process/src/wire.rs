@@ -2,6 +2,9 @@
 //!
 //! A frame is a version byte, which carries any descriptors, the lengths of the message and of the
 //! payload as big-endian `u32`s, the `postcard` message, and the payload.
+//!
+//! A driver adopts the VMs of earlier releases, so variants are only appended. A VM closes a
+//! connection on which it receives an unknown command.
 
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut};
@@ -67,6 +70,10 @@ pub(crate) enum Command {
     CountDirtyPages {
         parent: Option<SnapshotId>,
     },
+    /// Closing the connection cancels the wait. A guest that never reboots replies `Done` at once.
+    WaitForReboot {
+        known_count: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,7 +97,12 @@ pub(crate) enum Reply {
     MissingPages(PageSets),
     Fault(PageFault),
     AccessedPages(AccessedPages),
-    DirtyPageCount(u64),
+    /// From a VM of the first release. It omits what a monitor has not flushed.
+    MinDirtyPageCount(u64),
+    DirtyPageCount(Option<u64>),
+    RebootCount(u64),
+    /// The command failed because this many pages are missing.
+    LacksPages(u64),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::time::SystemTime;
 
@@ -20,9 +21,23 @@ type StreamRequest = oneshot::Sender<yamux::Result<yamux::Stream>>;
 pub(crate) struct Ports {
     pub(crate) control: SerialPort,
     pub(crate) data: SerialPort,
+    has_guest_answered: AtomicBool,
 }
 
 impl Ports {
+    /// Creates paused ports.
+    pub(crate) fn create() -> io::Result<Self> {
+        let (control, data) = (SerialPort::create()?, SerialPort::create()?);
+        let ports = Self { control, data, has_guest_answered: AtomicBool::new(false) };
+        ports.iter().for_each(SerialPort::pause);
+        Ok(ports)
+    }
+
+    /// Returns whether the guest has answered a handshake. Until then it receives no request.
+    pub(crate) fn has_guest_answered(&self) -> bool {
+        self.has_guest_answered.load(Ordering::SeqCst)
+    }
+
     pub(crate) fn iter(&self) -> impl Iterator<Item = &SerialPort> {
         [&self.control, &self.data].into_iter()
     }
@@ -80,6 +95,7 @@ async fn run_connection(
     let serve_requests = async {
         let mut stream = BufReader::new(stream);
         skip_past_nonce(&mut stream, handshake.nonce).await?;
+        ports.has_guest_answered.store(true, Ordering::SeqCst);
         // Page faults may have delayed the first message.
         ports.send_message(None);
         stream.write_all(&handshake.nonce).await?;

@@ -6,15 +6,17 @@ use std::time::Duration;
 use sandplane_vm::VmError;
 use sandplane_vm_process::{ProcessDriver, ProcessDriverConfig};
 
+use crate::arguments::{MachineConfig, StartMode};
 use crate::error::describe_failure;
-use crate::machine::{Machine, MachineConfig, create_memory_file, get_descriptor_path};
+use crate::machine::{Machine, create_memory_file, get_descriptor_path};
 use crate::supervisor::{SupervisorConfig, probe_fuse};
 use crate::{QemuSettings, RestoreMode};
 
 const PROBE_DEVICE_BYTES: u64 = 16 << 20;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Checks that QEMU starts with `settings`, and opens a driver whose VMs are QEMU guests.
+/// Checks that QEMU saves and loads a machine with `settings`, and opens a driver whose VMs are
+/// QEMU guests.
 ///
 /// `config.program` must call [`run_supervisor_process`](crate::run_supervisor_process). Without a
 /// `restore_mode`, restores are lazy if this process can mount a FUSE file system.
@@ -23,7 +25,7 @@ pub async fn open_qemu_driver(
     settings: QemuSettings,
     restore_mode: Option<RestoreMode>,
 ) -> Result<ProcessDriver, VmError> {
-    let platform = settings.get_platform()?;
+    let platform = settings.get_host_platform()?;
     let settings = settings.resolve_program()?;
     probe_qemu(&settings).await.map_err(describe_failure("start QEMU"))?;
     let restore_mode = match (restore_mode, probe_fuse()) {
@@ -49,9 +51,16 @@ async fn probe_qemu(settings: &QemuSettings) -> io::Result<()> {
     let files = [create_memory_file()?, create_memory_file()?];
     files.iter().try_for_each(|file| file.set_len(PROBE_DEVICE_BYTES))?;
     let device_paths = &files.each_ref().map(get_descriptor_path);
-    let config =
-        MachineConfig { settings, memory_bytes: PROBE_DEVICE_BYTES, device_paths, boot: None };
-    let (mut machine, mut child) = Machine::spawn(&config)?;
-    tokio::time::timeout(PROBE_TIMEOUT, machine.initialize()).await??;
-    child.kill().await
+    let start_machine = async |start_mode| {
+        let memory_bytes = PROBE_DEVICE_BYTES;
+        let mut machine =
+            Machine::spawn(&MachineConfig { settings, memory_bytes, device_paths, start_mode })?;
+        machine.initialize().await.map(|()| machine)
+    };
+    let save_and_load = async {
+        let (mut source, mut destination) =
+            tokio::try_join!(start_machine(StartMode::Empty), start_machine(StartMode::Incoming))?;
+        destination.load_state(&source.save_state().await?).await
+    };
+    tokio::time::timeout(PROBE_TIMEOUT, save_and_load).await?
 }

@@ -10,7 +10,8 @@
 //!                               pages     ◀─ memory and disk ─ QEMU
 //! ```
 //!
-//! Only a template build boots a kernel. Every VM of a session starts from saved device state.
+//! A session starts from its template's saved device state. It boots only after its guest has
+//! rebooted, powered off or panicked, which ends QEMU and not the supervisor.
 
 #![allow(
     clippy::disallowed_methods,
@@ -19,7 +20,10 @@
     reason = "this crate manages real processes and never runs under the simulator"
 )]
 
+mod arguments;
+mod boot;
 mod channel;
+mod console;
 mod device_state;
 mod driver;
 mod error;

@@ -1,53 +1,42 @@
-//! One QEMU process: its command line, and stopping, saving and loading its guest.
+//! One QEMU process, and stopping, saving and loading its guest.
 
-use std::ffi::OsString;
 use std::fs::File;
-use std::io::{self, Read, Seek, Write};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
-use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::io::{self, ErrorKind, Read, Seek};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::path::PathBuf;
+use std::process::{ExitStatus, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
-use sandplane_guest_init::{CONTROL_PORT_NAME, DATA_PORT_NAME};
 use serde_json::{Value, json};
-use tokio::process::{Child, Command};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::UnixStream;
+use tokio::process::Command;
 
-use crate::QemuSettings;
+use crate::arguments::{MachineConfig, StartMode, create_arguments};
+use crate::boot::BootLayout;
 use crate::channel::Ports;
+use crate::console::Console;
 use crate::qmp::QmpClient;
 use crate::serial_port::{SerialPort, create_socket_pair};
 
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// A guest that waits for a page or for the processor must not take that for a hardware fault. Freed
-/// memory is zeroed, so that snapshots leave it out.
-const KERNEL_COMMAND_LINE: &str = "console=ttyS0 quiet panic=-1 no_timer_check tsc=reliable \
-    nosoftlockup rcupdate.rcu_cpu_stall_suppress=1 init_on_free=1";
-
-/// What a template build boots.
-pub(crate) struct BootFiles<'a> {
-    pub(crate) kernel: &'a Path,
-    pub(crate) initramfs: &'a Path,
-    pub(crate) console_log: &'a File,
-}
-
-pub(crate) struct MachineConfig<'a> {
-    pub(crate) settings: &'a QemuSettings,
-    pub(crate) memory_bytes: u64,
-    /// The memory file and the disk file.
-    pub(crate) device_paths: &'a [PathBuf; 2],
-    /// Without it, QEMU waits for [`Machine::load_state`].
-    pub(crate) boot: Option<BootFiles<'a>>,
-}
 
 /// A guest, which starts stopped. No method may be cancelled while the machine is still used.
 pub(crate) struct Machine {
     pub(crate) ports: Arc<Ports>,
+    pub(crate) pid: u32,
     qmp: QmpClient,
+    /// Owns the process. Its output is `None` if the status cannot be read.
+    exit: Shared<BoxFuture<'static, Option<ExitStatus>>>,
+    is_started_by_boot: bool,
+    console: Console,
     error_log: File,
 }
 
@@ -65,51 +54,15 @@ pub(crate) fn read_whole_file(mut file: &File) -> io::Result<Vec<u8>> {
     file.rewind().and_then(|()| file.read_to_end(&mut bytes)).map(|_| bytes)
 }
 
-fn create_arguments(config: &MachineConfig<'_>, sockets: [RawFd; 3]) -> Vec<OsString> {
-    let QemuSettings { accelerator, machine_type, cpu_model, cpu_count, .. } = config.settings;
-    let (accelerator, memory_bytes) = (accelerator.get_name(), config.memory_bytes);
-    // These are descriptor paths, which contain no space and no comma.
-    let [memory, disk] = config.device_paths.each_ref().map(|path| path.display());
-    let [monitor, control, data] = sockets;
-    // Without a geometry QEMU reads the disk while it starts, before the disk has been restored.
-    let common = format!(
-        "-accel {accelerator} -cpu {cpu_model} -smp {cpu_count} -m {memory_bytes}B -S \
-         -machine {machine_type},memory-backend=ram,sata=off,smbus=off,smm=off,vmport=off \
-         -nodefaults -no-user-config -display none -no-reboot \
-         -sandbox on,obsolete=deny,elevateprivileges=deny,spawn=deny \
-         -object memory-backend-file,id=ram,size={memory_bytes},mem-path={memory},share=on \
-         -drive if=none,id=disk,format=raw,cache=unsafe,file={disk},file.locking=off,file.drop-cache=off \
-         -device virtio-blk-pci,drive=disk,cyls=16383,heads=16,secs=63 \
-         -device virtio-serial-pci,max_ports=3 \
-         -chardev socket,id=monitor,fd={monitor} -mon chardev=monitor,mode=control \
-         -chardev socket,id=control,fd={control} -device virtserialport,chardev=control,name={CONTROL_PORT_NAME} \
-         -chardev socket,id=data,fd={data} -device virtserialport,chardev=data,name={DATA_PORT_NAME}"
-    );
-    let mut arguments: Vec<OsString> = common.split(' ').map(Into::into).collect();
-    match &config.boot {
-        Some(BootFiles { kernel, initramfs, console_log }) => {
-            let console = format!("file:{}", get_descriptor_path(console_log).display());
-            arguments.extend(["-serial", &console, "-append", KERNEL_COMMAND_LINE].map(Into::into));
-            arguments.extend(["-kernel".into(), kernel.into(), "-initrd".into(), initramfs.into()]);
-        }
-        // `-kernel` adds this ROM, so every saved state contains it.
-        None => arguments.extend(
-            ["-serial", "null", "-incoming", "defer", "-option-rom", "linuxboot_dma.bin"]
-                .map(Into::into),
-        ),
-    }
-    arguments
-}
-
 impl Machine {
-    /// Starts QEMU, which is killed when the returned child is dropped or the calling thread ends.
-    pub(crate) fn spawn(config: &MachineConfig<'_>) -> io::Result<(Self, Child)> {
+    /// Starts QEMU, which is killed when the machine is dropped or the calling thread ends.
+    pub(crate) fn spawn(config: &MachineConfig<'_>) -> io::Result<Self> {
         let (monitor, monitor_end) = create_socket_pair()?;
-        let ports = Ports { control: SerialPort::create()?, data: SerialPort::create()? };
-        ports.iter().for_each(SerialPort::pause);
-        let sockets =
-            [monitor_end.as_fd(), ports.control.get_qemu_end(), ports.data.get_qemu_end()]
-                .map(|socket| socket.as_raw_fd());
+        let (console, console_end) = Console::create()?;
+        let ports = Ports::create()?;
+        let [control_end, data_end] = [&ports.control, &ports.data].map(SerialPort::get_qemu_end);
+        let sockets = [monitor_end.as_fd(), control_end, data_end, console_end.as_fd()]
+            .map(|socket| socket.as_raw_fd());
         let error_log = create_memory_file()?;
         let mut command = Command::new(&config.settings.program);
         command.args(create_arguments(config, sockets)).env_clear().kill_on_drop(true);
@@ -127,8 +80,16 @@ impl Machine {
                 })
             })
         };
-        let child = command.spawn()?;
-        Ok((Self { ports: Arc::new(ports), qmp: QmpClient::new(monitor), error_log }, child))
+        let mut child = command.spawn()?;
+        Ok(Self {
+            ports: Arc::new(ports),
+            pid: child.id().unwrap_or_default(),
+            qmp: QmpClient::new(monitor),
+            exit: async move { child.wait().await.ok() }.boxed().shared(),
+            is_started_by_boot: matches!(config.start_mode, StartMode::Boot(_)),
+            console,
+            error_log,
+        })
     }
 
     /// Waits until QEMU has started. Call it once, before any other method.
@@ -139,6 +100,18 @@ impl Machine {
         self.execute("migrate-set-capabilities", json!({ "capabilities": capabilities }))
             .await
             .map(drop)
+    }
+
+    /// Ends the guest's disk before its boot files. Call it before the guest runs.
+    pub(crate) async fn hide_boot_files(&mut self, layout: &BootLayout) -> io::Result<()> {
+        let node =
+            json!({ "driver": "raw", "node-name": "disk", "file": "file", "size": layout.offset });
+        self.execute("blockdev-reopen", json!({ "options": [node] })).await.map(drop)
+    }
+
+    /// Returns whether QEMU started a kernel whose init has not answered yet.
+    pub(crate) fn is_booting(&self) -> bool {
+        self.is_started_by_boot && !self.ports.has_guest_answered()
     }
 
     /// Stops the guest, its disk requests and its input.
@@ -153,11 +126,22 @@ impl Machine {
         Ok(())
     }
 
+    /// Continues a resumed guest that QEMU has stopped because a disk request failed on the host.
+    pub(crate) async fn retry_disk_requests(&mut self) -> io::Result<()> {
+        if self.execute("query-status", json!({})).await?["status"] == "io-error" {
+            self.execute("cont", json!({})).await?;
+        }
+        Ok(())
+    }
+
     /// Returns the migration stream of a stopped guest. QEMU saves only once after each stop.
     pub(crate) async fn save_state(&mut self) -> io::Result<Bytes> {
-        let file = create_memory_file()?;
-        let uri = self.qmp.send_migration_file(file.as_fd()).await?;
-        self.execute("migrate", json!({ "uri": uri })).await?;
+        let (mut socket, mut stream) = (self.start_migration("migrate").await?, Vec::new());
+        tokio::try_join!(self.wait_for_save(), socket.read_to_end(&mut stream))?;
+        Ok(stream.into())
+    }
+
+    async fn wait_for_save(&mut self) -> io::Result<()> {
         loop {
             let migration = self.execute("query-migrate", json!({})).await?;
             match migration["status"].as_str() {
@@ -171,17 +155,23 @@ impl Machine {
                 _ => tokio::time::sleep(STATUS_POLL_INTERVAL).await,
             }
         }
-        self.wait_for_status_other_than("finish-migrate").await?;
-        Ok(read_whole_file(&file)?.into())
+        self.wait_for_status_other_than("finish-migrate").await
     }
 
     /// Loads the result of [`Self::save_state`]. QEMU exits if it is invalid.
     pub(crate) async fn load_state(&mut self, stream: &[u8]) -> io::Result<()> {
-        let mut file = create_memory_file()?;
-        file.write_all(stream).and_then(|()| file.rewind())?;
-        let uri = self.qmp.send_migration_file(file.as_fd()).await?;
-        self.execute("migrate-incoming", json!({ "uri": uri })).await?;
-        self.wait_for_status_other_than("inmigrate").await
+        let mut socket = self.start_migration("migrate-incoming").await?;
+        // QEMU closes the socket before the stream's trailing description, and reports any failure.
+        let send_stream = async move { socket.write_all(stream).await.ok() };
+        tokio::join!(send_stream, self.wait_for_status_other_than("inmigrate")).1
+    }
+
+    /// Returns the migration's socket. From version 11, QEMU accepts no file as a descriptor.
+    async fn start_migration(&mut self, command: &str) -> io::Result<UnixStream> {
+        let (socket, qemu_end) = create_socket_pair()?;
+        let result = self.qmp.send_migration_socket(qemu_end.as_fd()).await;
+        let uri = self.add_diagnostics(result).await?;
+        self.execute(command, json!({ "uri": uri })).await.map(|_| socket)
     }
 
     async fn wait_for_status_other_than(&mut self, status: &str) -> io::Result<()> {
@@ -191,11 +181,53 @@ impl Machine {
         Ok(())
     }
 
-    /// Executes a QMP command, and adds QEMU's own diagnostics to an error.
-    async fn execute(&mut self, command: &str, arguments: Value) -> io::Result<Value> {
-        self.qmp.execute(command, arguments).await.map_err(|error| {
-            let log = read_whole_file(&self.error_log).unwrap_or_default();
-            io::Error::other(format!("{error}: {}", String::from_utf8_lossy(&log).trim()))
-        })
+    /// Completes when QEMU has exited. QEMU is not killed while the future exists.
+    pub(crate) fn wait_for_exit(&self) -> impl Future<Output = ()> + use<> {
+        self.exit.clone().map(drop)
     }
+
+    /// Returns whether the guest has ended QEMU by a reboot, a power-off or a panic. Fails if QEMU
+    /// has exited for another reason.
+    pub(crate) fn has_guest_shut_down(&self) -> io::Result<bool> {
+        match self.exit.clone().now_or_never() {
+            None => Ok(false),
+            Some(Some(status)) if status.success() => Ok(true),
+            Some(status) => Err(self.create_error(&describe_exit(status))),
+        }
+    }
+
+    /// Ends QEMU, and returns the end of the guest's console output.
+    pub(crate) async fn terminate(self) -> String {
+        drop(self.exit);
+        self.console.read_tail().await
+    }
+
+    async fn execute(&mut self, command: &str, arguments: Value) -> io::Result<Value> {
+        let result = self.qmp.execute(command, arguments).await;
+        self.add_diagnostics(result).await
+    }
+
+    /// If QEMU has closed its socket, this waits for its exit status.
+    async fn add_diagnostics<T>(&self, result: io::Result<T>) -> io::Result<T> {
+        let Err(error) = result else { return result };
+        Err(self.create_error(&match error.kind() {
+            ErrorKind::UnexpectedEof | ErrorKind::BrokenPipe | ErrorKind::ConnectionReset => {
+                describe_exit(self.exit.clone().await)
+            }
+            _ => error.to_string(),
+        }))
+    }
+
+    /// Returns an error with `message` and QEMU's standard error.
+    fn create_error(&self, message: &str) -> io::Error {
+        let log = read_whole_file(&self.error_log).unwrap_or_default();
+        match String::from_utf8_lossy(&log).trim() {
+            "" => io::Error::other(message),
+            log => io::Error::other(format!("{message}: {log}")),
+        }
+    }
+}
+
+fn describe_exit(status: Option<ExitStatus>) -> String {
+    status.map_or("QEMU has exited".into(), |status| format!("QEMU has exited with {status}"))
 }

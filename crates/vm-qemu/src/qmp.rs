@@ -22,7 +22,7 @@ impl QmpClient {
     }
 
     /// Gives QEMU a copy of `descriptor`, and returns the migration URI that names it.
-    pub(crate) async fn send_migration_file(
+    pub(crate) async fn send_migration_socket(
         &mut self,
         descriptor: BorrowedFd<'_>,
     ) -> io::Result<&'static str> {
@@ -58,7 +58,7 @@ impl QmpClient {
         loop {
             let mut line = String::new();
             if self.0.read_line(&mut line).await? == 0 {
-                return Err(io::Error::other("QEMU has exited"));
+                return Err(io::ErrorKind::UnexpectedEof.into());
             }
             let mut message: Value = serde_json::from_str(&line)?;
             if let Some(result) = message.get_mut("return") {

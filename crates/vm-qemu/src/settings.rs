@@ -7,8 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::QemuError;
 
-/// Rises with each change of the devices, the channel or the device state's encoding.
+/// Rises with each change of the devices or the channel after which saved guests cannot resume.
 const DRIVER_VERSION: u32 = 1;
+const DEFAULT_CPU_MODEL: &str = "x86-64-v2";
+/// QEMU has no model for this level that is independent of a vendor. Saved guests depend on it.
+const DEFAULT_CPU_DEFINITION: &str = "qemu64,popcnt=on,ssse3=on,sse4.1=on,sse4.2=on";
 
 /// How QEMU executes the guest's instructions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +40,10 @@ pub enum RestoreMode {
     Eager,
 }
 
-/// Settings that a template build and the hosts of its sessions share.
+/// Settings of a template build or of a host.
+///
+/// A guest always has the CPUs of its template. On a host, `cpu_model` and `cpu_count` are those of
+/// the QEMU that starts while a snapshot downloads; it is replaced if the snapshot has others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QemuSettings {
     /// Path of `qemu-system-x86_64`, or a name to search for in `PATH`.
@@ -46,7 +52,7 @@ pub struct QemuSettings {
     pub accelerator: Accelerator,
     /// A versioned machine type, whose device state later QEMU releases also load.
     pub machine_type: String,
-    /// A named CPU model.
+    /// `x86-64-v2`, or a named CPU model of QEMU.
     pub cpu_model: String,
     /// Number of virtual CPUs.
     pub cpu_count: u32,
@@ -58,31 +64,62 @@ impl Default for QemuSettings {
             program: "qemu-system-x86_64".into(),
             accelerator: Accelerator::Tcg,
             machine_type: "pc-q35-7.2".into(),
-            cpu_model: "qemu64".into(),
+            cpu_model: DEFAULT_CPU_MODEL.into(),
             cpu_count: 1,
         }
     }
 }
 
 impl QemuSettings {
-    /// Returns the platform on which snapshots of these settings resume.
+    /// Returns the platform of a template that is built with these settings.
     pub fn get_platform(&self) -> Result<VmPlatform, QemuError> {
-        let Self { accelerator, machine_type, cpu_model, cpu_count, .. } = self;
-        let invalid = |message| Err(QemuError::InvalidInput(message));
+        let Self { cpu_model, cpu_count, .. } = self;
         if ["host", "max"].contains(&cpu_model.as_str()) {
-            return invalid(format!(
+            return Err(QemuError::InvalidInput(format!(
                 "CPU model {cpu_model} differs between hosts; name a model from `-cpu help`"
-            ));
+            )));
         }
+        self.create_platform(&format!("_{cpu_model}_{cpu_count}cpu"))
+    }
+
+    /// Returns the platform of a host with these settings.
+    pub fn get_host_platform(&self) -> Result<VmPlatform, QemuError> {
+        self.get_platform().and_then(|_| self.create_platform(VmPlatform::ANY_CPU_SUFFIX))
+    }
+
+    fn create_platform(&self, cpu_suffix: &str) -> Result<VmPlatform, QemuError> {
+        let (accelerator, machine_type) = (self.accelerator.get_name(), &self.machine_type);
+        let invalid = |message| Err(QemuError::InvalidInput(message));
         if !machine_type.contains('.') {
             return invalid(format!(
                 "machine type {machine_type} differs between QEMU releases; name a versioned one, such as pc-q35-7.2"
             ));
         }
-        let accelerator = accelerator.get_name();
-        format!("qemu{DRIVER_VERSION}_{accelerator}_{machine_type}_{cpu_model}_{cpu_count}cpu")
+        format!("qemu{DRIVER_VERSION}_{accelerator}_{machine_type}{cpu_suffix}")
             .parse()
             .or_else(|error| invalid(format!("{error}")))
+    }
+
+    /// Returns a host's settings with the CPUs of `platform`, unless the host cannot run it.
+    pub(crate) fn select_cpus(&self, platform: &VmPlatform) -> Result<Self, QemuError> {
+        let cpus = platform.as_str().strip_prefix(self.create_platform("_")?.as_str());
+        match cpus.and_then(|it| it.rsplit_once('_')).zip(platform.get_cpu_count()) {
+            Some(((model, _), cpu_count)) => {
+                Ok(Self { cpu_model: model.into(), cpu_count, ..self.clone() })
+            }
+            None => Err(QemuError::InvalidInput(format!(
+                "invalid device state: it is for platform {platform}, not for {}",
+                self.get_host_platform()?
+            ))),
+        }
+    }
+
+    /// Returns the model and its properties for QEMU's `-cpu`.
+    pub(crate) fn get_cpu_definition(&self) -> &str {
+        match self.cpu_model.as_str() {
+            DEFAULT_CPU_MODEL => DEFAULT_CPU_DEFINITION,
+            model => model,
+        }
     }
 
     /// Makes `program` absolute, because a supervisor has neither this directory nor this `PATH`.
@@ -116,11 +153,30 @@ mod tests {
         };
         assert_eq!(
             get_platform(|it| it.program = "other".into()),
-            "qemu1_tcg_pc-q35-7.2_qemu64_1cpu"
+            "qemu1_tcg_pc-q35-7.2_x86-64-v2_1cpu"
         );
         assert!(get_platform(|it| it.accelerator = Accelerator::Kvm).contains("_kvm_"));
         assert!(get_platform(|it| it.cpu_model = "host".into()).contains("differs between hosts"));
         assert!(get_platform(|it| it.machine_type = "q35".into()).contains("versioned"));
         assert!(get_platform(|it| it.cpu_model = "a,+b".into()).contains("invalid VM platform"));
+    }
+
+    #[test]
+    fn host_selects_the_cpus_of_every_platform_that_is_placed_on_it() {
+        let settings = QemuSettings::default();
+        for (platform, expected) in [
+            ("qemu1_tcg_pc-q35-7.2_qemu64_1cpu", Some(("qemu64".to_owned(), 1))),
+            ("qemu1_tcg_pc-q35-7.2_Opteron_G3_12cpu", Some(("Opteron_G3".to_owned(), 12))),
+            ("qemu1_kvm_pc-q35-7.2_qemu64_1cpu", None),
+            ("qemu1_tcg_pc-q35-7.20_qemu64_1cpu", None),
+        ] {
+            let platform = platform.parse().unwrap();
+            assert_eq!(
+                settings.get_host_platform().unwrap().can_run(&platform),
+                expected.is_some()
+            );
+            let selected = settings.select_cpus(&platform).ok();
+            assert_eq!(selected.map(|it| (it.cpu_model, it.cpu_count)), expected);
+        }
     }
 }

@@ -36,7 +36,7 @@ enum RestoreModeName {
     Eager,
 }
 
-/// A template resumes only on hosts whose values, apart from the program, equal those of its build.
+/// A template resumes only on hosts whose accelerator and machine type equal those of its build.
 #[derive(Args)]
 pub(crate) struct QemuArguments {
     /// The QEMU executable
@@ -48,10 +48,10 @@ pub(crate) struct QemuArguments {
     /// A versioned PC machine type
     #[arg(long, env = "SANDPLANE_QEMU_MACHINE", value_name = "TYPE", default_value = QemuSettings::default().machine_type)]
     qemu_machine: String,
-    /// A named CPU model
+    /// A template's CPU model: x86-64-v2, or a name from QEMU's `-cpu help`. A host runs every model, and resumes this one fastest
     #[arg(long, env = "SANDPLANE_QEMU_CPU", value_name = "MODEL", default_value = QemuSettings::default().cpu_model)]
     qemu_cpu: String,
-    /// Number of virtual CPUs of each guest
+    /// A template's number of virtual CPUs. A host runs every number, and resumes this one fastest
     #[arg(long, env = "SANDPLANE_QEMU_CPU_COUNT", value_name = "N", default_value_t = QemuSettings::default().cpu_count,
         value_parser = clap::value_parser!(u32).range(1..=255))]
     qemu_cpu_count: u32,
@@ -110,7 +110,7 @@ impl DriverArguments {
             RestoreModeName::Eager => Some(RestoreMode::Eager),
         };
         let settings = self.qemu.get_settings();
-        let platform = settings.get_platform()?;
+        let platform = settings.get_host_platform()?;
         let driver = open_qemu_driver(create_config("qemu-vm"), settings, restore_mode).await?;
         Ok((Arc::new(driver), Some(platform)))
     }

@@ -76,7 +76,10 @@ struct BuildArguments {
     disk: u64,
     #[command(flatten, next_help_heading = "Object store (with --coordinators)")]
     s3: S3Arguments,
-    #[command(flatten, next_help_heading = "QEMU (with --rootfs; the hosts need the same values)")]
+    #[command(
+        flatten,
+        next_help_heading = "QEMU (with --rootfs; the hosts need the same accelerator and machine type)"
+    )]
     qemu: QemuArguments,
 }
 

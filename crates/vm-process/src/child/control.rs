@@ -23,7 +23,7 @@ pub(super) async fn serve_connection(server: Arc<VmServer>, mut stream: UnixStre
     while let Ok(frame) = receive_frame(&mut stream).await {
         let reply = apply_command(&server, &mut stream, frame, &mut capture)
             .await
-            .unwrap_or_else(|error| Frame::new(Reply::Failed(error.to_string()), Bytes::new()));
+            .unwrap_or_else(|error| Frame::new(describe_error(error), Bytes::new()));
         server.activity.notify_one();
         let descriptors: Vec<_> = reply.descriptors.iter().map(AsFd::as_fd).collect();
         if send_frame(&mut stream, &reply.message, &reply.payload, &descriptors).await.is_err() {
@@ -35,6 +35,13 @@ pub(super) async fn serve_connection(server: Arc<VmServer>, mut stream: UnixStre
     }
 }
 
+fn describe_error(error: VmError) -> Reply {
+    match error {
+        VmError::MissingPages { page_count } => Reply::LacksPages(page_count),
+        error => Reply::Failed(error.to_string()),
+    }
+}
+
 async fn apply_command(
     server: &VmServer,
     stream: &mut UnixStream,
@@ -43,21 +50,27 @@ async fn apply_command(
 ) -> Result<Frame<Reply>, VmError> {
     let Frame { message: CommandMessage { instance, command }, payload, mut descriptors } = frame;
     let lock_control = || server.guest.lock_control(instance);
+    let lock_for_restore = || {
+        if let (false, Some(monitor)) = (lock_control()?.has_run(), &server.monitor) {
+            monitor.unload_guest();
+        }
+        lock_control()
+    };
     match command {
-        Command::Reset(size) => lock_control()?.reset(size)?,
+        Command::Reset(size) => lock_for_restore()?.reset(size)?,
         Command::WritePages(device, pages) => {
-            lock_control()?.write_pages(device, &pages, &payload)?;
+            lock_for_restore()?.write_pages(device, &pages, &payload)?;
         }
         Command::FinishRestore { base } => match &server.monitor {
             None => lock_control()?.finish_restore(&payload, base)?,
             Some(monitor) => {
-                if !lock_control()?.has_run() {
-                    monitor.set_device_state(payload).await?;
-                }
-                lock_control()?.finish_restore(&[], base)?;
+                // Dirty tracking starts first, because loading a device can write guest memory.
+                lock_for_restore()?.finish_restore(&[], base)?;
+                monitor.load_guest(payload).await?;
             }
         },
         Command::Run(period) => {
+            server.get_monitored_guest()?;
             let descriptor = descriptors.pop().ok_or_else(|| io::Error::other("no descriptor"));
             let page = descriptor
                 .and_then(SharedPage::map)
@@ -77,8 +90,8 @@ async fn apply_command(
             return Ok(Frame::new(Reply::IsFrozen(lock_control()?.is_frozen()), Bytes::new()));
         }
         Command::Capture { id, parent, force_full } => {
-            let paused = match &server.monitor {
-                Some(monitor) => Some(monitor.pause_guest().await?),
+            let paused = match server.get_monitored_guest()? {
+                Some(guest) => Some(guest.pause_guest().await?),
                 None => None,
             };
             let (number, mut info) = lock_control()?.capture(id, parent, force_full)?;
@@ -96,7 +109,7 @@ async fn apply_command(
         }
         Command::ReleaseCapture(number) => server.guest.release_capture(number),
         Command::MarkMissing(pages) => {
-            lock_control()?.mark_missing(MissingPages { pages, source: payload })?;
+            lock_for_restore()?.mark_missing(MissingPages { pages, source: payload })?;
         }
         Command::InstallPages(device, pages) => {
             lock_control()?.install_pages(device, &pages, &payload)?;
@@ -106,27 +119,44 @@ async fn apply_command(
             return Ok(Frame::new(Reply::MissingPages(pages), source));
         }
         Command::WaitForFault { previous } => {
-            let (fault, closed) = (server.guest.wait_for_fault(previous), stream.read_u8());
-            return match future::select(pin!(fault), pin!(closed)).await {
-                Either::Left((fault, _)) => Ok(Frame::new(Reply::Fault(fault), Bytes::new())),
-                Either::Right(_) => Err(VmError::Failed("the wait was cancelled".into())),
-            };
+            let fault = wait_while_connected(stream, server.guest.wait_for_fault(previous)).await?;
+            return Ok(Frame::new(Reply::Fault(fault), Bytes::new()));
+        }
+        Command::WaitForReboot { known_count } => {
+            if let Some(monitor) = &server.monitor {
+                let count =
+                    wait_while_connected(stream, monitor.wait_for_reboot(known_count)).await?;
+                return Ok(Frame::new(Reply::RebootCount(count), Bytes::new()));
+            }
         }
         Command::TakeAccessedPages => {
             let pages = lock_control()?.take_accessed_pages();
             return Ok(Frame::new(Reply::AccessedPages(pages), Bytes::new()));
         }
         Command::CountDirtyPages { parent } => {
-            let page_count = lock_control()?.count_dirty_pages(parent);
+            let guest = server.get_monitored_guest()?;
+            let is_exact = guest.is_none_or(|guest| !guest.has_unflushed_changes());
+            let page_count = is_exact.then_some(lock_control()?.count_dirty_pages(parent));
             return Ok(Frame::new(Reply::DirtyPageCount(page_count), Bytes::new()));
         }
     }
     Ok(Frame::new(Reply::Done, Bytes::new()))
 }
 
+/// Runs `wait` until the driver closes `stream`.
+async fn wait_while_connected<T>(
+    stream: &mut UnixStream,
+    wait: impl Future<Output = T>,
+) -> Result<T, VmError> {
+    match future::select(pin!(wait), pin!(stream.read_u8())).await {
+        Either::Left((output, _)) => Ok(output),
+        Either::Right(_) => Err(VmError::Failed("the wait was cancelled".into())),
+    }
+}
+
 async fn apply_run_state(server: &VmServer) {
-    if let Some(monitor) = &server.monitor {
-        monitor.apply_run_state().await;
+    if let Ok(Some(guest)) = server.get_monitored_guest() {
+        guest.apply_run_state().await;
     }
 }
 

@@ -17,8 +17,9 @@ use super::VmServer;
 use crate::wire::FROZEN_HEADER;
 
 pub(super) async fn serve_connection(server: Arc<VmServer>, stream: UnixStream) {
-    if let Some(monitor) = server.monitor.clone() {
-        return monitor.serve_connection(stream).await;
+    // Until a monitor has loaded its guest the VM cannot run, so the stand-in refuses every request.
+    if let Ok(Some(guest)) = server.get_monitored_guest() {
+        return guest.serve_connection(stream).await;
     }
     let service = service_fn(|request| serve_request(&server, request));
     // An error means that the agent closed the connection, which cancels the request.

@@ -5,8 +5,9 @@ mod http;
 mod monitor;
 mod storage;
 
+use std::fmt::Display;
 use std::fs;
-use std::io;
+use std::io::{self, Write};
 use std::os::fd::{AsFd, RawFd};
 use std::path::Path;
 use std::sync::Arc;
@@ -16,11 +17,11 @@ use parking_lot::Mutex;
 use sandplane_guest::{Area, Guest, Platform, validate_geometry};
 use sandplane_lifecycle::Instant;
 use sandplane_runtime_tokio::read_boot_clock;
-use sandplane_vm::Device;
+use sandplane_vm::{Device, VmError};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::Notify;
 
-pub use self::monitor::{Monitor, MonitoredVm, PausedGuest, ProcessGuest};
+pub use self::monitor::{Monitor, MonitoredGuest, MonitoredVm, PausedGuest, ProcessGuest};
 use self::storage::FileStorage;
 use crate::directory::VmDirectory;
 use crate::identity::{Service, VmName, require_same_user};
@@ -64,6 +65,14 @@ struct VmServer {
     activity: Notify,
 }
 
+impl VmServer {
+    /// Returns `None` for a stand-in, and fails if the monitor has not loaded its guest.
+    fn get_monitored_guest(&self) -> Result<Option<Arc<dyn MonitoredGuest>>, VmError> {
+        let describe = || VmError::Failed("the VM's restore has not finished".into());
+        self.monitor.as_ref().map(|monitor| monitor.get_guest().ok_or_else(describe)).transpose()
+    }
+}
+
 /// Runs this process as the VM that a [`ProcessDriver`](crate::ProcessDriver) started, until it is
 /// killed. The last two arguments of the process are its host's data directory and its name.
 ///
@@ -104,6 +113,12 @@ pub fn run_monitored_vm_process(
             }
         }
     })
+}
+
+/// Ends this VM process. The driver reports `reason` as the cause of its exit.
+pub fn exit_vm_process(exit_code: i32, reason: impl Display) -> ! {
+    writeln!(io::stderr(), "{reason}").ok();
+    std::process::exit(exit_code)
 }
 
 /// Leaves the agent's session and closes the descriptors that the agent itself had inherited.

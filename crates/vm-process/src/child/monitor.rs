@@ -33,16 +33,31 @@ pub struct PausedGuest {
     pub guard: Box<dyn Send>,
 }
 
-/// Executes a guest's instructions. None of its futures is cancelled.
+/// Executes a guest's instructions. Only [`Self::wait_for_reboot`] is ever cancelled.
 #[async_trait]
 pub trait Monitor: Send + Sync {
-    /// Checks the device state of a restore, and keeps it unless the guest has run.
-    async fn set_device_state(&self, device_state: Bytes) -> Result<(), VmError>;
-    /// Follows a `run` or a `freeze`.
+    /// Makes the guest ready to run from `device_state` and the restored pages, for which it may
+    /// wait. It is called at most once after each [`Self::unload_guest`].
+    async fn load_guest(&self, device_state: Bytes) -> Result<(), VmError>;
+    /// Discards a guest that is loading or loaded and has never run, because its restore starts
+    /// over. That guest changes no page afterwards.
+    fn unload_guest(&self);
+    /// Returns the guest, if it is loaded.
+    fn get_guest(&self) -> Option<Arc<dyn MonitoredGuest>>;
+    /// Implements [`Vm::wait_for_reboot`](sandplane_vm::Vm::wait_for_reboot).
+    async fn wait_for_reboot(&self, known_count: u64) -> u64;
+}
+
+/// A guest that a [`Monitor`] has loaded. None of its futures is cancelled.
+#[async_trait]
+pub trait MonitoredGuest: Send + Sync {
+    /// Follows a `run` or a `freeze`. After a `freeze`, it returns once the guest has stopped.
     async fn apply_run_state(&self);
+    /// Returns whether the guest may have changes that [`MonitoredVm::guest`] has not received.
+    fn has_unflushed_changes(&self) -> bool;
     /// Pauses the guest, and writes all of its changes to [`MonitoredVm::guest`].
     async fn pause_guest(&self) -> Result<PausedGuest, VmError>;
-    /// Serves a connection that carries one guest request. The monitor refuses it with
+    /// Serves a connection that carries one guest request. The guest refuses it with
     /// [`FROZEN_HEADER`](crate::FROZEN_HEADER).
-    async fn serve_connection(self: Arc<Self>, stream: UnixStream);
+    async fn serve_connection(&self, stream: UnixStream);
 }

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use sandplane_guest::{Area, Storage};
 use sandplane_vm::Geometry;
 
+use super::exit_vm_process;
 use crate::directory::VmDirectory;
 use crate::shared_page::SharedPage;
 use crate::wire::FileStamp;
@@ -28,7 +29,7 @@ impl AreaFile {
     /// data directory that was restored in place. The VM's contents no longer exist then.
     fn exit_if_overwritten(&self) -> io::Result<()> {
         if FileStamp::read(&self.file)? != self.stamp {
-            std::process::exit(OVERWRITTEN_EXIT_CODE);
+            exit_vm_process(OVERWRITTEN_EXIT_CODE, "another process wrote to the VM's files");
         }
         Ok(())
     }

@@ -162,6 +162,8 @@ async fn vm_exits_if_its_files_are_overwritten_in_place() {
     copy_directory(&copy, &machine.data_dir);
     assert_eq!(call(&*serving, "GET", "/memory?offset=0&length=1", ()).await, Err(VmError::Exited));
     assert_eq!(read_captured(&*captured, Device::Memory).await, Err(VmError::Exited));
+    let reason = machine.open_driver().await.read_exit_reason(&create_key(1)).await;
+    assert_eq!(reason.as_deref(), Some("another process wrote to the VM's files"));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -202,4 +204,14 @@ async fn failed_start_names_its_cause() {
     assert_failed(driver.create_vm(&create_key(1), SMALL).await, "missing-program");
     destroy_vm(&driver, &create_key(1)).await;
     assert_eq!(driver.list_vms().await.unwrap(), []);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn exit_reason_names_the_signal() {
+    let (machine, driver, vm) = start_machine::<ProcessMachine>().await;
+    assert_eq!(driver.read_exit_reason(&create_key(1)).await, None);
+    machine.crash_vm(&create_key(1));
+    vm.wait_for_exit().await;
+    let reason = driver.read_exit_reason(&create_key(1)).await;
+    assert_eq!(reason.as_deref(), Some("the VM's process was killed by signal 9"));
 }

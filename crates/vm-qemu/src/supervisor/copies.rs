@@ -14,20 +14,19 @@ use sandplane_vm::{Device, PAGE_BYTES};
 use sandplane_vm_process::MonitoredVm;
 use tokio::runtime::Handle;
 
-use super::sparse::list_extents;
+use super::sparse::{list_allocated_pages, visit_chunks};
 use crate::machine::{create_memory_file, get_descriptor_path};
 
-const CHUNK_BYTES: u64 = 1 << 20;
 const PAGE: usize = PAGE_BYTES as usize;
 
 pub(super) struct DeviceCopies {
-    vm: MonitoredVm,
+    vm: Arc<MonitoredVm>,
     /// Indexed by `Device as usize`.
     copies: [File; 2],
 }
 
 impl DeviceCopies {
-    pub(super) fn create(vm: MonitoredVm) -> io::Result<Self> {
+    pub(super) fn create(vm: Arc<MonitoredVm>) -> io::Result<Self> {
         let copies = [create_memory_file()?, tempfile::tempfile_in(&vm.directory)?];
         for (device, copy) in Device::ALL.into_iter().zip(&copies) {
             copy.set_len(vm.guest.geometry().device_bytes(device))?;
@@ -43,13 +42,14 @@ impl DeviceCopies {
     pub(super) async fn load_pages(self: Arc<Self>) -> io::Result<()> {
         run_blocking(move || {
             self.vm.files.iter().zip(&self.copies).try_for_each(|(original, copy)| {
-                visit_allocated_chunks(original, |offset, data| copy.write_all_at(data, offset))
+                let pages = list_allocated_pages(original)?;
+                visit_chunks(original, &pages, |offset, data| copy.write_all_at(data, offset))
             })
         })
         .await
     }
 
-    /// QEMU must be stopped. It never deallocates a page, so holes are unchanged.
+    /// QEMU must be stopped.
     pub(super) async fn store_changed_pages(self: Arc<Self>) -> io::Result<()> {
         run_blocking(move || Device::ALL.into_iter().try_for_each(|it| self.store_changes(it)))
             .await
@@ -57,29 +57,16 @@ impl DeviceCopies {
 
     fn store_changes(&self, device: Device) -> io::Result<()> {
         let mut old_data = Vec::new();
-        visit_allocated_chunks(&self.copies[device as usize], |offset, data| {
+        let (original, copy) = (&self.vm.files[device as usize], &self.copies[device as usize]);
+        // A range that the guest has zeroed can be a hole in the copy.
+        let pages = list_allocated_pages(original)? | list_allocated_pages(copy)?;
+        visit_chunks(copy, &pages, |offset, data| {
             old_data.resize(data.len(), 0);
-            self.vm.files[device as usize].read_exact_at(&mut old_data, offset)?;
+            original.read_exact_at(&mut old_data, offset)?;
             let pages = (offset..).step_by(PAGE).zip(data.chunks(PAGE).zip(old_data.chunks(PAGE)));
             pages.filter(|(_, (new, old))| new != old).try_for_each(|(offset, (page, _))| {
                 Handle::current().block_on(self.vm.guest.write_device(device, offset, page))
             })
         })
     }
-}
-
-/// Calls `visit(offset, data)` for all of `file` except its holes.
-fn visit_allocated_chunks(
-    file: &File,
-    mut visit: impl FnMut(u64, &[u8]) -> io::Result<()>,
-) -> io::Result<()> {
-    let mut buffer = vec![0; CHUNK_BYTES as usize];
-    for extent in list_extents(file)? {
-        for offset in extent.clone().step_by(CHUNK_BYTES as usize) {
-            let data = &mut buffer[..CHUNK_BYTES.min(extent.end - offset) as usize];
-            file.read_exact_at(data, offset)?;
-            visit(offset, data)?;
-        }
-    }
-    Ok(())
 }

@@ -27,9 +27,10 @@ use rustix::process::{getegid, geteuid};
 use sandplane_runtime_tokio::run_blocking;
 use sandplane_vm::{Device, PAGE_BYTES, RoaringBitmap};
 use sandplane_vm_process::{MonitoredVm, ProcessGuest};
-use tokio::process::Command;
 use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
 
+use super::flush::flush_file;
 use super::preload::{preload_pages, record_mapped_pages};
 use crate::machine::get_descriptor_path;
 
@@ -41,12 +42,16 @@ const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
 /// such as a full disk, therefore block the guest and are retried.
 const STORAGE_RETRY_DELAY: Duration = Duration::from_millis(100);
 
+/// Ends all operations. The FUSE thread holds the lock while it runs one.
+type Detachment = Arc<Mutex<CancellationToken>>;
+
 pub(super) struct FuseDevices {
     mount: OwnedFd,
-    vm: MonitoredVm,
+    vm: Arc<MonitoredVm>,
     notifier: Notifier,
-    /// Preloaded pages of which no read has been recorded.
-    unread_pages: Mutex<RoaringBitmap>,
+    detachment: Detachment,
+    /// QEMU's process id, and the preloaded pages of which no read has been recorded.
+    unread_pages: Mutex<Option<(u32, RoaringBitmap)>>,
 }
 
 /// Returns the FUSE device and the mount that it serves.
@@ -67,31 +72,43 @@ pub(crate) fn probe_fuse() -> io::Result<()> {
 }
 
 impl FuseDevices {
-    pub(super) fn mount(vm: MonitoredVm) -> io::Result<Self> {
+    pub(super) fn mount(vm: Arc<MonitoredVm>) -> io::Result<Self> {
         let (device, mount) = create_mount()?;
-        let server = DeviceServer { guest: vm.guest.clone(), runtime: Handle::current() };
+        let detachment = Detachment::default();
+        let server = DeviceServer {
+            guest: vm.guest.clone(),
+            runtime: Handle::current(),
+            detachment: detachment.clone(),
+        };
         let session =
             Session::from_fd(server, device.into(), SessionACL::Owner, Default::default())?;
         let notifier = session.notifier();
         std::thread::Builder::new().spawn(move || session.run())?;
-        Ok(Self { mount, vm, notifier, unread_pages: Mutex::default() })
+        Ok(Self { mount, vm, notifier, detachment, unread_pages: Mutex::default() })
+    }
+
+    /// Fails all pending and later reads and writes. Call it on the runtime's only thread.
+    pub(super) fn detach(&self) {
+        self.detachment.lock().cancel();
     }
 
     /// See [`preload_pages`]. After a failure the guest faults on more pages.
-    pub(super) async fn preload_memory(self: Arc<Self>) {
+    pub(super) async fn preload_memory(self: Arc<Self>, qemu_pid: u32) {
         let preload = move || {
             let inode = INodeNo(FIRST_FILE_INODE + Device::Memory as u64);
             let pages =
                 preload_pages(&self.vm, |offset, data| self.notifier.store(inode, offset, data));
-            *self.unread_pages.lock() = pages?;
+            *self.unread_pages.lock() = Some((qemu_pid, pages?));
             Ok(())
         };
         run_blocking(preload).await.ok();
     }
 
     /// See [`record_mapped_pages`]. After a failure the next working set is smaller.
-    pub(super) fn record_preloaded_reads(&self, qemu_pid: u32) {
-        record_mapped_pages(&self.vm, qemu_pid, &mut self.unread_pages.lock()).ok();
+    pub(super) fn record_preloaded_reads(&self) {
+        // This fails once that QEMU has exited, and its process id is then forgotten.
+        let mut unread_pages = self.unread_pages.lock();
+        unread_pages.take_if(|(pid, pages)| record_mapped_pages(&self.vm, *pid, pages).is_err());
     }
 
     pub(super) fn get_paths(&self) -> [PathBuf; 2] {
@@ -100,18 +117,14 @@ impl FuseDevices {
 
     /// Makes the kernel write back the memory that the guest has changed. Disk writes are direct.
     pub(super) async fn flush_memory(&self) -> io::Result<()> {
-        let [memory_path, _] = self.get_paths();
-        let output = Command::new("sync").arg(memory_path).output().await?;
-        match output.status.success() {
-            true => Ok(()),
-            false => Err(io::Error::other(String::from_utf8_lossy(&output.stderr).into_owned())),
-        }
+        flush_file(&get_descriptor_path(&self.mount), FILE_NAMES[Device::Memory as usize]).await
     }
 }
 
 struct DeviceServer {
     guest: Arc<ProcessGuest>,
     runtime: Handle,
+    detachment: Detachment,
 }
 
 fn get_device(inode: INodeNo) -> Option<Device> {
@@ -151,7 +164,16 @@ impl DeviceServer {
     /// Runs `operation` on the FUSE thread until it has to wait, and then on the runtime.
     fn start_operation(&self, operation: impl Future<Output = ()> + Send + 'static) {
         let _context = self.runtime.enter();
-        let mut operation = Box::pin(operation);
+        let detachment = self.detachment.lock();
+        let detached = detachment.clone().cancelled_owned();
+        // Dropping an operation's reply answers with an error.
+        let mut operation = Box::pin(async move {
+            tokio::select! {
+                biased;
+                () = detached => {}
+                () = operation => {}
+            }
+        });
         if (&mut operation).now_or_never().is_none() {
             self.runtime.spawn(operation);
         }

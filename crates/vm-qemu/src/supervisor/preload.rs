@@ -13,11 +13,10 @@ use sandplane_guest::read_page_runs;
 use sandplane_vm::{Device, PAGE_BYTES, RoaringBitmap};
 use sandplane_vm_process::MonitoredVm;
 
-use super::sparse::list_extents;
+use super::sparse::{list_allocated_pages, visit_chunks};
 
 /// A VM that has more pages than this was restored eagerly, and most of them will not be touched.
 const MAX_PAGE_COUNT: u64 = (128 << 20) / PAGE_BYTES as u64;
-const MAX_RUN_PAGES: usize = 64;
 const PAGE: u64 = PAGE_BYTES as u64;
 const PAGEMAP_ENTRY_BYTES: u32 = 8;
 /// The highest bit of a little-endian `pagemap` entry.
@@ -30,26 +29,13 @@ pub(super) fn preload_pages(
     store: impl Fn(u64, &[u8]) -> io::Result<()>,
 ) -> io::Result<RoaringBitmap> {
     let file = &vm.files[Device::Memory as usize];
-    let mut pages = RoaringBitmap::new();
-    for extent in list_extents(file)? {
-        pages.insert_range((extent.start / PAGE) as u32..(extent.end / PAGE) as u32);
-    }
+    let mut pages = list_allocated_pages(file)?;
     // A file system can allocate more than was written.
     pages -= &vm.guest.get_missing_pages().pages[Device::Memory as usize];
     if pages.len() > MAX_PAGE_COUNT {
         return Ok(RoaringBitmap::new());
     }
-    let (mut runs, mut buffer) = (pages.iter(), vec![0; MAX_RUN_PAGES * PAGE as usize]);
-    while let Some(run) = runs.next_range() {
-        for first_page in run.clone().step_by(MAX_RUN_PAGES) {
-            let page_count = MAX_RUN_PAGES.min((run.end() - first_page) as usize + 1);
-            let (offset, data) =
-                (u64::from(first_page) * PAGE, &mut buffer[..page_count * PAGE as usize]);
-            file.read_exact_at(data, offset)?;
-            store(offset, data)?;
-        }
-    }
-    Ok(pages)
+    visit_chunks(file, &pages, store).map(|()| pages)
 }
 
 /// Records a read of each of `pages` that QEMU has mapped, and removes it from `pages`.

@@ -1,7 +1,6 @@
 //! Joins a connection from the agent, which carries one HTTP request, to a stream into the guest.
 
 use std::io;
-use std::sync::Arc;
 
 use http::{HeaderMap, HeaderName, HeaderValue};
 use sandplane_guest::get_run_number;
@@ -9,7 +8,7 @@ use sandplane_vm_process::FROZEN_HEADER;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy, sink};
 use tokio::net::UnixStream;
 
-use super::Supervisor;
+use super::controller::Controller;
 use crate::channel::GuestStream;
 
 const MAX_HEAD_BYTES: usize = 1 << 20;
@@ -17,23 +16,23 @@ const MAX_HEADER_COUNT: usize = 256;
 const BUFFER_BYTES: usize = 64 << 10;
 
 pub(super) async fn serve_connection(
-    supervisor: &Arc<Supervisor>,
+    controller: &Controller,
     mut agent: UnixStream,
 ) -> io::Result<()> {
     let (received, headers) = read_head(&mut agent).await?;
-    supervisor.publish_allowed_run();
-    let run = supervisor
+    controller.publish_allowed_run();
+    let run = controller
         .allowed_run
         .borrow()
         .filter(|&run| get_run_number(&headers).is_none_or(|it| it == run));
     let Some(run) = run else { return refuse_frozen(agent).await };
     let guest = tokio::select! {
-        stream = open_stream(supervisor, run) => stream,
-        () = wait_for_end(supervisor, run) => return refuse_frozen(agent).await,
+        stream = open_stream(controller, run) => stream,
+        () = wait_for_end(controller, run) => return refuse_frozen(agent).await,
     };
     let guest = match guest {
         Ok(guest) => guest,
-        Err(_) if !supervisor.is_run_allowed(run) => return refuse_frozen(agent).await,
+        Err(_) if !controller.is_run_allowed(run) => return refuse_frozen(agent).await,
         Err(_) => return refuse_request(agent, "503 Service Unavailable\r\nretry-after: 1").await,
     };
 
@@ -42,20 +41,20 @@ pub(super) async fn serve_connection(
     let send_request = async {
         let mut request = AsyncReadExt::chain(&received[..], agent_reader);
         // The guest may answer and close without reading the whole body.
-        copy_during_run(supervisor, run, &mut request, &mut guest_writer).await.ok();
+        copy_during_run(controller, run, &mut request, &mut guest_writer).await.ok();
         copy(&mut request, &mut sink()).await.map(drop)
     };
     let send_response = async {
-        copy_during_run(supervisor, run, &mut guest_reader, &mut agent_writer).await?;
+        copy_during_run(controller, run, &mut guest_reader, &mut agent_writer).await?;
         agent_writer.shutdown().await?;
         std::future::pending().await
     };
     let result = tokio::select! {
         result = send_request => result,
         result = send_response => result,
-        () = wait_for_end(supervisor, run) => Ok(()),
+        () = wait_for_end(controller, run) => Ok(()),
     };
-    supervisor.clone().record_answer();
+    controller.record_answer();
     result
 }
 
@@ -76,8 +75,8 @@ async fn read_head(agent: &mut UnixStream) -> io::Result<(Vec<u8>, HeaderMap)> {
     Err(io::Error::other("incomplete request head"))
 }
 
-async fn open_stream(supervisor: &Supervisor, run: u64) -> io::Result<GuestStream> {
-    let mut current_run = supervisor.current_run.subscribe();
+async fn open_stream(controller: &Controller, run: u64) -> io::Result<GuestStream> {
+    let mut current_run = controller.current_run.subscribe();
     loop {
         let current = current_run.borrow_and_update().clone();
         match current {
@@ -89,20 +88,20 @@ async fn open_stream(supervisor: &Supervisor, run: u64) -> io::Result<GuestStrea
     }
 }
 
-async fn wait_for_end(supervisor: &Supervisor, run: u64) {
-    supervisor.allowed_run.subscribe().wait_for(|it| *it != Some(run)).await.ok();
+async fn wait_for_end(controller: &Controller, run: u64) {
+    controller.allowed_run.subscribe().wait_for(|it| *it != Some(run)).await.ok();
 }
 
 /// Checks the lease after each read, so that no byte passes that was read after the deadline.
 async fn copy_during_run(
-    supervisor: &Supervisor,
+    controller: &Controller,
     run: u64,
     reader: &mut (impl AsyncRead + Unpin),
     writer: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<()> {
     let mut buffer = Vec::with_capacity(BUFFER_BYTES);
     while reader.read_buf(&mut buffer).await? > 0 {
-        if !supervisor.is_run_allowed(run) {
+        if !controller.is_run_allowed(run) {
             return Err(io::Error::other("the run has ended"));
         }
         writer.write_all(&buffer).await?;

@@ -2,19 +2,43 @@
 
 use std::fs::File;
 use std::io;
-use std::ops::Range;
+use std::os::unix::fs::FileExt;
 
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
+use sandplane_vm::{PAGE_BYTES, RoaringBitmap};
 
-/// Returns the byte ranges of `file` that are not holes.
-pub(super) fn list_extents(file: &File) -> io::Result<Vec<Range<u64>>> {
-    let mut extents: Vec<Range<u64>> = Vec::new();
+const PAGE: u64 = PAGE_BYTES as u64;
+const MAX_CHUNK_PAGES: usize = 64;
+
+/// Returns the pages of `file` that are not holes. All others are zeros.
+pub(super) fn list_allocated_pages(file: &File) -> io::Result<RoaringBitmap> {
+    let (mut pages, mut end) = (RoaringBitmap::new(), 0);
     loop {
-        let start = match seek(file, SeekFrom::Data(extents.last().map_or(0, |it| it.end))) {
-            Err(Errno::NXIO) => return Ok(extents),
+        let start = match seek(file, SeekFrom::Data(end)) {
+            Err(Errno::NXIO) => return Ok(pages),
             result => result?,
         };
-        extents.push(start..seek(file, SeekFrom::Hole(start))?);
+        end = seek(file, SeekFrom::Hole(start))?;
+        pages.insert_range((start / PAGE) as u32..end.div_ceil(PAGE) as u32);
     }
+}
+
+/// Reads `pages` of `file`, and calls `visit(offset, data)` for each chunk of consecutive ones.
+pub(super) fn visit_chunks(
+    file: &File,
+    pages: &RoaringBitmap,
+    mut visit: impl FnMut(u64, &[u8]) -> io::Result<()>,
+) -> io::Result<()> {
+    let (mut runs, mut buffer) = (pages.iter(), vec![0; MAX_CHUNK_PAGES * PAGE as usize]);
+    while let Some(run) = runs.next_range() {
+        for first_page in run.clone().step_by(MAX_CHUNK_PAGES) {
+            let page_count = MAX_CHUNK_PAGES.min((run.end() - first_page) as usize + 1);
+            let (offset, data) =
+                (u64::from(first_page) * PAGE, &mut buffer[..page_count * PAGE as usize]);
+            file.read_exact_at(data, offset)?;
+            visit(offset, data)?;
+        }
+    }
+    Ok(())
 }

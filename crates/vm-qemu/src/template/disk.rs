@@ -5,8 +5,9 @@ use std::path::Path;
 
 use tokio::process::Command;
 
-/// Takes the root file system, an empty directory and the image. The inode tables and the journal
-/// of a sparse file are zeros already; initializing them would make the guest dirty its disk.
+/// Takes the root file system, an empty directory, the image and the size. The journal lets a guest
+/// boot after a crash. It and the inode tables of a sparse file are zeros already; initializing them
+/// would make the guest dirty its disk.
 const SCRIPT: &str = r#"
 set -e
 PATH=$PATH:/usr/sbin:/sbin
@@ -17,14 +18,16 @@ if [ ! -d "$1" ]; then
   tar --extract --numeric-owner --same-owner --same-permissions \
     --anchored --exclude='./dev/*' --exclude='dev/*' --file "$1" --directory "$root"
 fi
-mke2fs -q -F -t ext4 -b 4096 -E lazy_itable_init=0,lazy_journal_init=1,root_owner=0:0 -d "$root" "$3"
+mke2fs -q -F -t ext4 -b 4096 -O has_journal \
+  -E lazy_itable_init=0,lazy_journal_init=1,root_owner=0:0 -d "$root" "$3" "$4"
 "#;
 
-/// Fills `image`, which is all zeros, from the directory or archive `rootfs`.
+/// Fills the first `size_bytes` of `image`, which are zeros, from the directory or archive `rootfs`.
 pub(super) async fn create_file_system(
     rootfs: &Path,
     scratch_directory: &Path,
     image: &Path,
+    size_bytes: u64,
 ) -> io::Result<()> {
     // Only root can give the unpacked files their owners.
     let needs_fakeroot = !rustix::process::geteuid().is_root() && !rootfs.is_dir();
@@ -32,6 +35,7 @@ pub(super) async fn create_file_system(
     let output = Command::new(program)
         .args(["sh", "-c", SCRIPT, "sh"])
         .args([&std::path::absolute(rootfs)?, &scratch_directory.join("root"), image])
+        .arg(format!("{}k", size_bytes >> 10))
         .kill_on_drop(true)
         .output()
         .await

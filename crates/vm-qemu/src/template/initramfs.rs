@@ -10,6 +10,7 @@ use sandplane_guest_init::{AGENT_PATH, MODULE_DIRECTORY};
 use super::TemplateInputs;
 use crate::QemuError;
 use crate::error::describe_failure;
+use crate::machine::create_memory_file;
 
 /// Each module follows those that it depends on. One that has no file is taken to be built in.
 const MODULE_NAMES: [&str; 12] = [
@@ -29,10 +30,7 @@ const MODULE_NAMES: [&str; 12] = [
 const DIRECTORY_MODE: u32 = 0o040_755;
 const PROGRAM_MODE: u32 = 0o100_755;
 
-pub(super) fn write_initramfs(
-    inputs: &TemplateInputs,
-    output_path: &Path,
-) -> Result<(), QemuError> {
+pub(super) fn create_initramfs(inputs: &TemplateInputs) -> Result<File, QemuError> {
     let mut files = vec![
         ("init".to_owned(), inputs.guest_programs.join("sandplane-guest-init")),
         (AGENT_PATH.to_owned(), inputs.guest_programs.join("sandplane-guest-agent")),
@@ -55,9 +53,8 @@ pub(super) fn write_initramfs(
             fs::read(&path).map_err(describe_failure(format!("read {}", path.display())))?;
         entries.push((NewcBuilder::new(&name).mode(PROGRAM_MODE), Cursor::new(contents)));
     }
-    File::create(output_path)
+    create_memory_file()
         .and_then(|file| cpio::write_cpio(entries.into_iter(), file))
-        .map(drop)
         .map_err(describe_failure("write the initramfs"))
 }
 

@@ -13,12 +13,12 @@ use sandplane_lifecycle::{VmPlatform, VmSize};
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
+use crate::arguments::{MachineConfig, StartMode};
+use crate::boot::{BootFiles, BootLayout};
 use crate::channel::Channel;
-use crate::device_state::encode_device_state;
+use crate::device_state::DeviceState;
 use crate::error::describe_failure;
-use crate::machine::{
-    BootFiles, Machine, MachineConfig, create_memory_file, get_descriptor_path, read_whole_file,
-};
+use crate::machine::{Machine, create_memory_file, get_descriptor_path};
 use crate::{QemuError, QemuSettings};
 
 const MIN_MEMORY_BYTES: u64 = 128 << 20;
@@ -37,7 +37,7 @@ pub struct TemplateInputs {
     pub kernel_modules: Option<PathBuf>,
     /// The directory of the static `sandplane-guest-init` and `sandplane-guest-agent`.
     pub guest_programs: PathBuf,
-    /// The VM's size.
+    /// The VM's size. The kernel and the initramfs take the end of the disk.
     pub size: VmSize,
 }
 
@@ -74,52 +74,64 @@ pub async fn build_template(
             "invalid memory size {memory_bytes}: expected a whole number of MiB, at least 128MiB"
         )));
     }
-    for path in [&inputs.rootfs, &inputs.kernel].into_iter().chain(&inputs.kernel_modules) {
-        File::open(path).map_err(describe_failure(format!("read {}", path.display())))?;
+    let open_input = |path: &PathBuf| {
+        File::open(path).map_err(describe_failure(format!("read {}", path.display())))
+    };
+    for path in inputs.kernel_modules.iter().chain([&inputs.rootfs]) {
+        open_input(path)?;
     }
+    let boot_files =
+        &BootFiles::new(open_input(&inputs.kernel)?, initramfs::create_initramfs(inputs)?);
     let create_files = || {
         let files = [create_memory_file()?, tempfile::tempfile()?];
         files[0].set_len(memory_bytes).and_then(|()| files[1].set_len(inputs.size.disk_bytes))?;
-        Ok((files, TempDir::new()?, create_memory_file()?))
+        Ok((files, TempDir::new()?))
     };
-    let (files, directory, console_log) =
-        create_files().map_err(describe_failure("create temporary files"))?;
+    let (files, directory) = create_files().map_err(describe_failure("create temporary files"))?;
     let paths = files.each_ref().map(get_descriptor_path);
-    let initramfs = &directory.path().join("initramfs");
-    initramfs::write_initramfs(inputs, initramfs)?;
+    let layout = BootLayout::write_files(&files[1], boot_files)
+        .map_err(describe_failure("store the kernel and the initramfs"))?;
     let settings = &settings.resolve_program()?;
 
     report_step(BuildStep::CreateDisk);
-    disk::create_file_system(&inputs.rootfs, directory.path(), &paths[1])
+    disk::create_file_system(&inputs.rootfs, directory.path(), &paths[1], layout.offset)
         .await
         .map_err(describe_failure(format!("create a disk from {}", inputs.rootfs.display())))?;
 
     report_step(BuildStep::Boot);
-    let boot = Some(BootFiles { kernel: &inputs.kernel, initramfs, console_log: &console_log });
-    let config = MachineConfig { settings, memory_bytes, device_paths: &paths, boot };
-    let stream = boot_and_save(&config).await.map_err(|error| {
-        let console = read_whole_file(&console_log).unwrap_or_default();
-        let console = String::from_utf8_lossy(&console);
+    let start_mode = StartMode::Boot(boot_files);
+    let config = MachineConfig { settings, memory_bytes, device_paths: &paths, start_mode };
+    let mut machine = Machine::spawn(&config).map_err(describe_failure("start QEMU"))?;
+    let result = boot_and_save(&mut machine, &layout).await;
+    let console = machine.terminate().await;
+    let stream = result.map_err(|error| {
         let lines: Vec<_> = console.lines().collect();
         let tail = lines[lines.len().saturating_sub(SHOWN_CONSOLE_LINE_COUNT)..].join("\n");
         describe_failure("boot the guest")(io::Error::other(format!("{error}\n{tail}")))
     })?;
-    let device_state = encode_device_state(&platform, &stream);
-    Ok(TemplateImages { paths, device_state, platform, _files: files })
+    let state = DeviceState { platform, boot_layout: Some(layout), stream: Some(stream) };
+    Ok(TemplateImages {
+        paths,
+        device_state: state.encode(),
+        platform: state.platform,
+        _files: files,
+    })
 }
 
-async fn boot_and_save(config: &MachineConfig<'_>) -> io::Result<Bytes> {
-    let (mut machine, mut child) = Machine::spawn(config)?;
+async fn boot_and_save(machine: &mut Machine, layout: &BootLayout) -> io::Result<Bytes> {
     machine.initialize().await?;
+    machine.hide_boot_files(layout).await?;
     machine.resume().await?;
     let channel = Channel::open(machine.ports.clone())?;
     tokio::select! {
         result = tokio::time::timeout(BOOT_TIMEOUT, check_agent(&channel)) => result??,
-        _ = child.wait() => return Err(io::Error::other("it stopped before its agent answered")),
+        () = machine.wait_for_exit() => {
+            machine.has_guest_shut_down()?;
+            return Err(io::Error::other("it stopped before its agent answered"));
+        }
     }
     machine.stop().await?;
-    let stream = machine.save_state().await?;
-    child.kill().await.map(|()| stream)
+    machine.save_state().await
 }
 
 async fn check_agent(channel: &Channel) -> io::Result<()> {

@@ -1,12 +1,12 @@
 //! What only a real guest shows: processes, files, clocks, random state and page faults.
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use sandplane_vm::{MissingPages, Pager, RoaringBitmap, Vm, VmError};
+use sandplane_vm::{MissingPages, Pager, RoaringBitmap, Vm};
 
 use crate::machines::{Machine, QemuMachine};
 use crate::support::*;
@@ -17,7 +17,6 @@ test_both_modes!(
     clones_get_the_time_and_distinct_random_state => check_clones(Mode::default()),
     invalid_device_state_is_refused => check_invalid_state(Mode::default()),
     freeze_cuts_an_open_request => check_open_request(Mode::default()),
-    guest_that_powers_off_has_exited => check_power_off(Mode::default()),
 );
 
 /// Counts in memory and on the disk, and stops if the two ever disagree.
@@ -34,9 +33,22 @@ while True:
     assert int.from_bytes(page[:8], "big") == count
 "#;
 
-async fn run_shell(vm: &dyn Vm, command: &str) -> String {
-    let output = call(vm, "POST", "/shell", command.to_owned()).await.unwrap();
+/// Fails a test whose guest is stuck. It includes a boot on a busy machine.
+const GUEST_TIMEOUT: Duration = Duration::from_secs(600);
+const SHELL_LOOP_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(crate) async fn wait_for_guest<T>(operation: impl Future<Output = T>) -> T {
+    tokio::time::timeout(GUEST_TIMEOUT, operation).await.expect("the guest is stuck")
+}
+
+pub(crate) async fn run_shell(vm: &dyn Vm, command: &str) -> String {
+    let output = wait_for_guest(call(vm, "POST", "/shell", command.to_owned())).await.unwrap();
     String::from_utf8(output.into()).unwrap().trim().to_owned()
+}
+
+async fn run_shell_loop(vm: &dyn Vm, command: &str) {
+    let result = tokio::time::timeout(SHELL_LOOP_TIMEOUT, run_shell(vm, command)).await;
+    assert!(result.is_ok(), "{command:?} did not end in {SHELL_LOOP_TIMEOUT:?}");
 }
 
 /// Fails if process `pid` ends before it has counted again.
@@ -44,7 +56,7 @@ async fn wait_for_counter(vm: &dyn Vm, pid: &str) {
     let read = "$(od -An -N8 /counter)";
     let wait =
         format!(r#"while [ "{read}" = "$first" ]; do kill -0 {pid} || exit; sleep 0.1; done"#);
-    run_shell(vm, &format!("first={read}; {wait}")).await;
+    run_shell_loop(vm, &format!("first={read}; {wait}")).await;
 }
 
 /// Each capture is made while the guest writes its disk and receives a large request.
@@ -117,16 +129,17 @@ async fn check_invalid_state<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>)
     assert_failed(vm.capture(create_snapshot_id(1), None, true).await, "restore has not finished");
 
     grant_lease(&*driver, PERIOD);
-    vm.finish_restore(state.slice(..state.len() / 2), None).await.unwrap();
-    vm.run(PERIOD).await.ok();
-    vm.wait_for_exit().await;
+    let truncated = vm.finish_restore(state.slice(..state.len() / 2), None).await;
+    assert_failed(truncated, "load of migration failed");
+    assert_failed(vm.run(PERIOD).await, "restore has not finished");
+    assert_eq!(vm.has_run().await, Ok(false));
 }
 
 async fn check_open_request<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
     let driver = machine.open_qemu_driver().await;
     let vm = get_template().await.start_vm(&*driver, &create_key(1)).await;
     let (result, ()) = tokio::join!(call(&*vm, "POST", "/shell", "tail -f /dev/null"), async {
-        run_shell(&*vm, "until pgrep --exact tail; do sleep 0.1; done").await;
+        run_shell_loop(&*vm, "until pgrep --exact tail; do sleep 0.1; done").await;
         vm.freeze().await.unwrap();
     });
     // `Frozen` would claim that the request was not applied.
@@ -139,17 +152,8 @@ async fn check_open_request<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) 
     assert_eq!(run_shell(&*vm, "pgrep --count --exact tail").await, "1");
 }
 
-async fn check_power_off<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
-    let driver = machine.open_qemu_driver().await;
-    let vm = get_template().await.start_vm(&*driver, &create_key(1)).await;
-    let command = "python3 -c 'import ctypes; ctypes.CDLL(None).reboot(0x4321fedc)'";
-    assert!(call(&*vm, "POST", "/shell", command).await.is_err());
-    vm.wait_for_exit().await;
-    assert_eq!(vm.freeze().await, Err(VmError::Exited));
-}
-
 /// Runs `operation` while each fault gets its page and the missing ones among the next 15.
-async fn serve_faults<T>(
+pub(crate) async fn serve_faults<T>(
     snapshot: &Snapshot,
     pager: &dyn Pager,
     operation: impl Future<Output = T>,
@@ -180,8 +184,10 @@ async fn lazy_guest_runs_and_is_captured_while_pages_are_missing() {
         let pager = vm.get_pager().unwrap();
         let missing = MissingPages { pages: template.get_page_sets(), source: Bytes::new() };
         pager.mark_missing(missing).await.unwrap();
-        vm.finish_restore(template.device_state.clone(), None).await.unwrap();
-        assert_eq!(vm.take_accessed_pages().await, Ok(Default::default()), "QEMU read a page");
+        let finish = vm.finish_restore(template.device_state.clone(), None);
+        serve_faults(template, &*pager, finish).await.unwrap();
+        let [_, disk_pages] = vm.take_accessed_pages().await.unwrap().read;
+        assert!(disk_pages.is_empty(), "QEMU read the disk or the boot files");
         vm.run(PERIOD).await.unwrap();
         pager.wait_for_fault(None).await.unwrap();
         (vm, pager)
@@ -191,7 +197,11 @@ async fn lazy_guest_runs_and_is_captured_while_pages_are_missing() {
     machine.crash_vm(&create_key(1));
     blocked.wait_for_exit().await;
 
-    start_lazy_vm(2).await.0.freeze().await.unwrap();
+    let (blocked, pager) = start_lazy_vm(2).await;
+    let mut freeze = blocked.freeze();
+    let early_result = tokio::time::timeout(Duration::from_secs(1), &mut freeze).await;
+    assert!(early_result.is_err(), "the freeze ended while QEMU was inside a memory access");
+    serve_faults(template, &*pager, freeze).await.unwrap();
     let driver = machine.open_qemu_driver().await;
     grant_lease(&*driver, PERIOD);
     let vm = adopt_vm(&*driver, &create_key(2)).await;

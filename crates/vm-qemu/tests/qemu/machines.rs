@@ -1,8 +1,9 @@
 //! A host with the QEMU driver, and the faults that the contract tests need.
 
+use std::ffi::OsString;
 use std::sync::Arc;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, prlimit};
 use sandplane_lifecycle::VmKey;
 use sandplane_vm::VmDriver;
 use sandplane_vm_process::{ProcessDriverConfig, find_vm_processes, terminate_all_vms};
@@ -38,6 +39,12 @@ impl<const IS_LAZY: bool> Default for QemuMachine<IS_LAZY> {
     }
 }
 
+/// Makes the writes of process `pid` beyond offset `limit` fail, as on a full disk.
+pub(crate) fn set_file_size_limit(pid: Pid, limit: Option<u64>) {
+    let maximum = getrlimit(Resource::Fsize).maximum;
+    prlimit(Some(pid), Resource::Fsize, Rlimit { current: limit.or(maximum), maximum }).unwrap();
+}
+
 fn block_on<T>(future: impl Future<Output = T>) -> T {
     tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(future))
 }
@@ -45,15 +52,37 @@ fn block_on<T>(future: impl Future<Output = T>) -> T {
 impl<const IS_LAZY: bool> QemuMachine<IS_LAZY> {
     /// Returns a driver that shows whole VMs.
     pub(crate) async fn open_qemu_driver(&self) -> Arc<dyn VmDriver> {
+        self.open_wrapped_driver(&[]).await
+    }
+
+    /// Returns a driver that prefixes each supervisor's command line with `wrapper`.
+    pub(crate) async fn open_wrapped_driver(&self, wrapper: &[&str]) -> Arc<dyn VmDriver> {
+        let mut command: Vec<OsString> = wrapper.iter().map(Into::into).collect();
+        command.push(std::env::current_exe().unwrap().into());
         let arguments = ["--ignored", "--exact", "--nocapture", "machines::run_as_supervisor"];
+        command.extend(arguments.map(Into::into));
         let config = ProcessDriverConfig {
             data_dir: self.get_data_dir(),
-            program: std::env::current_exe().unwrap(),
-            leading_arguments: arguments.map(Into::into).into(),
+            program: command.remove(0).into(),
+            leading_arguments: command,
             is_restore_lazy: true,
         };
         let mode = if IS_LAZY { RestoreMode::Lazy } else { RestoreMode::Eager };
         Arc::new(open_qemu_driver(config, get_settings(), Some(mode)).await.unwrap())
+    }
+
+    /// Returns the process ids of the only VM's supervisor and of its QEMU.
+    pub(crate) async fn find_pids(&self) -> [Pid; 2] {
+        let processes = find_vm_processes(&self.get_data_dir()).await.unwrap();
+        assert_eq!(processes.len(), 1);
+        let supervisor = processes[0].get_pid();
+        let parent_line = format!("\nPPid:\t{supervisor}\n");
+        let qemu = std::fs::read_dir("/proc").unwrap().flatten().find(|entry| {
+            std::fs::read_to_string(entry.path().join("status"))
+                .is_ok_and(|it| it.contains(&parent_line))
+        });
+        let qemu = qemu.unwrap().file_name().to_str().unwrap().parse().unwrap();
+        [supervisor, Pid::from_raw(qemu).unwrap()]
     }
 
     fn get_data_dir(&self) -> std::path::PathBuf {

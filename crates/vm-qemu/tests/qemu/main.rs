@@ -31,9 +31,12 @@ macro_rules! test_both_modes {
     )*};
 }
 
+mod captures;
 mod contract;
 mod guests;
 mod machines;
+mod reboots;
+mod restores;
 #[allow(dead_code, reason = "some helpers serve only the stand-in's tests")]
 #[path = "../../../vm-process/tests/drivers/support.rs"]
 mod support;

@@ -89,12 +89,22 @@ impl Snapshot {
         vm: &dyn Vm,
         base: Option<SnapshotId>,
     ) -> Result<(), VmError> {
+        self.write_pages(vm).await?;
+        vm.finish_restore(self.device_state.clone(), base).await
+    }
+
+    pub(crate) async fn write_pages(&self, vm: &dyn Vm) -> Result<(), VmError> {
         for (device, contents) in Device::ALL.into_iter().zip(&self.pages) {
             for batch in split_into_batches(contents.keys().copied()) {
                 vm.write_pages(device, &batch, self.read_pages(device, &batch)).await?;
             }
         }
-        vm.finish_restore(self.device_state.clone(), base).await
+        Ok(())
+    }
+
+    /// Returns the device state's platform, boot layout and migration stream.
+    pub(crate) fn split_device_state(&self) -> [&[u8]; 3] {
+        Vec::from_iter(self.device_state.splitn(3, |&byte| byte == b'\n')).try_into().unwrap()
     }
 
     pub(crate) async fn start_vm(&self, driver: &dyn VmDriver, key: &VmKey) -> Arc<dyn Vm> {
@@ -108,19 +118,19 @@ impl Snapshot {
 
 pub(crate) async fn get_template() -> &'static Snapshot {
     static TEMPLATE: OnceCell<Snapshot> = OnceCell::const_new();
-    let build = async || {
-        let (inputs, _programs) = create_inputs();
-        let images = build_template(get_settings(), &inputs, drop)
-            .await
-            .unwrap_or_else(|error| panic!("{error}"));
-        let geometry = Geometry { size: GUEST_SIZE, page_bytes: PAGE_BYTES };
-        let [memory, disk] = &images.paths;
-        let capture = ImageCapture::open(create_runtime(), geometry, Some(memory), Some(disk));
-        let mut template = Snapshot::default();
-        template.apply_capture(&capture.unwrap().with_device_state(images.device_state)).await;
-        template
-    };
-    TEMPLATE.get_or_init(build).await
+    TEMPLATE.get_or_init(|| build_snapshot(get_settings())).await
+}
+
+pub(crate) async fn build_snapshot(settings: QemuSettings) -> Snapshot {
+    let (inputs, _programs) = create_inputs();
+    let images =
+        build_template(settings, &inputs, drop).await.unwrap_or_else(|error| panic!("{error}"));
+    let geometry = Geometry { size: GUEST_SIZE, page_bytes: PAGE_BYTES };
+    let [memory, disk] = &images.paths;
+    let capture = ImageCapture::open(create_runtime(), geometry, Some(memory), Some(disk));
+    let mut template = Snapshot::default();
+    template.apply_capture(&capture.unwrap().with_device_state(images.device_state)).await;
+    template
 }
 
 #[tokio::test]
@@ -143,6 +153,10 @@ async fn failed_build_names_its_cause() {
     .await;
     assert_build_fails("set --qemu-program", |_, it| it.program = "./missing".into()).await;
     assert_build_fails("tar archive", |it, _| it.rootfs = it.kernel.clone()).await;
-    assert_build_fails("mke2fs", |it, _| it.size.disk_bytes = 1 << 20).await;
+    assert_build_fails("raise --disk", |it, _| it.size.disk_bytes = 1 << 20).await;
+    assert_build_fails("mke2fs", |it, _| {
+        (it.rootfs, it.size.disk_bytes) = (get_input_path("debian"), 48 << 20);
+    })
+    .await;
     assert_build_fails("unable to find CPU model", |_, it| it.cpu_model = "missing".into()).await;
 }

@@ -128,8 +128,6 @@ impl Vm for WindowVm {
         parent: Option<SnapshotId>,
         force_full: bool,
     ) -> Result<Arc<dyn Capture>, VmError> {
-        // On a busy machine, captures in a loop would leave a running guest no processor time.
-        call(&*self.0, "GET", "/health", ()).await.ok();
         let capture = self.0.capture(id, parent, force_full).await?;
         let pages = Device::ALL.map(|device| {
             let captured = &capture.info().pages[device as usize];

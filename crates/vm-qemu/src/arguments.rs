@@ -1,0 +1,72 @@
+//! QEMU's command line.
+
+use std::ffi::OsString;
+use std::os::fd::RawFd;
+use std::path::PathBuf;
+
+use sandplane_guest_init::{CONTROL_PORT_NAME, DATA_PORT_NAME};
+
+use crate::QemuSettings;
+use crate::boot::BootFiles;
+use crate::machine::get_descriptor_path;
+
+/// Where a machine's first state comes from.
+pub(crate) enum StartMode<'a> {
+    /// The files must stay open until [`Machine::initialize`](crate::machine::Machine::initialize)
+    /// has returned.
+    Boot(&'a BootFiles),
+    /// QEMU waits for [`Machine::load_state`](crate::machine::Machine::load_state).
+    Incoming,
+    /// A reset machine without a kernel, for probes.
+    Empty,
+}
+
+pub(crate) struct MachineConfig<'a> {
+    pub(crate) settings: &'a QemuSettings,
+    pub(crate) memory_bytes: u64,
+    /// The memory file and the disk file.
+    pub(crate) device_paths: &'a [PathBuf; 2],
+    pub(crate) start_mode: StartMode<'a>,
+}
+
+pub(crate) fn create_arguments(config: &MachineConfig<'_>, sockets: [RawFd; 4]) -> Vec<OsString> {
+    let QemuSettings { accelerator, machine_type, cpu_count, .. } = config.settings;
+    let (accelerator, cpu) = (accelerator.get_name(), config.settings.get_cpu_definition());
+    let memory_bytes = config.memory_bytes;
+    // These are descriptor paths, which contain no space and no comma.
+    let [memory, disk] = config.device_paths.each_ref().map(|path| path.display());
+    let [monitor, control, data, console] = sockets;
+    // Without a geometry QEMU reads the disk while it starts, before the disk has been restored.
+    // An error of the host's disk stops the guest until the request is retried.
+    let common = format!(
+        "-accel {accelerator} -cpu {cpu},enforce=on -smp {cpu_count} -m {memory_bytes}B -S \
+         -machine {machine_type},memory-backend=ram,sata=off,smbus=off,smm=off,vmport=off \
+         -nodefaults -no-user-config -display none -no-reboot \
+         -sandbox on,obsolete=deny,elevateprivileges=deny,spawn=deny \
+         -object memory-backend-file,id=ram,size={memory_bytes},mem-path={memory},share=on \
+         -blockdev file,node-name=file,filename={disk},locking=off,drop-cache=off,cache.no-flush=on \
+         -blockdev raw,node-name=disk,file=file \
+         -device virtio-blk-pci,drive=disk,cyls=16383,heads=16,secs=63,werror=stop,rerror=stop \
+         -device virtio-serial-pci,max_ports=3 \
+         -chardev socket,id=monitor,fd={monitor} -mon chardev=monitor,mode=control \
+         -chardev socket,id=control,fd={control} -device virtserialport,chardev=control,name={CONTROL_PORT_NAME} \
+         -chardev socket,id=data,fd={data} -device virtserialport,chardev=data,name={DATA_PORT_NAME} \
+         -chardev socket,id=console,fd={console} -serial chardev:console"
+    );
+    let mut arguments: Vec<OsString> = common.split(' ').map(Into::into).collect();
+    // `-kernel` adds this ROM, so every saved state contains it.
+    let option_rom = ["-option-rom", "linuxboot_dma.bin"].map(Into::into);
+    match config.start_mode {
+        StartMode::Boot(BootFiles { kernel, initramfs, command_line }) => {
+            let [kernel, initramfs] = [kernel, initramfs].map(|it| get_descriptor_path(it).into());
+            arguments.extend(["-kernel".into(), kernel, "-initrd".into(), initramfs]);
+            arguments.extend(["-append", command_line].map(Into::into));
+        }
+        StartMode::Incoming => {
+            arguments.extend(option_rom);
+            arguments.extend(["-incoming", "defer"].map(Into::into));
+        }
+        StartMode::Empty => arguments.extend(option_rom),
+    }
+    arguments
+}

@@ -1,0 +1,290 @@
+//! Running, stopping, saving and rebooting a loaded guest.
+//!
+//! Two loops make QEMU follow the run state. One publishes the run that the lease allows, and never
+//! waits for QEMU. The other stops and resumes QEMU, which can take as long as a page fault. The
+//! proxy follows the first, so no byte leaves a guest whose lease has expired.
+
+use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Once};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use sandplane_lifecycle::VmPlatform;
+use sandplane_runtime_tokio::read_boot_clock;
+use sandplane_vm::VmError;
+use sandplane_vm_process::{MonitoredGuest, PausedGuest, exit_vm_process};
+use tokio::net::UnixStream;
+use tokio::sync::{Mutex, watch};
+use tokio::time::Instant;
+
+use super::launcher::Launcher;
+use super::proxy;
+use super::reboots::Reboots;
+use crate::boot::BootLayout;
+use crate::channel::{Channel, StreamOpener};
+use crate::device_state::DeviceState;
+use crate::error::describe_failure;
+use crate::machine::Machine;
+
+/// How soon a new lease period, or a renewal after an expiry, is noticed.
+const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How soon a channel that the guest has broken is replaced, and a failed disk request is retried.
+const MACHINE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A running guest executes this long between two captures, so that they cannot starve it.
+const MIN_EXECUTION_TIME: Duration = Duration::from_millis(100);
+const READ_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const READ_SAMPLE_COUNT: u32 = 60;
+/// Exit code of a supervisor whose guest cannot continue.
+const GUEST_FAILED_EXIT_CODE: i32 = 66;
+
+struct MachineState {
+    /// `None` from a shutdown of the guest until its next boot is prepared.
+    machine: Option<Machine>,
+    /// The migration stream of the guest, unless it has executed since that was saved.
+    saved_stream: Option<Bytes>,
+    /// When the guest was resumed, if it is executing.
+    resumed_at: Option<Instant>,
+    /// The run that QEMU is in, and its channel. A capture's pause does not end it.
+    run: Option<(u64, Channel)>,
+    reboots: Reboots,
+}
+
+pub(super) struct Controller {
+    launcher: Launcher,
+    platform: VmPlatform,
+    boot_layout: Option<BootLayout>,
+    first_answer: Once,
+    state: Arc<Mutex<MachineState>>,
+    /// Whether the guest has executed since the last flush. It changes under the lock of `state`.
+    has_unflushed_changes: AtomicBool,
+    /// The run that the driver and the lease allow.
+    pub(super) allowed_run: watch::Sender<Option<u64>>,
+    /// Mirrors [`MachineState::run`] for the proxy.
+    pub(super) current_run: watch::Sender<Option<(u64, StreamOpener)>>,
+}
+
+fn exit_with_error<T>(error: io::Error) -> T {
+    exit_vm_process(GUEST_FAILED_EXIT_CODE, error)
+}
+
+impl Controller {
+    /// `machine` is stopped, and has `device_state`.
+    pub(super) fn new(
+        launcher: Launcher,
+        device_state: DeviceState,
+        machine: Machine,
+        reboot_count: watch::Sender<u64>,
+    ) -> Self {
+        let DeviceState { platform, boot_layout, stream } = device_state;
+        let state = MachineState {
+            machine: Some(machine),
+            saved_stream: stream,
+            resumed_at: None,
+            run: None,
+            reboots: Reboots::new(boot_layout.is_some(), reboot_count),
+        };
+        Self {
+            launcher,
+            platform,
+            boot_layout,
+            first_answer: Once::new(),
+            state: Arc::new(Mutex::new(state)),
+            has_unflushed_changes: AtomicBool::new(false),
+            allowed_run: watch::Sender::default(),
+            current_run: watch::Sender::default(),
+        }
+    }
+
+    /// Runs both loops. Ends the process if the guest cannot continue.
+    pub(super) async fn control_guest(self: Arc<Self>) {
+        tokio::join!(self.watch_lease(), self.follow_allowed_run());
+    }
+
+    /// Returns how long the published value stays valid.
+    pub(super) fn publish_allowed_run(&self) -> Duration {
+        let run = self.launcher.guest.get_run();
+        let number = run.map(|(number, _)| number);
+        self.allowed_run.send_if_modified(|it| std::mem::replace(it, number) != number);
+        run.map_or(LEASE_POLL_INTERVAL, |(_, deadline)| {
+            (deadline - read_boot_clock()).min(LEASE_POLL_INTERVAL)
+        })
+    }
+
+    async fn watch_lease(&self) {
+        loop {
+            tokio::time::sleep(self.publish_allowed_run()).await;
+        }
+    }
+
+    async fn follow_allowed_run(&self) {
+        let mut allowed_run = self.allowed_run.subscribe();
+        loop {
+            let mut state = self.state.lock().await;
+            self.update_machine(&mut state).await;
+            let exit = state.machine.as_ref().map(Machine::wait_for_exit);
+            let boot_delay = state.reboots.get_boot_delay();
+            drop(state);
+            match exit {
+                Some(exit) => tokio::select! {
+                    () = exit => {}
+                    _ = tokio::time::timeout(MACHINE_POLL_INTERVAL, allowed_run.changed()) => {}
+                },
+                None => self.prepare_boot(boot_delay).await,
+            }
+        }
+    }
+
+    /// Holds no lock while it waits for the boot files, so the guest can be frozen and captured.
+    async fn prepare_boot(&self, delay: Duration) {
+        tokio::time::sleep(delay).await;
+        let layout = self.boot_layout.as_ref().expect("without a layout a shutdown is fatal");
+        let result = self.launcher.prepare_boot(layout).await;
+        let mut state = self.state.lock().await;
+        match result {
+            Ok(machine) => state.machine = Some(machine),
+            Err(error) => {
+                state
+                    .reboots
+                    .record_failed_boot(&error.to_string())
+                    .unwrap_or_else(exit_with_error);
+            }
+        }
+    }
+
+    /// Separates the reads of the first request from those of the minute after it.
+    pub(super) fn record_answer(&self) {
+        self.first_answer.call_once(|| {
+            let devices = self.launcher.devices.clone();
+            devices.record_preloaded_reads();
+            self.launcher.guest.record_answer();
+            tokio::spawn(async move {
+                for _ in 0..READ_SAMPLE_COUNT {
+                    tokio::time::sleep(READ_SAMPLE_INTERVAL).await;
+                    devices.record_preloaded_reads();
+                }
+            });
+        });
+    }
+
+    pub(super) fn is_run_allowed(&self, number: u64) -> bool {
+        self.launcher.guest.get_run().is_some_and(|(allowed, _)| allowed == number)
+    }
+
+    /// Makes QEMU follow the allowed run, and removes it if its guest has shut down.
+    async fn update_machine(&self, state: &mut MachineState) {
+        let result = self.apply_allowed_run(state).await;
+        if !self.handle_shutdown(state).await {
+            result.unwrap_or_else(exit_with_error);
+        }
+    }
+
+    /// Returns whether the guest has just shut down, which can make any command to QEMU fail.
+    async fn handle_shutdown(&self, state: &mut MachineState) -> bool {
+        let has_shut_down =
+            |it: &mut Machine| it.has_guest_shut_down().unwrap_or_else(exit_with_error);
+        let Some(machine) = state.machine.take_if(has_shut_down) else { return false };
+        state.reboots.record_shutdown(machine).await.unwrap_or_else(exit_with_error);
+        (state.run, state.resumed_at, state.saved_stream) = (None, None, None);
+        self.current_run.send_replace(None);
+        true
+    }
+
+    async fn apply_allowed_run(&self, state: &mut MachineState) -> io::Result<()> {
+        let Some(machine) = &mut state.machine else { return Ok(()) };
+        if let Some((number, channel)) = &state.run
+            && (!self.is_run_allowed(*number) || channel.opener.is_closed())
+        {
+            (state.run, state.resumed_at) = (None, None);
+            machine.stop().await?;
+            machine.ports.iter().for_each(|port| port.discard_input());
+            self.current_run.send_replace(None);
+        }
+        let Some((number, _)) = self.launcher.guest.get_run() else { return Ok(()) };
+        if state.resumed_at.is_some() {
+            return machine.retry_disk_requests().await;
+        }
+        self.has_unflushed_changes.store(true, SeqCst);
+        machine.resume().await?;
+        (state.resumed_at, state.saved_stream) = (Some(Instant::now()), None);
+        if state.run.as_ref().is_some_and(|(current, _)| *current == number) {
+            // The guest's clock stood still during the capture.
+            machine.ports.send_message(None);
+        } else {
+            let channel = Channel::open(machine.ports.clone())?;
+            self.current_run.send_replace(Some((number, channel.opener.clone())));
+            state.run = Some((number, channel));
+        }
+        Ok(())
+    }
+
+    async fn wait_for_min_execution_time(&self) {
+        let mut state = self.state.lock().await;
+        self.update_machine(&mut state).await;
+        if let Some(resumed_at) = state.resumed_at {
+            drop(state);
+            tokio::time::sleep_until(resumed_at + MIN_EXECUTION_TIME).await;
+        }
+    }
+
+    async fn save_guest(&self, state: &mut MachineState) -> io::Result<Bytes> {
+        let result = state.stop_and_save().await;
+        if !self.handle_shutdown(state).await {
+            result?;
+        }
+        self.launcher.devices.record_preloaded_reads();
+        if self.has_unflushed_changes.load(SeqCst) {
+            self.launcher.devices.flush_changes().await?;
+            self.has_unflushed_changes.store(false, SeqCst);
+        }
+        let (platform, boot_layout) = (self.platform.clone(), self.boot_layout.clone());
+        Ok(DeviceState { platform, boot_layout, stream: state.saved_stream.clone() }.encode())
+    }
+}
+
+impl MachineState {
+    /// A booting guest is saved without a stream, and boots again after a restore. It has received
+    /// no request, and its firmware may still need boot files that only this QEMU has.
+    async fn stop_and_save(&mut self) -> io::Result<()> {
+        let Some(machine) = &mut self.machine else { return Ok(()) };
+        if self.resumed_at.take().is_some() {
+            machine.stop().await?;
+        }
+        if self.saved_stream.is_none() && !machine.is_booting() {
+            self.saved_stream = Some(machine.save_state().await?);
+        }
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl MonitoredGuest for Controller {
+    async fn apply_run_state(&self) {
+        self.publish_allowed_run();
+        if self.launcher.guest.is_frozen() {
+            self.update_machine(&mut *self.state.lock().await).await;
+        }
+    }
+
+    fn has_unflushed_changes(&self) -> bool {
+        // A guest that may run is about to be resumed, if it has not been yet.
+        self.launcher.guest.can_run() || self.has_unflushed_changes.load(SeqCst)
+    }
+
+    async fn pause_guest(&self) -> Result<PausedGuest, VmError> {
+        self.wait_for_min_execution_time().await;
+        let mut state = self.state.clone().lock_owned().await;
+        let result = self.save_guest(&mut state).await;
+        // The woken loop resumes the guest once it gets the lock.
+        self.allowed_run.send_modify(|_| ());
+        let device_state = result.map_err(describe_failure("save the guest"))?;
+        Ok(PausedGuest { device_state, guard: Box::new(state) })
+    }
+
+    async fn serve_connection(&self, stream: UnixStream) {
+        // An error means that the agent or the guest closed the connection.
+        proxy::serve_connection(&self, stream).await.ok();
+    }
+}

@@ -1,0 +1,63 @@
+//! The files through which QEMU reaches a VM's pages, in either restore mode.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use sandplane_vm_process::MonitoredVm;
+
+use super::copies::DeviceCopies;
+use super::fuse::FuseDevices;
+use crate::RestoreMode;
+
+#[derive(Clone)]
+pub(super) enum Devices {
+    Fuse(Arc<FuseDevices>),
+    Copies(Arc<DeviceCopies>),
+}
+
+impl Devices {
+    pub(super) fn create(mode: RestoreMode, vm: Arc<MonitoredVm>) -> io::Result<Self> {
+        Ok(match mode {
+            RestoreMode::Lazy => Self::Fuse(Arc::new(FuseDevices::mount(vm)?)),
+            RestoreMode::Eager => Self::Copies(Arc::new(DeviceCopies::create(vm)?)),
+        })
+    }
+
+    pub(super) fn get_paths(&self) -> [PathBuf; 2] {
+        match self {
+            Self::Fuse(devices) => devices.get_paths(),
+            Self::Copies(copies) => copies.get_paths(),
+        }
+    }
+
+    /// Gives the restored pages to a QEMU that has accessed none. Call it once.
+    pub(super) async fn load_pages(&self, qemu_pid: u32) -> io::Result<()> {
+        match self.clone() {
+            Self::Fuse(devices) => devices.preload_memory(qemu_pid).await,
+            Self::Copies(copies) => copies.load_pages().await?,
+        }
+        Ok(())
+    }
+
+    /// Writes all changes of a stopped guest to the VM's pages.
+    pub(super) async fn flush_changes(&self) -> io::Result<()> {
+        match self.clone() {
+            Self::Fuse(devices) => devices.flush_memory().await,
+            Self::Copies(copies) => copies.store_changed_pages().await,
+        }
+    }
+
+    pub(super) fn record_preloaded_reads(&self) {
+        if let Self::Fuse(devices) = self {
+            devices.record_preloaded_reads();
+        }
+    }
+
+    /// Keeps a guest that has never run from accessing the VM's pages again.
+    pub(super) fn detach(&self) {
+        if let Self::Fuse(devices) = self {
+            devices.detach();
+        }
+    }
+}

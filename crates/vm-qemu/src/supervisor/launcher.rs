@@ -1,0 +1,65 @@
+//! Starting the QEMU processes of one guest.
+
+use std::io;
+use std::sync::Arc;
+
+use sandplane_vm_process::ProcessGuest;
+
+use super::devices::Devices;
+use crate::QemuSettings;
+use crate::arguments::{MachineConfig, StartMode};
+use crate::boot::BootLayout;
+use crate::device_state::DeviceState;
+use crate::machine::Machine;
+
+pub(super) struct Launcher {
+    pub(super) settings: QemuSettings,
+    pub(super) guest: Arc<ProcessGuest>,
+    pub(super) devices: Devices,
+}
+
+impl Launcher {
+    pub(super) fn spawn_machine(&self, start_mode: StartMode<'_>) -> io::Result<Machine> {
+        Machine::spawn(&MachineConfig {
+            settings: &self.settings,
+            memory_bytes: self.guest.geometry().size.memory_bytes,
+            device_paths: &self.devices.get_paths(),
+            start_mode,
+        })
+    }
+
+    /// Returns a stopped machine that will boot from the guest's disk.
+    pub(super) async fn prepare_boot(&self, layout: &BootLayout) -> io::Result<Machine> {
+        let files = layout.read_files(&self.guest).await?;
+        let mut machine = self.spawn_machine(StartMode::Boot(&files))?;
+        machine.initialize().await?;
+        machine.hide_boot_files(layout).await?;
+        Ok(machine)
+    }
+
+    /// Returns a stopped machine that has the restored pages and `state`. It uses `spare_machine`,
+    /// which was spawned with [`StartMode::Incoming`], if it can.
+    pub(super) async fn restore_machine(
+        &self,
+        state: &DeviceState,
+        spare_machine: Option<Machine>,
+    ) -> io::Result<Machine> {
+        let mut machine = match (&state.stream, &state.boot_layout) {
+            (None, Some(layout)) => self.prepare_boot(layout).await?,
+            (_, layout) => {
+                let mut machine =
+                    spare_machine.map_or_else(|| self.spawn_machine(StartMode::Incoming), Ok)?;
+                machine.initialize().await?;
+                if let Some(layout) = layout {
+                    machine.hide_boot_files(layout).await?;
+                }
+                machine
+            }
+        };
+        self.devices.load_pages(machine.pid).await?;
+        if let Some(stream) = &state.stream {
+            machine.load_state(stream).await?;
+        }
+        Ok(machine)
+    }
+}

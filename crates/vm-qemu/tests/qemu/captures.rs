@@ -1,0 +1,101 @@
+//! What a capture of a real guest holds, and how captures and a full host disk affect the guest.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+
+use crate::guests::{run_shell, wait_for_guest};
+use crate::machines::{QemuMachine, set_file_size_limit};
+use crate::support::*;
+use crate::template::get_template;
+
+test_both_modes!(
+    zeroed_disk_range_stays_zero => check_zeroed_range(Mode::default()),
+    dirty_page_count_is_exact_or_unknown => check_dirty_page_count(Mode::default()),
+    guest_executes_between_consecutive_captures => check_consecutive_captures(Mode::default()),
+    guest_continues_after_a_full_host_disk => check_full_disk(Mode::default()),
+);
+
+/// Sends WRITE_ZEROES for each block of `/data`.
+const ZERO_BLOCKS: &str = r#"
+import fcntl, os, struct
+FIBMAP, BLKZEROOUT = 1, 0x127F
+file, device = os.open("/data", os.O_RDONLY), os.open("/dev/vda", os.O_RDWR)
+for index in range(256):
+    (block,) = struct.unpack("i", fcntl.ioctl(file, FIBMAP, struct.pack("i", index)))
+    fcntl.ioctl(device, BLKZEROOUT, struct.pack("QQ", block * 4096, 4096))
+"#;
+
+async fn check_zeroed_range<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
+    let driver = machine.open_qemu_driver().await;
+    let mut snapshot = get_template().await.clone();
+    let vm = snapshot.start_vm(&*driver, &create_key(1)).await;
+    run_shell(&*vm, "yes | head -c 1M > /data; sync").await;
+    snapshot.apply_capture(&*capture(&*vm, 1, None).await).await;
+    // A read of the range before the capture would make the host report it as allocated.
+    run_shell(&*vm, &format!("python3 -c '{ZERO_BLOCKS}'")).await;
+    snapshot.apply_capture(&*capture(&*vm, 2, Some(1)).await).await;
+
+    let restored = snapshot.start_vm(&*driver, &create_key(2)).await;
+    let command = r"dd if=/data iflag=direct bs=1M | tr -cd '\0' | wc -c";
+    assert_eq!(run_shell(&*restored, command).await, "1048576");
+}
+
+async fn check_dirty_page_count<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
+    let driver = machine.open_qemu_driver().await;
+    let vm = get_template().await.start_vm(&*driver, &create_key(1)).await;
+    let count_since =
+        async |sequence| vm.count_dirty_pages(Some(create_snapshot_id(sequence))).await;
+    drop(capture(&*vm, 1, None).await);
+    assert_eq!(count_since(1).await, Ok(None));
+    fill_memory_page(&*vm, 0, 1).await;
+    vm.freeze().await.unwrap();
+    assert_eq!(count_since(1).await, Ok(None));
+    let page_count = capture(&*vm, 2, Some(1)).await.info().pages.iter().map(|it| it.len()).sum();
+    assert_ne!(page_count, 0);
+    assert_eq!((count_since(1).await, count_since(2).await), (Ok(Some(page_count)), Ok(Some(0))));
+}
+
+/// The guest's uptime advances only while it executes.
+async fn check_consecutive_captures<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
+    let driver = machine.open_qemu_driver().await;
+    let vm = get_template().await.start_vm(&*driver, &create_key(1)).await;
+    let read_uptime = async || -> f64 {
+        run_shell(&*vm, "read seconds _ < /proc/uptime; echo $seconds").await.parse().unwrap()
+    };
+    let start_seconds = read_uptime().await;
+    for sequence in 0..=20 {
+        drop(capture(&*vm, sequence, None).await);
+    }
+    let executed_seconds = read_uptime().await - start_seconds;
+    assert!(executed_seconds >= 1.9, "{executed_seconds} s in 20 intervals between captures");
+}
+
+async fn check_full_disk<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
+    let driver = machine.open_qemu_driver().await;
+    let vm = get_template().await.start_vm(&*driver, &create_key(1)).await;
+    let write = "echo $$ | dd of=/data oflag=direct conv=sync,fsync bs=4096 && \
+                 [ $(dd if=/data iflag=direct bs=4096 | head -n 1) = $$ ] && echo written";
+    assert_eq!(run_shell(&*vm, write).await, "written");
+    let pids = machine.find_pids().await;
+    let set_limits = |limit| pids.into_iter().for_each(|pid| set_file_size_limit(pid, limit));
+    set_limits(Some(0));
+    let mut blocked_write = std::pin::pin!(run_shell(&*vm, write));
+    assert!(timeout(Duration::from_secs(3), &mut blocked_write).await.is_err());
+    set_limits(None);
+    assert_eq!(wait_for_guest(blocked_write).await, "written");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU and FUSE; .ci/qemu runs it"]
+async fn lazy_capture_does_not_depend_on_the_sync_program() {
+    let machine = QemuMachine::<true>::default();
+    let script = r#"mount --bind /bin/true /bin/sync && exec "$@""#;
+    let wrapper = ["/usr/bin/unshare", "--mount", "/bin/sh", "-c", script, "sh"];
+    let driver = machine.open_wrapped_driver(&wrapper).await;
+    let mut snapshot = get_template().await.clone();
+    let vm = snapshot.start_vm(&*driver, &create_key(1)).await;
+    fill_memory_page(&*vm, 0, 0xa7).await;
+    snapshot.apply_capture(&*capture(&*vm, 1, None).await).await;
+    assert!(snapshot.pages[0].values().any(|page| page[..] == [0xa7; PAGE]));
+}
