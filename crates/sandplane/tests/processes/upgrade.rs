@@ -1,1 +1,252 @@
-//! Data that an earlier release wrote.
+//! Files that release 0dd6cdd wrote open with the same state and the same contents.
+//!
+//! `tests/upgrade/generate_fixture.py` wrote the archive and describes its stages. A failure here
+//! means that a change breaks existing clusters, so the archive is never regenerated to fix one.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use sandplane_client::Device;
+use sandplane_lifecycle::{SessionId, SessionState};
+use sandplane_protocol::ErrorCode;
+use sandplane_protocol::api::ResumeSession;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use sha2::{Digest, Sha256};
+use tempfile::TempDir;
+use walkdir::WalkDir;
+
+use crate::support::{REPLICA_IDS, SECOND, TestCluster, assert_refused, run_command, wait_until};
+
+const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade/0dd6cdd.tar.xz");
+const HOST_COUNT: u16 = 3;
+/// The lease duration at the end of each stage.
+const DAY: Duration = Duration::from_hours(24);
+
+/// What the release reported at the end of a stage.
+#[derive(Deserialize)]
+struct Expected {
+    tables: BTreeMap<String, Vec<Value>>,
+    histories: BTreeMap<SessionId, Vec<Value>>,
+    /// Has each session whose saved snapshot is intact in the store.
+    contents: BTreeMap<SessionId, Contents>,
+}
+
+#[derive(Debug, PartialEq, Deserialize)]
+struct Contents {
+    /// Of all of the memory, and then all of the disk.
+    sha256: String,
+    write_sequence: u64,
+}
+
+/// Makes each VM's process record name an ended process of this machine. An agent cannot verify the
+/// exit of a process that ran on another one.
+fn relocate_process_records(directory: &Path) {
+    let read_id = |path| fs::read_to_string(path).unwrap_or_default().trim().to_owned();
+    let entries = WalkDir::new(directory).into_iter().map(Result::unwrap);
+    for entry in entries.filter(|entry| entry.file_name() == "process.json") {
+        let mut record: Value = serde_json::from_slice(&fs::read(entry.path()).unwrap()).unwrap();
+        record["scope"]["machine_id"] = json!(read_id("/etc/machine-id"));
+        record["scope"]["boot_id"] = json!(read_id("/proc/sys/kernel/random/boot_id"));
+        record["scope"]["pid_namespace"] = json!(fs::read_link("/proc/self/ns/pid").unwrap());
+        record["start_time"] = json!(u64::MAX);
+        fs::write(entry.path(), record.to_string()).unwrap();
+    }
+}
+
+fn extract_stage(stage: &str) -> (TempDir, Expected) {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = ["--extract", "--strip-components=1", "--file", ARCHIVE, stage];
+    run_command(Command::new("tar").args(arguments).current_dir(&directory)).expect_bytes();
+    relocate_process_records(directory.path());
+    let expected = fs::read(directory.path().join("expected.json")).unwrap();
+    (directory, serde_json::from_slice(&expected).unwrap())
+}
+
+/// Starts the present build on the files of `stage`. No timer changes its state.
+async fn open_stage(stage: &str, host_count: u16) -> (TestCluster, Expected) {
+    let (directory, expected) = extract_stage(stage);
+    let cluster = TestCluster::start_in(directory, |options| {
+        options.host_count = host_count;
+        options.timeouts.suspect_timeout = DAY;
+        options.timeouts.lease_duration = DAY;
+        options.timeouts.host_lost_timeout = DAY;
+    });
+    (cluster.await, expected)
+}
+
+async fn fetch_json(cluster: &TestCluster, path: &str) -> Value {
+    let response = cluster.call_api(&format!("GET /v1/{path}"), "").await;
+    assert_eq!(response.status(), 200, "{path}: {response:?}");
+    serde_json::from_slice(response.body()).unwrap()
+}
+
+/// Compares two values, except for fields that only `actual` has.
+fn assert_includes(path: &str, actual: &Value, expected: &Value) {
+    match (actual, expected) {
+        (Value::Object(_), Value::Object(fields)) if !fields.is_empty() => {
+            for (name, field) in fields {
+                assert_includes(&format!("{path}.{name}"), &actual[name], field);
+            }
+        }
+        _ => assert_eq!(actual, expected, "{path} differs from what the release reported"),
+    }
+}
+
+/// Compares each transition that the log tail causes. Refusals change nothing, and may differ.
+async fn compare_histories(cluster: &TestCluster, expected: &Expected) {
+    let is_transition = |event: &&Value| event["rejection"].is_null();
+    let get_index = |event: &Value| event["log_index"].as_u64().unwrap();
+    let last_index = expected.histories.values().flatten().map(get_index).max().unwrap();
+    for (id, expected_events) in &expected.histories {
+        let history = fetch_json(cluster, &format!("sessions/{id}/history")).await;
+        let events = history["events"].as_array().unwrap().iter().filter(is_transition);
+        let mut events = events.filter(|event| get_index(event) <= last_index);
+        for event in expected_events.iter().filter(is_transition) {
+            let path = format!("history[{id}][{}]", get_index(event));
+            assert_includes(&path, events.next().unwrap_or(&Value::Null), event);
+        }
+        assert_eq!(events.next(), None, "session {id} has an additional transition");
+    }
+}
+
+/// Waits until a backup has the metadata of exactly those sessions that are not deleted.
+async fn wait_for_metadata_erasure(cluster: &TestCluster, expected: &Expected) {
+    wait_until("the metadata of deleted sessions is erased", async || {
+        let response = cluster.call_api("GET /v1/backup", "").await;
+        let backup = String::from_utf8_lossy(response.body());
+        expected.tables["sessions"].iter().all(|session| {
+            let owner = session["metadata"]["owner"].as_str();
+            owner.is_none_or(|it| backup.contains(it) == (session["dead_reason"] != "deleted"))
+        })
+    })
+    .await;
+}
+
+async fn compare_tables(cluster: &TestCluster, expected: &Expected) {
+    for (table, query) in [("sessions", "?limit=1000"), ("hosts", ""), ("templates", "")] {
+        let response = fetch_json(cluster, &format!("{table}{query}")).await;
+        let (rows, expected_rows) = (response[table].as_array().unwrap(), &expected.tables[table]);
+        assert_eq!(rows.len(), expected_rows.len(), "number of {table}");
+        for (row, mut expected_row) in rows.iter().zip(expected_rows.clone()) {
+            if expected_row["dead_reason"] == "deleted" {
+                expected_row["metadata"] = json!({});
+            }
+            let path = format!("{table}[{}]", row.get("id").unwrap_or(&row["name"]));
+            assert_includes(&path, row, &expected_row);
+        }
+    }
+}
+
+async fn read_contents(cluster: &TestCluster, id: &SessionId) -> Contents {
+    let session = cluster.client.get_session(id).await.unwrap();
+    let (guest, mut hasher) = (cluster.client.open_guest(id), Sha256::new());
+    for (device, size) in Device::ALL.into_iter().zip([session.memory_bytes, session.disk_bytes]) {
+        hasher.update(guest.read(device, 0, size).await.unwrap().data);
+    }
+    let write_sequence = guest.get_status().await.unwrap().write_sequence;
+    Contents { sha256: hex::encode(hasher.finalize()), write_sequence }
+}
+
+/// Compares every byte of a session, and again after a new snapshot on top of the release's.
+async fn verify_session(
+    cluster: &TestCluster,
+    id: &SessionId,
+    expected: &Contents,
+    allow_rollback: bool,
+) {
+    let client = &cluster.client;
+    let is_settled = |state| matches!(state, SessionState::Idle | SessionState::Dead);
+    let mut request = ResumeSession::default();
+    if allow_rollback {
+        let session = client.wait_for_session(id, |it| is_settled(it.state)).await.unwrap();
+        request = ResumeSession { allow_rollback, epoch: Some(session.epoch), host: None };
+    }
+    client.resume_session(id, &request).await.unwrap_or_else(|error| panic!("{id}: {error}"));
+    client.set_idle_timeout(id, None).await.unwrap();
+    assert_eq!(read_contents(cluster, id).await, *expected, "session {id}");
+
+    client.open_guest(id).write(Device::Disk, 4090, "after the upgrade".into()).await.unwrap();
+    let changed = read_contents(cluster, id).await;
+    client.evict_session(id, client.get_session(id).await.unwrap().epoch).await.unwrap();
+    client.wait_for_session_state(id, SessionState::Idle).await.unwrap();
+    assert_eq!(read_contents(cluster, id).await, changed, "session {id} after an eviction");
+}
+
+/// Resumes every session. Unless the state `is_recovered` from a backup, only a session that had a VM
+/// or required a rollback may require one now.
+async fn verify_sessions(cluster: &TestCluster, expected: &Expected, is_recovered: bool) {
+    for session in &expected.tables["sessions"] {
+        let id = SessionId::deserialize(&session["id"]).unwrap();
+        if let Some(contents) = expected.contents.get(&id) {
+            let had_vm =
+                matches!(session["state"].as_str(), Some("active" | "evicting" | "unreachable"));
+            let allow_rollback = is_recovered || had_vm || session["rollback_required"] == true;
+            verify_session(cluster, &id, contents, allow_rollback).await;
+        } else {
+            let result = cluster.client.resume_session(&id, &ResumeSession::default()).await;
+            assert_refused(result, ErrorCode::SessionDead);
+            let dead_reason = cluster.client.get_session(&id).await.unwrap().dead_reason;
+            assert_eq!(json!(dead_reason), session["dead_reason"], "session {id}");
+        }
+    }
+}
+
+async fn check_stage(stage: &str) {
+    // Without hosts, nothing is reported that would change the replayed state.
+    let (cluster, expected) = open_stage(stage, 0).await;
+    compare_histories(&cluster, &expected).await;
+    wait_for_metadata_erasure(&cluster, &expected).await;
+    compare_tables(&cluster, &expected).await;
+    drop(cluster);
+    let (cluster, expected) = open_stage(stage, HOST_COUNT).await;
+    verify_sessions(&cluster, &expected, stage == "recovered").await;
+}
+
+#[tokio::test]
+async fn log_of_the_release_replays_to_the_same_state_and_contents() {
+    check_stage("log").await;
+}
+
+#[tokio::test]
+async fn state_image_and_log_tail_of_the_release_give_the_same_state_and_contents() {
+    check_stage("image").await;
+}
+
+#[tokio::test]
+async fn recovery_log_of_the_release_replays_to_the_same_state_and_contents() {
+    check_stage("recovered").await;
+}
+
+#[tokio::test]
+async fn backup_of_the_release_restores_every_saved_session() {
+    let (directory, expected) = extract_stage("image");
+    for id in REPLICA_IDS {
+        fs::remove_dir_all(directory.path().join(format!("nodes/coordinator-{id}"))).unwrap();
+    }
+    let backup = directory.path().join("backup.bin");
+    let cluster = TestCluster::start_in(directory, |options| {
+        options.host_count = HOST_COUNT;
+        options.timeouts.suspect_timeout = 4 * SECOND;
+        options.timeouts.lease_duration = 8 * SECOND;
+        options.coordinator_settings.insert("restore".into(), backup.to_str().unwrap().into());
+    })
+    .await;
+    wait_for_metadata_erasure(&cluster, &expected).await;
+    for session in &expected.tables["sessions"] {
+        let id = SessionId::deserialize(&session["id"]).unwrap();
+        let restored = fetch_json(&cluster, &format!("sessions/{id}")).await;
+        for field in ["template", "memory_bytes", "disk_bytes", "idle_timeout_seconds"] {
+            assert_eq!(restored[field], session[field], "{field} of session {id}");
+        }
+        if let Some(contents) = expected.contents.get(&id) {
+            assert_eq!(restored["metadata"], session["metadata"], "session {id}");
+            verify_session(&cluster, &id, contents, true).await;
+        } else {
+            assert_eq!(restored["state"], "dead", "session {id}");
+        }
+    }
+}
