@@ -4,13 +4,16 @@
 //! after another: the next starts when the previous has failed once or has been silent for
 //! `hedge_delay`. A paused replica therefore costs `hedge_delay`, and a slow operation keeps its
 //! first attempt open.
+//!
+//! A refusal covers only its own attempt. So after one, no attempt starts, and the call waits up to
+//! `attempt_timeout` for the open ones: they can be refused as well, or have been applied.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::select_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use sandplane_protocol::ErrorCode;
 use sandplane_runtime::{Instant, TransportError};
@@ -49,6 +52,8 @@ struct Progress {
     /// Outcome of the attempts that have ended.
     outcome: Outcome,
     last_error: Option<ClientError>,
+    /// A loop has ended with a final error, so no attempt starts.
+    is_ending: bool,
 }
 
 struct Call<'a> {
@@ -83,16 +88,25 @@ impl Client {
                 unreachable_ranks: BTreeSet::new(),
                 outcome: Outcome::NotApplied,
                 last_error: None,
+                is_ending: false,
             }),
         };
         let timeout = match latency {
             Latency::Consensus => self.config.timeout,
             Latency::Transfer => self.config.transfer_timeout,
         };
-        let loops = select_all((0..coordinator_count).map(|rank| call.run_loop(rank).boxed()));
-        let error = match self.runtime.timeout(timeout, loops).await {
-            Ok((Ok(response), ..)) => return Ok(response),
-            Ok((Err(error), ..)) => error,
+        let mut loops: FuturesUnordered<_> =
+            (0..coordinator_count).map(|rank| call.run_loop(rank).boxed()).collect();
+        let error = match self.runtime.timeout(timeout, loops.select_next_some()).await {
+            Ok(Ok(response)) => return Ok(response),
+            Ok(Err(error)) => {
+                let remaining_time = (call.start_time + timeout) - self.runtime.now();
+                let limit = remaining_time.min(self.config.attempt_timeout);
+                match self.runtime.timeout(limit, call.finish_open_attempts(loops)).await {
+                    Ok(Some(response)) => return Ok(response),
+                    _ => error,
+                }
+            }
             Err(_) => call.get_timeout_error(timeout),
         };
         Err(call.explain_missing_quorum(error).with_outcome(call.get_outcome()))
@@ -100,6 +114,22 @@ impl Client {
 }
 
 impl Call<'_> {
+    /// Waits for as long as only open attempts make the outcome unknown. Returns a 2xx response.
+    async fn finish_open_attempts(
+        &self,
+        mut loops: impl Stream<Item = Result<Response, ClientError>> + Unpin,
+    ) -> Option<Response> {
+        self.progress.lock().is_ending = true;
+        while self.get_outcome() == Outcome::Unknown
+            && self.progress.lock().outcome == Outcome::NotApplied
+        {
+            if let Ok(response) = loops.next().await? {
+                return Some(response);
+            }
+        }
+        None
+    }
+
     async fn run_loop(&self, rank: usize) -> Result<Response, ClientError> {
         let Client { runtime, config, preferred_index } = self.client;
         if rank > 0 {
@@ -116,6 +146,9 @@ impl Call<'_> {
         };
         let mut backoff = create_backoff();
         loop {
+            if self.progress.lock().is_ending {
+                return std::future::pending().await;
+            }
             self.progress.lock().loops[rank] = LoopState::AttemptOpen;
             let result = self.request.send(runtime, url, &config.api_token, attempt_timeout).await;
             let AttemptError { error, retry_after } =
@@ -127,6 +160,9 @@ impl Call<'_> {
                     Err(failure) => failure,
                 };
             let is_refused_everywhere = self.record_failure(rank, &error);
+            if self.progress.lock().is_ending {
+                return Err(error);
+            }
             if is_refused_everywhere
                 && let Some(error) = self.progress.lock().last_error.take_if(|it| it.is_insecure())
             {

@@ -26,6 +26,7 @@ enum Reply {
     Success(&'static str),
     SlowSuccess(Duration),
     Error(ErrorCode),
+    SlowError(Duration, ErrorCode),
     Silence,
 }
 
@@ -57,13 +58,17 @@ impl Fixture {
                         "h1"
                     }
                     Reply::Error(code) => return code.with_message("scripted").into_response(),
+                    Reply::SlowError(delay, code) => {
+                        world.sleep(delay).await;
+                        return code.with_message("scripted").into_response();
+                    }
                     Reply::Silence => std::future::pending().await,
                 };
                 Json(json!({
                     "id": "s", "state": "active", "epoch": 1, "rollback_required": false,
                     "binding": {"host": host, "url": format!("http://{host}"), "token": TOKEN},
                     "rollback_count": 0, "memory_bytes": 0, "disk_bytes": 0, "metadata": {},
-                    "write_sequence": 1,
+                    "reboot_count": 0, "idle_timeout_generation": 0, "write_sequence": 1,
                 }))
                 .into_response()
             };
@@ -168,6 +173,38 @@ fn refusal_proves_nothing_after_an_attempt_with_an_unknown_outcome() {
             .unwrap_err();
         assert_eq!((error.code(), error.outcome), (Some(ErrorCode::StaleEpoch), expected));
     }
+}
+
+#[test]
+fn refusal_of_a_hedged_request_is_definite_only_if_every_attempt_is_refused() {
+    let refusal = Reply::SlowError(SECOND, ErrorCode::StaleEpoch);
+    let cases = [
+        (refusal, Outcome::NotApplied),
+        (Reply::SlowError(SECOND, ErrorCode::Overloaded), Outcome::NotApplied),
+        (Reply::SlowError(SECOND, ErrorCode::Unavailable), Outcome::Unknown),
+        (Reply::Silence, Outcome::Unknown),
+    ];
+    for (last_reply, expected) in cases {
+        let fixture = Fixture::new(&[refusal, refusal, last_reply]);
+        let error = fixture.resume_session().unwrap_err();
+        assert_eq!((error.code(), error.outcome), (Some(ErrorCode::StaleEpoch), expected));
+        assert_eq!(fixture.list_servers_called().len(), 3);
+        assert!(fixture.simulation.now() < 7 * SECOND);
+    }
+}
+
+#[test]
+fn no_attempt_starts_after_a_refusal() {
+    let slow_refusal = Reply::SlowError(3 * SECOND, ErrorCode::StaleEpoch);
+    let fixture = Fixture::new(&[slow_refusal, Reply::Error(ErrorCode::StaleEpoch)]);
+    assert_eq!(fixture.resume_session().unwrap_err().outcome, Outcome::NotApplied);
+    assert_eq!(fixture.list_servers_called().len(), 2);
+}
+
+#[test]
+fn applied_attempt_prevails_over_the_refusal_of_its_hedge() {
+    let script = [Reply::SlowSuccess(SECOND), Reply::Error(ErrorCode::StaleEpoch)];
+    Fixture::new(&script).resume_session().unwrap();
 }
 
 #[test]

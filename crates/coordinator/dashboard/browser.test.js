@@ -64,14 +64,7 @@ test("an operator watches a drain and reads a session's history", async () => {
     await waitForText("#legend", "1 drained");
     await page.click("#undrain");
     await waitForText("#legend", "2 ready");
-    // One request to the replica that has shown the eviction. The CLI hedges a slow resume, which
-    // is then counted twice or not at all.
-    const resume = await page.request.post(`${cluster.coordinators[0].url}/v1/sessions/s1/resume`, {
-      headers: { authorization: `Bearer ${cluster.api_token}` },
-      data: {},
-      timeout: TIMEOUT_MS,
-    });
-    assert.equal(resume.status(), 200);
+    runCli("session resume s1");
     await waitForText("#resumes .count b", /^1$/);
 
     assert.throws(() => runCli("session evict s1 --epoch 1"));

@@ -70,9 +70,7 @@ async fn session_and_fleet_commands_drive_the_api() {
         run(&format!("session resume {id} --host {host} --json")).expect_json()["host"],
         host
     );
-    cluster
-        .run_unhedged_cli(&format!("session evict {id} --epoch 1"))
-        .expect_failure(1, &["epoch 1"]);
+    run(&format!("session evict {id} --epoch 1")).expect_failure(1, &["epoch 1"]);
 
     assert_eq!(run(&format!("fleet drain {host} --wait --json")).expect_json()["state"], "drained");
     assert!(

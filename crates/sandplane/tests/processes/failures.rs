@@ -180,7 +180,7 @@ async fn confirming_a_lost_host_settles_its_sessions() {
     assert_eq!((&report["snapshot_count"], &report["host_count"]), (&1.into(), &0.into()));
 
     cluster.restart_and_wait(host.id.as_str()).await;
-    cluster.run_unhedged_cli("session resume saved").expect_failure(1, &["--allow-rollback"]);
+    cluster.run_cli("session resume saved").expect_failure(1, &["--allow-rollback"]);
     let resumed = cluster.run_cli("session resume saved --allow-rollback --json").expect_json();
     assert_eq!(resumed["rollback_count"], 1);
     saved.verify().await;

@@ -180,15 +180,6 @@ impl TestCluster {
         )
     }
 
-    /// Runs a client command against the first coordinator only. A refusal of a hedged request
-    /// would have an unknown outcome, and so another exit code.
-    pub(crate) fn run_unhedged_cli(&self, arguments: &str) -> CommandResult {
-        let url = &self.get_description().coordinators[0].url;
-        self.run_cli(&format!(
-            "{arguments} --coordinators {url} --api-token-file secrets/api-token"
-        ))
-    }
-
     /// Fails if a node has exited by itself.
     pub(crate) fn assert_nodes_running(&self) {
         assert_eq!(self.reap_exited_nodes().unwrap(), []);
