@@ -41,7 +41,10 @@ pub use snapshot::{ManifestDigest, PackLocation, SnapshotId, SnapshotOrigin, Sna
 pub use spec::{Capacity, VmSize};
 pub use states::{DeadReason, EventCause, HostState, SessionState};
 pub use time::Instant;
-pub use timeouts::{BASE_SETTLING_TIME, InvalidTimeout, MAX_CLOCK_DRIFT_PPM, Timeouts};
+pub use timeouts::{
+    BASE_SETTLING_TIME, InvalidDuration, InvalidTimeout, MAX_CLOCK_DRIFT_PPM, MAX_TIMEOUT,
+    Timeouts, parse_duration,
+};
 pub use vm::{
     Action, AdmissionError, CheckpointPolicy, DestroyPermit, DirtySizes, HostView, Observation,
     RequestTicket, UploadPlan, UploadPriority, VmMachine,

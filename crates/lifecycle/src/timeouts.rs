@@ -17,7 +17,41 @@ pub const BASE_SETTLING_TIME: Duration = Duration::from_secs(30);
 const FREEZE_ALLOWANCE: Duration = Duration::from_millis(250);
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(2500);
 const MIN_TIMEOUT: Duration = Duration::from_millis(100);
-const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// Limit of every configured duration. Sums and multiples of it are far from any overflow.
+pub const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// A text is not a supported duration.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum InvalidDuration {
+    /// The text cannot be parsed.
+    #[error("{0}; expected a duration such as 26ms, 10s or 5m")]
+    Malformed(humantime::DurationError),
+    /// The duration exceeds [`MAX_TIMEOUT`].
+    #[error("expected at most 365 days")]
+    TooLong,
+}
+
+/// Parses a duration such as `26ms` or `6m 24s`, of at most [`MAX_TIMEOUT`].
+pub fn parse_duration(text: &str) -> Result<Duration, InvalidDuration> {
+    // `humantime` panics if nanoseconds carry into a sum of `u64::MAX` seconds. No sum of terms
+    // that are each within the limit comes near that.
+    let parse = |text| match humantime::parse_duration(text) {
+        Ok(duration) if duration <= MAX_TIMEOUT => Ok(duration),
+        Ok(_) | Err(humantime::DurationError::NumberOverflow) => Err(InvalidDuration::TooLong),
+        Err(error) => Err(InvalidDuration::Malformed(error)),
+    };
+    let mut remainder = text;
+    while let Some(unit_index) = remainder.find(char::is_alphabetic) {
+        let later_terms = remainder[unit_index..].trim_start_matches(char::is_alphabetic);
+        let term = &remainder[..remainder.len() - later_terms.len()];
+        if parse(term) == Err(InvalidDuration::TooLong) {
+            return Err(InvalidDuration::TooLong);
+        }
+        remainder = later_terms;
+    }
+    parse(text)
+}
 
 /// A timeout is outside the supported range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -10,6 +10,7 @@ use bytesize::ByteSize;
 use clap::Args;
 use sandplane_client::{Client, ClientConfig, parse_base_url};
 use sandplane_lifecycle::Timeouts;
+pub(crate) use sandplane_lifecycle::parse_duration;
 use sandplane_local_cluster::{
     BUCKET, ClusterDescription, ClusterError, REGION, STORE_ACCESS_KEY_ID, read_secret_file,
 };
@@ -96,13 +97,8 @@ pub(crate) fn parse_size(text: &str) -> Result<u64, String> {
         .map_err(|_| "expected a size such as 4096, 100MB or 2GiB".to_owned())
 }
 
-pub(crate) fn parse_duration(text: &str) -> Result<Duration, String> {
-    humantime::parse_duration(text)
-        .map_err(|error| format!("{error}; expected a duration such as 26ms, 10s or 5m"))
-}
-
 pub(crate) fn parse_positive_duration(text: &str) -> Result<Duration, String> {
-    Some(parse_duration(text)?)
+    Some(parse_duration(text).map_err(|error| error.to_string())?)
         .filter(|it| !it.is_zero())
         .ok_or_else(|| "expected a duration above 0".to_owned())
 }
@@ -332,6 +328,36 @@ impl ConnectionArguments {
                     "no cluster found; start `sandplane dev`, or set --cluster or --coordinators",
                 ),
             result => Ok(result?),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::any::TypeId;
+
+    use clap::{Arg, Command, CommandFactory};
+
+    use super::*;
+
+    fn list_duration_flags(command: &Command) -> Vec<Arg> {
+        let is_duration = |arg: &&Arg| arg.get_value_parser().type_id() == TypeId::of::<Duration>();
+        let own_flags = command.get_arguments().filter(is_duration).cloned();
+        own_flags.chain(command.get_subcommands().flat_map(list_duration_flags)).collect()
+    }
+
+    #[test]
+    fn every_duration_flag_has_a_limit() {
+        let flags = list_duration_flags(&crate::Cli::command());
+        assert!(flags.len() >= 20, "{} flags", flags.len());
+        for flag in flags {
+            let argument = Arg::new("value").value_parser(flag.get_value_parser().clone());
+            let command = Command::new("test").arg(argument);
+            for value in ["366d", "18446744073709551615s 1000ms", "99999999999999999999years"] {
+                let result = command.clone().try_get_matches_from(["test", value]);
+                let message = result.err().map(|error| error.to_string()).unwrap_or_default();
+                assert!(message.contains("expected at most"), "{}={value}", flag.get_id());
+            }
         }
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use rand::{Rng, RngExt};
 use rand_distr::StandardNormal;
+use sandplane_lifecycle::{InvalidDuration, MAX_TIMEOUT, parse_duration};
 use serde::de::{self, value::MapAccessDeserializer};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -42,7 +43,8 @@ pub struct StoreProfile {
     /// Probability that a request is delayed by `stall_duration` as well.
     pub stall_probability: f64,
     /// Length of a stall.
-    #[serde(with = "humantime_serde")]
+    #[serde(serialize_with = "humantime_serde::serialize")]
+    #[serde(deserialize_with = "deserialize_duration")]
     pub stall_duration: Duration,
     /// GET, HEAD and list requests per second on each first path segment; the excess gets 503.
     pub prefix_get_rate: Option<u32>,
@@ -92,6 +94,10 @@ fn serialize_bandwidth<S: Serializer>(
     bandwidth.map(|size| size.0).serialize(serializer)
 }
 
+fn deserialize_duration<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
+    parse_duration(&String::deserialize(deserializer)?).map_err(de::Error::custom)
+}
+
 /// A delay, written as `"26ms"` or `{ p50 = "26ms", p99 = "90ms" }`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(untagged)]
@@ -117,7 +123,7 @@ impl Latency {
             Self::LogNormal { p50, p99 } => {
                 let exponent = rng.sample::<f64, _>(StandardNormal) / NORMAL_P99;
                 let seconds = p50.as_secs_f64() * p99.div_duration_f64(p50).powf(exponent);
-                Duration::try_from_secs_f64(seconds).unwrap_or(p99)
+                Duration::try_from_secs_f64(seconds).unwrap_or(p99).min(MAX_TIMEOUT)
             }
         }
     }
@@ -146,17 +152,19 @@ impl<'de> de::Visitor<'de> for LatencyVisitor {
     }
 
     fn visit_str<E: de::Error>(self, text: &str) -> Result<Latency, E> {
-        let delay = humantime::parse_duration(text);
-        delay.map(Latency::Constant).map_err(|_| E::invalid_value(de::Unexpected::Str(text), &self))
+        parse_duration(text).map(Latency::Constant).map_err(|error| match error {
+            InvalidDuration::Malformed(_) => E::invalid_value(de::Unexpected::Str(text), &self),
+            InvalidDuration::TooLong => E::custom(error),
+        })
     }
 
     fn visit_map<A: de::MapAccess<'de>>(self, map: A) -> Result<Latency, A::Error> {
         #[derive(Deserialize)]
         #[serde(deny_unknown_fields)]
         struct Percentiles {
-            #[serde(with = "humantime_serde")]
+            #[serde(deserialize_with = "deserialize_duration")]
             p50: Duration,
-            #[serde(with = "humantime_serde")]
+            #[serde(deserialize_with = "deserialize_duration")]
             p99: Duration,
         }
         let Percentiles { p50, p99 } = Percentiles::deserialize(MapAccessDeserializer::new(map))?;

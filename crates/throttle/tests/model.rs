@@ -50,6 +50,9 @@ fn invalid_profile_names_the_cause() {
         ("upload_bandwidth = 0", "`upload_bandwidth` must be above 0"),
         ("error_probability = nan", "`error_probability` must be between 0 and 1"),
         ("get_latency = 5", "a duration such as"),
+        ("get_latency = '366d'", "at most 365 days"),
+        ("put_latency = { p50 = '1s', p99 = '200d 200d' }", "at most 365 days"),
+        ("stall_duration = '18446744073709551615s 1000ms'", "at most 365 days"),
         ("get_latency = { p50 = '1s' }", "missing field `p99`"),
         ("put_latency = { p50 = '2s', p99 = '1s' }", "`put_latency` must have 0 < p50 <= p99"),
     ] {

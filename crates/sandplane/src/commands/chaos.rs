@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use sandplane_fault_runner::{FaultKind, FaultRunner, RunnerConfig, create_template};
+use sandplane_lifecycle::InvalidDuration;
 use sandplane_runtime_tokio::create_runtime;
 use sandplane_workload::GeneratedCapture;
 use sandplane_workload::history::HistoryWriter;
 
 use super::check::create_history_writer;
 use super::template::upload_template;
-use crate::arguments::parse_positive_duration;
+use crate::arguments::{parse_duration, parse_positive_duration};
 use crate::output::{OutputFormat, print_diagnostic};
 use crate::signals::StopSignals;
 
@@ -41,9 +42,15 @@ pub(crate) struct ChaosArguments {
 }
 
 fn parse_run_duration(text: &str) -> Result<Duration, String> {
-    Some(parse_positive_duration(text)?)
-        .filter(|duration| *duration <= Duration::from_hours(7 * 24))
-        .ok_or_else(|| "expected at most 7 days".to_owned())
+    let is_too_long = match parse_duration(text) {
+        Ok(duration) => duration > Duration::from_hours(7 * 24),
+        Err(error) => error == InvalidDuration::TooLong,
+    };
+    if is_too_long {
+        Err("expected at most 7 days".to_owned())
+    } else {
+        parse_positive_duration(text)
+    }
 }
 
 pub(crate) async fn run_chaos(arguments: ChaosArguments) -> anyhow::Result<()> {
