@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use sandplane_client::ClientError;
 use sandplane_lifecycle::{BASE_SETTLING_TIME, DeadReason, SessionState};
-use sandplane_local_cluster::{LocalCluster, NodeDescription};
+use sandplane_local_cluster::NodeDescription;
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::ListSessions;
 use sandplane_runtime::ObjectStore;
@@ -158,8 +158,10 @@ pub(crate) fn describe_exit(node: &NodeDescription, status: ExitStatus) -> Failu
 }
 
 /// Fails if a node has exited by itself or has logged a panic.
-pub(crate) fn check_nodes(cluster: &LocalCluster) -> Result<(), Failure> {
-    if let Some((id, status)) = cluster.reap_exited_nodes()?.first() {
+pub(crate) fn check_nodes(injector: &Injector) -> Result<(), Failure> {
+    let Injector { cluster, signalled_nodes, .. } = injector;
+    let exits = cluster.reap_exited_nodes()?;
+    if let Some((id, status)) = exits.iter().find(|(id, _)| !signalled_nodes.lock().contains(id)) {
         return Err(describe_exit(&cluster.get_node(id)?, *status));
     }
     for node in cluster.get_description().list_nodes() {

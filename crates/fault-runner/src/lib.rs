@@ -22,6 +22,7 @@ mod report;
 mod runner;
 mod schedule;
 mod settings;
+mod silences;
 
 pub use report::{Failure, Report};
 pub use runner::FaultRunner;

@@ -3,22 +3,13 @@
 //! The history cannot show a needless loss, because a client that accepts the rollback hides it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use sandplane_lifecycle::{DeadReason, HostId, LeaseState, SessionId, SessionState, VmId, VmKey};
 use sandplane_protocol::api::Session;
 use tokio::time::Instant;
 
 use crate::Failure;
-use crate::settings::TIMEOUTS;
-
-/// A time during which a fault could keep heartbeats from the leader.
-struct Silence {
-    /// `None` for all hosts.
-    host: Option<String>,
-    start_time: Instant,
-    end_time: Instant,
-}
+use crate::silences::Silences;
 
 struct Observation {
     session: Session,
@@ -29,7 +20,7 @@ struct Observation {
 /// The faults and the observed sessions of one round.
 pub(crate) struct LossMonitor {
     start_time: Instant,
-    silences: Vec<Silence>,
+    pub(crate) silences: Silences,
     /// A VM's id is the epoch at which it was placed.
     killed_vms: BTreeSet<(SessionId, VmId)>,
     observations: BTreeMap<SessionId, Observation>,
@@ -56,12 +47,6 @@ impl LossMonitor {
     pub(crate) fn new() -> Self {
         let (silences, killed_vms, observations) = Default::default();
         Self { start_time: Instant::now(), silences, killed_vms, observations, justified_count: 0 }
-    }
-
-    /// Records that `host`, or every host, may be silent from now until `end_time`.
-    pub(crate) fn add_silence(&mut self, host: Option<&str>, end_time: Instant) {
-        let host = host.map(str::to_owned);
-        self.silences.push(Silence { host, start_time: Instant::now(), end_time });
     }
 
     pub(crate) fn add_killed_vm(&mut self, key: &VmKey) {
@@ -129,21 +114,7 @@ impl LossMonitor {
         self.killed_vms.retain(|(id, vm)| *id != session.id || vm.0 >= min_vm_id);
     }
 
-    /// Returns whether faults can have moved the lease of `host`, or of any host, to `state` after
-    /// `since`. They must cover half of that silence; restarts and retries can take the rest.
     fn was_silent(&self, host: Option<&HostId>, state: LeaseState, since: Instant) -> bool {
-        let required_time = TIMEOUTS.silence_before(state);
-        let (window_start, now) = (since - required_time, Instant::now());
-        let silences = self.silences.iter().filter(|silence| {
-            host.zip(silence.host.as_ref()).is_none_or(|(host, id)| host.as_str() == id)
-        });
-        // The silences are in the order of their starts, so this measures their union.
-        let (mut covered_until, mut total_time) = (window_start, Duration::ZERO);
-        for silence in silences {
-            let end_time = silence.end_time.min(now);
-            total_time += end_time.saturating_duration_since(silence.start_time.max(covered_until));
-            covered_until = covered_until.max(end_time);
-        }
-        total_time >= required_time / 2
+        self.silences.explains_state(host.map(HostId::as_str), state, &(since..Instant::now()))
     }
 }

@@ -95,7 +95,7 @@ impl FaultRunner {
             }
             let result = self.run_round(schedule.generate_round(fault_duration)).await;
             // An exit explains any other failure.
-            let settling_time = check_nodes(&self.injector.cluster).and(result)?;
+            let settling_time = check_nodes(&self.injector).and(result)?;
             self.report.round_count += 1;
             // The nodes append, so they continue at the start of the file.
             for node in self.injector.cluster.get_description().list_nodes() {
@@ -164,7 +164,7 @@ impl FaultRunner {
         injector.inject_faults(faults, Instant::now() + duration).await?;
         clients.await;
         tracing::debug!("all faults have ended");
-        check_nodes(&injector.cluster)?;
+        check_nodes(injector)?;
         let sessions = load.open_sessions(runtime, &injector.client);
         let settling_time = wait_until_settled(injector, &sessions).await?;
         load.audit(runtime, injector.cluster.client(), BASE_SETTLING_TIME).await;

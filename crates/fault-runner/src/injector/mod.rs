@@ -3,7 +3,7 @@
 mod partitions;
 mod processes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -44,6 +44,8 @@ pub(crate) struct Injector {
     /// A host's directory was lost in this round, and with it the evidence that its killed VMs have
     /// exited. Only `host_lost_timeout` settles their sessions.
     pub(crate) has_lost_evidence: AtomicBool,
+    /// The nodes whose exit a fault still waits for. A round that fails cancels that wait.
+    pub(crate) signalled_nodes: Mutex<BTreeSet<String>>,
     pub(crate) losses: Mutex<LossMonitor>,
     pub(crate) fault_counts: Mutex<BTreeMap<FaultKind, u64>>,
 }
@@ -67,6 +69,7 @@ impl Injector {
             forgetful_replica: None.into(),
             lost_host: Mutex::default(),
             has_lost_evidence: AtomicBool::new(false),
+            signalled_nodes: Mutex::default(),
             losses: Mutex::new(LossMonitor::new()),
             fault_counts: Mutex::default(),
         };

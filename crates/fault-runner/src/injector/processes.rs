@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::Injection;
 use crate::checks::describe_exit;
 use crate::directories::{erase_directory, has_image, restore_image, save_image};
+use crate::silences::Disruption;
 use crate::{Failure, FaultKind as Kind};
 
 const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -92,21 +93,29 @@ impl Injection<'_> {
         Ok(self.injector.cluster.continue_node(&node.id)?)
     }
 
-    /// A fault of a host can silence it, and a fault of a coordinator can silence every host.
+    /// Records what this fault of `node` does to heartbeats until `end_time`.
     pub(super) fn record_silence(&self, node: &NodeDescription, end_time: Instant) {
         let description = self.injector.cluster.get_description();
         let is_among = |nodes: &[NodeDescription]| nodes.iter().any(|it| it.id == node.id);
-        if is_among(&description.hosts) {
-            self.injector.losses.lock().add_silence(Some(&node.id), end_time);
-        } else if is_among(&description.coordinators) {
-            self.injector.losses.lock().add_silence(None, end_time);
-        }
+        let disruption = match self.fault.kind {
+            _ if is_among(&description.hosts) => Disruption::HostSilent(node.id.clone()),
+            _ if !is_among(&description.coordinators) => return,
+            // A replica keeps running for a while after SIGTERM.
+            Kind::RestartNode
+            | Kind::PartitionLeader
+            | Kind::PartitionHost
+            | Kind::PartitionTwoWay
+            | Kind::PartitionOneWay => Disruption::QuorumUncertain,
+            _ => Disruption::CoordinatorDown,
+        };
+        self.injector.losses.lock().silences.add_disruption(disruption, Instant::now()..end_time);
     }
 
     /// Fails if the node had exited by itself, or does not exit cleanly after SIGTERM.
     async fn stop_node(&self, node: &NodeDescription, end_time: Instant) -> Result<(), Failure> {
         let cluster = &self.injector.cluster;
         self.record_silence(node, end_time);
+        self.injector.signalled_nodes.lock().insert(node.id.clone());
         let (status, signal) = match self.fault.kind {
             Kind::RestartNode => {
                 (timeout(EXIT_TIMEOUT, cluster.terminate_node(&node.id)).await, Signal::TERM)
@@ -117,6 +126,7 @@ impl Injection<'_> {
             let message = format!("node {} still runs {EXIT_TIMEOUT:?} after {signal:?}", node.id);
             Failure::from_rule("node_not_stopped", message)
         })??;
+        self.injector.signalled_nodes.lock().remove(&node.id);
         // SIGTERM has its default action until a starting node has installed its handler.
         if status.signal() != Some(signal.as_raw()) && !(signal == Signal::TERM && status.success())
         {
