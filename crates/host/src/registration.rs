@@ -75,7 +75,9 @@ async fn commit_incarnation(
     let mut failure_count = 0_u64;
     loop {
         let attempt = request.clone();
-        calls.push(runtime.now(), async move { coordinators.call(&attempt, timeout).await });
+        calls.push(runtime.now(), async move {
+            coordinators.call_with_hedging(&attempt, timeout).await
+        });
         let error = match runtime.timeout(RETRY_INTERVAL, calls.wait_for_result()).await {
             Ok((_, Ok(RegisterReply::Registered { identity, timeouts, update }))) => {
                 return (identity, timeouts, update);
