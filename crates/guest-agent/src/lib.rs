@@ -1,8 +1,9 @@
 //! The HTTP server inside a Linux guest. It speaks E2B's guest protocol: Connect RPC with the JSON
 //! codec for processes and directories, and plain HTTP for file contents.
 //!
-//! It authenticates nobody, because only the host's proxy and the guest itself can reach it. All of
-//! its state is guest memory, so a snapshot saves it together with the processes that it started.
+//! It authenticates nobody, because only the host's proxy and the guest itself can reach it. It may
+//! be killed at any time: the environment is on the guest's disk, and process 1 keeps the running
+//! commands for the next agent.
 
 #![allow(
     clippy::disallowed_methods,
@@ -12,13 +13,16 @@
 
 mod account;
 mod connect;
+mod environment;
 mod error;
 mod files;
 mod ports;
 mod process;
+mod state_directory;
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use axum::Router;
@@ -27,12 +31,15 @@ use axum::middleware::{Next, from_fn};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get, post};
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri, header};
-use parking_lot::Mutex;
+use sandplane_guest_init::CommandStore;
 use serde::{Deserialize, Serialize};
 
 use crate::connect::{MAX_MESSAGE_BYTES, Message};
 pub use crate::connect::{is_streaming_call, refuse_stream};
+use crate::environment::Environment;
 use crate::error::{AgentError, Code};
+use crate::process::ProcessTable;
+use crate::state_directory::StateDirectory;
 
 /// The loopback port of the agent, which E2B's SDKs also name in their requests.
 pub const AGENT_PORT: u16 = 49983;
@@ -56,15 +63,23 @@ pub struct InitRequest {
 
 struct Agent {
     accounts_directory: PathBuf,
-    environment: Mutex<BTreeMap<String, String>>,
-    processes: process::ProcessTable,
+    state_directory: StateDirectory,
+    environment: Environment,
+    processes: Arc<ProcessTable>,
 }
 
-/// Creates the agent's routes. `accounts_directory` contains the files `passwd` and `group`.
-pub fn create_router(accounts_directory: PathBuf) -> Router {
-    let agent =
-        Agent { accounts_directory, environment: Mutex::default(), processes: Default::default() };
-    Router::new()
+/// Recovers the state of earlier agents, and creates the routes. `root` contains `etc/passwd`,
+/// `etc/group` and the agent's own files. Without a `store`, commands do not survive this process.
+pub fn create_router(root: &Path, store: Option<CommandStore>) -> io::Result<Router> {
+    let state_directory = StateDirectory::new(root);
+    files::recover_uploads(&state_directory);
+    let agent = Agent {
+        accounts_directory: root.join("etc"),
+        environment: Environment::new(state_directory.clone()),
+        state_directory,
+        processes: ProcessTable::new(store)?,
+    };
+    Ok(Router::new()
         .route("/health", get(StatusCode::NO_CONTENT))
         .route("/init", post(extend_environment))
         .route("/ports/{port}/", any(ports::forward_request))
@@ -74,7 +89,7 @@ pub fn create_router(accounts_directory: PathBuf) -> Router {
         .fallback(refuse_route)
         .layer(DefaultBodyLimit::max(MAX_MESSAGE_BYTES))
         .layer(from_fn(translate_headers))
-        .with_state(Arc::new(agent))
+        .with_state(Arc::new(agent)))
 }
 
 async fn refuse_route(uri: Uri, headers: HeaderMap) -> Response {
@@ -103,7 +118,6 @@ async fn extend_environment(
     State(agent): State<Arc<Agent>>,
     Message(request): Message<InitRequest>,
 ) -> Result<StatusCode, AgentError> {
-    process::validate_environment(&request.env_vars)?;
-    agent.environment.lock().extend(request.env_vars);
+    agent.environment.add_variables(request.env_vars)?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -1,15 +1,23 @@
-//! The guest's init starts this program as root.
+//! The guest's init starts this program as root, without arguments.
+//!
+//! Usage: `sandplane-guest-agent [LISTEN_ADDRESS [ROOT_DIRECTORY]]`
 
-use std::net::Ipv4Addr;
+use std::path::Path;
 
 use axum::serve::ListenerExt;
 use sandplane_guest_agent::{AGENT_PORT, create_router};
+use sandplane_guest_init::CommandStore;
 use tokio::net::TcpListener;
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> std::io::Result<()> {
-    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, AGENT_PORT)).await?;
+    let mut arguments = std::env::args().skip(1);
+    let address = arguments.next().unwrap_or_else(|| format!("127.0.0.1:{AGENT_PORT}"));
+    let root = arguments.next().unwrap_or_else(|| "/".into());
+    let router = create_router(Path::new(&root), CommandStore::from_stdin()?)?;
+    let listener = TcpListener::bind(address).await?;
+    println!("the guest agent listens on {}", listener.local_addr()?);
     // Without the option a response is only slower.
     let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-    axum::serve(listener, create_router("/etc".into())).await
+    axum::serve(listener, router).await
 }

@@ -1,7 +1,8 @@
-//! The channel between a VM's supervisor and process 1 of its guest.
+//! The interfaces of a guest's process 1: the [`Supervisor`] of the guest agent, and the channel
+//! to the host.
 //!
-//! It uses two virtio-serial ports. The control port carries [`HostMessage`]s. The data port
-//! carries one `yamux` connection, each stream of which is a TCP connection to the guest agent.
+//! The channel uses two virtio-serial ports. The control port carries [`HostMessage`]s. The data
+//! port carries one `yamux` connection, each stream of which is a TCP connection to the guest agent.
 //!
 //! A snapshot can cut the data port in the middle of a frame, so every run starts with a handshake:
 //!
@@ -10,12 +11,18 @@
 //!    port. The host discards everything before that nonce.
 //! 3. The host writes the nonce to the data port. The guest discards everything before it.
 
+mod command_store;
+mod supervisor;
+
 use std::io;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio_util::compat::{Compat, TokioAsyncReadCompatExt};
+
+pub use crate::command_store::{CommandStore, StoredCommand};
+pub use crate::supervisor::Supervisor;
 
 /// Name of the virtio-serial port that carries [`HostMessage`]s.
 pub const CONTROL_PORT_NAME: &str = "sandplane.control";

@@ -5,6 +5,8 @@
 
 mod contents;
 mod entry;
+mod staging;
+mod upload;
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -15,12 +17,14 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 use walkdir::WalkDir;
 
 use self::entry::describe_entry;
+pub(crate) use self::staging::recover_uploads;
 use crate::Agent;
 use crate::account::{Account, Accounts};
 use crate::connect::Message;
@@ -43,9 +47,15 @@ struct MoveRequest {
     destination: String,
 }
 
+#[derive(Serialize)]
+struct Listing {
+    /// An encoded entry needs a fraction of the memory of a `Value`.
+    entries: Vec<Box<RawValue>>,
+}
+
 pub(crate) fn create_router() -> Router<Arc<Agent>> {
     Router::new()
-        .route("/files", get(contents::read_file).post(contents::write_files))
+        .route("/files", get(contents::read_file).post(upload::write_files))
         .route("/filesystem.Filesystem/Stat", create_route(stat_entry))
         .route("/filesystem.Filesystem/ListDir", create_route(list_directory))
         .route("/filesystem.Filesystem/MakeDir", create_route(make_directory))
@@ -54,8 +64,8 @@ pub(crate) fn create_router() -> Router<Arc<Agent>> {
 }
 
 /// Serves a unary call with a blocking `operation`.
-fn create_route<T: DeserializeOwned + Send + 'static>(
-    operation: fn(&Accounts, &Account, T) -> Result<Value, AgentError>,
+fn create_route<T: DeserializeOwned + Send + 'static, R: Serialize + Send + 'static>(
+    operation: fn(&Accounts, &Account, T) -> Result<R, AgentError>,
 ) -> MethodRouter<Arc<Agent>> {
     post(
         async move |State(agent): State<Arc<Agent>>,
@@ -94,7 +104,7 @@ fn list_directory(
     accounts: &Accounts,
     account: &Account,
     request: PathRequest,
-) -> Result<Value, AgentError> {
+) -> Result<Listing, AgentError> {
     let path = account.resolve_path(&request.path);
     if !path.metadata().with_path("list", &path)?.is_dir() {
         return Err(reject_argument(format_args!("{} is not a directory", path.display())));
@@ -106,7 +116,9 @@ fn list_directory(
         match entry.map_err(io::Error::from).and_then(|it| describe_entry(accounts, it.path())) {
             // It was removed during the listing.
             Err(error) if error.kind() == ErrorKind::NotFound => {}
-            result => entries.push(result.with_path("list", &path)?),
+            result => {
+                entries.push(result.and_then(|it| Ok(to_raw_value(&it)?)).with_path("list", &path)?)
+            }
         }
         if entries.len() > MAX_ENTRY_COUNT {
             return Err(reject_argument(format_args!(
@@ -116,7 +128,7 @@ fn list_directory(
             )));
         }
     }
-    Ok(json!({ "entries": entries }))
+    Ok(Listing { entries })
 }
 
 fn make_directory(

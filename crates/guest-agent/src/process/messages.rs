@@ -17,7 +17,7 @@ pub(super) struct ProcessConfig {
     pub(super) cwd: Option<String>,
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) struct StartRequest {
     pub(super) process: ProcessConfig,
     pub(super) pty: Option<Terminal>,
@@ -26,13 +26,13 @@ pub(super) struct StartRequest {
     pub(super) stdin: Option<bool>,
 }
 
-#[derive(Clone, Copy, Default, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(super) struct Terminal {
     pub(super) size: TerminalSize,
 }
 
-#[derive(Clone, Copy, Default, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(super) struct TerminalSize {
     pub(super) cols: u16,

@@ -1,6 +1,8 @@
 //! The service `process.Process`.
 
+mod descriptors;
 mod messages;
+mod running;
 mod spawn;
 mod table;
 
@@ -17,10 +19,10 @@ use http::HeaderMap;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use self::descriptors::Record;
 use self::messages::{
     InputEvent, InputRequest, ProcessRequest, SignalName, SignalRequest, UpdateRequest,
 };
-pub(crate) use self::spawn::validate_environment;
 pub(crate) use self::table::ProcessTable;
 use crate::Agent;
 use crate::account::Account;
@@ -47,9 +49,8 @@ async fn start_process(
 ) -> Response {
     let start = async {
         let request = FrameReader::new(body).require_message().await?;
-        let timeout = parse_timeout(&headers)?;
-        let child = spawn::spawn_command(&request, account?, &agent.environment.lock())?;
-        Ok(agent.processes.add_process(request, child, timeout))
+        let record = Record::new(request, parse_timeout(&headers)?);
+        agent.processes.start_process(record, account?, &*agent.environment.load_variables()?)
     };
     encode_stream(start.await)
 }
@@ -102,7 +103,7 @@ async fn close_input(
     State(agent): State<Arc<Agent>>,
     Message(request): Message<ProcessRequest>,
 ) -> Result<Json<Value>, AgentError> {
-    agent.processes.find_process(&request.process)?.close_input().await?;
+    agent.processes.close_input(&request.process).await?;
     Ok(Json(json!({})))
 }
 

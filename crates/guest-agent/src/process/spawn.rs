@@ -1,48 +1,29 @@
 //! Starting a command as a user, in a session of its own, on pipes or on a pseudo-terminal.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::OwnedFd;
-use std::path::Path;
 use std::process::Stdio;
+use std::sync::Arc;
 
 use rustix::pty::{self, OpenptFlags};
 use rustix::termios::{Winsize, tcsetwinsize};
-use tokio::net::unix::pipe::{Receiver, Sender};
+use sandplane_guest_init::CommandStore;
 use tokio::process::{Child, Command};
 
-use super::messages::{StartRequest, TerminalSize};
+use super::descriptors::{Record, Streams};
+use super::messages::{ProcessConfig, TerminalSize};
 use crate::account::Account;
-use crate::error::{AgentError, IoContext, reject_argument};
+use crate::environment::{Variables, validate_variables};
+use crate::error::{AgentError, reject_argument};
 
 const DEFAULT_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 
-/// The agent's ends of a command's standard streams.
-pub(super) struct Streams {
-    pub(super) input: Option<Sender>,
-    /// Each with its field name in a data event.
-    pub(super) outputs: Vec<(&'static str, Receiver)>,
-    pub(super) terminal: Option<OwnedFd>,
-}
-
-pub(crate) fn validate_environment(variables: &BTreeMap<String, String>) -> Result<(), AgentError> {
-    let is_invalid = |(name, value): &(&String, &String)| {
-        name.is_empty() || name.contains(['=', '\0']) || value.contains('\0')
-    };
-    variables.iter().find(is_invalid).map_or(Ok(()), |(name, _)| {
-        Err(reject_argument(format_args!(
-            "environment variable {name:?} has an empty name, `=` in its name, or a NUL byte"
-        )))
-    })
-}
-
-pub(super) fn spawn_command(
-    request: &StartRequest,
-    account: Account,
-    environment: &BTreeMap<String, String>,
-) -> Result<(Child, Streams), AgentError> {
-    let config = &request.process;
-    validate_environment(&config.envs)?;
+pub(super) fn create_command(
+    config: &ProcessConfig,
+    account: &Account,
+    environment: &Variables,
+) -> Result<Command, AgentError> {
+    validate_variables(&config.envs)?;
     let directory = account.resolve_path(config.cwd.as_deref().unwrap_or_default());
     if !directory.is_dir() {
         return Err(reject_argument(format_args!(
@@ -59,38 +40,56 @@ pub(super) fn spawn_command(
         .envs([("PATH", DEFAULT_PATH), ("USER", &account.name), ("LOGNAME", &account.name)])
         .envs(environment)
         .envs(&config.envs);
-    let streams = match request.pty {
-        Some(terminal) => attach_terminal(&mut command, terminal.size, &account),
-        None => attach_pipes(&mut command, request.stdin.unwrap_or(true)),
-    };
-    let has_terminal = request.pty.is_some();
-    // SAFETY: the closure only makes system calls, and neither allocates nor takes a lock.
-    unsafe { command.pre_exec(move || enter_session(&account, has_terminal)) };
-    streams
-        .and_then(|streams| Ok((command.spawn()?, streams)))
-        .with_path("start", Path::new(&config.cmd))
+    Ok(command)
 }
 
-fn attach_pipes(command: &mut Command, has_input: bool) -> io::Result<Streams> {
+/// Starts `command`. Before `exec`, the child adds itself to `store` under `key`.
+pub(super) fn spawn_command(
+    mut command: Command,
+    record: &Record,
+    account: Account,
+    store: Option<Arc<CommandStore>>,
+    key: u64,
+) -> io::Result<(Child, Streams)> {
+    let request = &record.request;
+    let mut descriptors = vec![record.write_file()?];
+    match request.pty {
+        Some(terminal) => descriptors.push(attach_terminal(&mut command, terminal.size, &account)?),
+        None => descriptors.extend(attach_pipes(&mut command, request.stdin.unwrap_or(true))?),
+    }
+    let copies = descriptors.iter().map(OwnedFd::try_clone).collect::<io::Result<_>>()?;
+    let streams = Streams::from_descriptors(record, copies)?;
+    let has_terminal = request.pty.is_some();
+    let prepare_child = move || {
+        if let Some(store) = &store {
+            store.store_current_process(key, &descriptors)?;
+        }
+        enter_session(&account, has_terminal)
+    };
+    // SAFETY: the closure only makes system calls, and neither allocates nor takes a lock.
+    unsafe { command.pre_exec(prepare_child) };
+    Ok((command.spawn()?, streams))
+}
+
+/// Returns the agent's ends of stdout, stderr and, if `has_input`, stdin.
+fn attach_pipes(command: &mut Command, has_input: bool) -> io::Result<Vec<OwnedFd>> {
     let (stdout, stdout_writer) = io::pipe()?;
     let (stderr, stderr_writer) = io::pipe()?;
     command.stdin(Stdio::null()).stdout(stdout_writer).stderr(stderr_writer);
-    let input = has_input.then(io::pipe).transpose()?.map(|(reader, writer)| {
+    let mut descriptors = vec![stdout.into(), stderr.into()];
+    if has_input {
+        let (reader, writer) = io::pipe()?;
         command.stdin(reader);
-        Sender::from_owned_fd(writer.into())
-    });
-    let outputs = vec![
-        ("stdout", Receiver::from_owned_fd(stdout.into())?),
-        ("stderr", Receiver::from_owned_fd(stderr.into())?),
-    ];
-    Ok(Streams { input: input.transpose()?, outputs, terminal: None })
+        descriptors.push(writer.into());
+    }
+    Ok(descriptors)
 }
 
 fn attach_terminal(
     command: &mut Command,
     size: TerminalSize,
     account: &Account,
-) -> io::Result<Streams> {
+) -> io::Result<OwnedFd> {
     let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
     let terminal = pty::openpt(flags)?;
     pty::unlockpt(&terminal)?;
@@ -99,11 +98,7 @@ fn attach_terminal(
     let peer = pty::ioctl_tiocgptpeer(&terminal, flags)?;
     std::os::unix::fs::fchown(&peer, Some(account.user_id), None)?;
     command.stdin(peer.try_clone()?).stdout(peer.try_clone()?).stderr(peer);
-    Ok(Streams {
-        input: Some(Sender::from_owned_fd_unchecked(terminal.try_clone()?)?),
-        outputs: vec![("pty", Receiver::from_owned_fd_unchecked(terminal.try_clone()?)?)],
-        terminal: Some(terminal),
-    })
+    Ok(terminal)
 }
 
 pub(super) fn resize_terminal(terminal: &OwnedFd, size: TerminalSize) -> io::Result<()> {

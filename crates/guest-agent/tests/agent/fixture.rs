@@ -7,6 +7,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use futures::StreamExt;
 use http::request::Builder;
 use http::{Request, StatusCode};
+use sandplane_guest_agent::create_router;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tower::ServiceExt;
@@ -14,7 +15,7 @@ use tower::ServiceExt;
 pub(crate) struct TestAgent {
     pub(crate) router: Router,
     pub(crate) home: PathBuf,
-    _directory: TempDir,
+    pub(crate) root: TempDir,
 }
 
 impl TestAgent {
@@ -25,9 +26,18 @@ impl TestAgent {
         let user_id = rustix::process::geteuid().as_raw();
         let group_id = rustix::process::getegid().as_raw();
         let passwd = format!("user:x:{user_id}:{group_id}::{}:/bin/sh\n", home.display());
-        std::fs::write(directory.path().join("passwd"), passwd).unwrap();
-        let router = sandplane_guest_agent::create_router(directory.path().to_owned());
-        Self { router, home, _directory: directory }
+        std::fs::create_dir(directory.path().join("etc")).unwrap();
+        std::fs::write(directory.path().join("etc/passwd"), passwd).unwrap();
+        Self { router: create_router(directory.path(), None).unwrap(), home, root: directory }
+    }
+
+    /// Keeps only the files, as a reboot does.
+    pub(crate) fn replace_router(&mut self) {
+        self.router = create_router(self.root.path(), None).unwrap();
+    }
+
+    pub(crate) fn get_state_directory(&self) -> PathBuf {
+        self.root.path().join("var/lib/sandplane")
     }
 
     async fn open_response(&self, request: Builder, body: impl Into<Body>) -> (StatusCode, Body) {

@@ -6,3 +6,5 @@ mod files;
 mod fixture;
 mod ports;
 mod processes;
+mod restarts;
+mod uploads;

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use crate::fixture::{TestAgent, encode_frames};
 
-fn create_input(process: &Value, text: &str) -> Value {
+pub(crate) fn create_input(process: &Value, text: &str) -> Value {
     json!({ "process": process, "input": { "stdin": BASE64_STANDARD.encode(text) } })
 }
 

@@ -1,0 +1,230 @@
+//! Atomic uploads.
+//!
+//! An upload is written to an unnamed file, which the kernel frees after any failure. Once it is
+//! complete, it is linked under the target's name, or renamed over an existing target. Where the
+//! target's inode must stay (hard links, a mount point), it is copied into the target instead.
+//!
+//! A rename or a copy needs a temporary name. While that exists, a symbolic link in the state
+//! directory records the target, and [`recover_uploads`] uses it after a crash.
+
+use std::fs::{self, File, Metadata};
+use std::io::{self, ErrorKind, Seek};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown, symlink};
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+use rustix::fs::{
+    AtFlags, CWD, FallocateFlags, XattrFlags, fallocate, fremovexattr, fsetxattr, getxattr, linkat,
+    listxattr,
+};
+use rustix::io::Errno;
+
+use crate::account::Account;
+use crate::state_directory::StateDirectory;
+
+/// The kernel's limit for one path.
+const MAX_SYMLINK_COUNT: usize = 40;
+/// The kernel's limit for an extended attribute's value, and for the list of names.
+const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
+const RENAME_RECORD_PREFIX: &str = "upload-rename-";
+const COPY_RECORD_PREFIX: &str = "upload-copy-";
+
+/// Keeps concurrent copies to one target from mixing their contents.
+static COPY_LOCK: Mutex<()> = Mutex::new(());
+
+/// An upload that has not changed its target yet.
+pub(super) struct StagedFile {
+    pub(super) file: File,
+    /// Its last component is not a symbolic link.
+    target: PathBuf,
+    /// False if the target's file system has no unnamed files, as is the case for `/proc`.
+    is_beside_target: bool,
+    state_directory: StateDirectory,
+}
+
+impl StagedFile {
+    pub(super) fn create(
+        path: &Path,
+        owner: &Account,
+        state_directory: StateDirectory,
+    ) -> io::Result<Self> {
+        find_regular_file(path)?;
+        let target = follow_symlinks(path);
+        let (file, is_beside_target) = match create_unnamed_file(get_parent(&target)) {
+            Err(error) if error.kind() == ErrorKind::Unsupported => {
+                (create_unnamed_file(state_directory.create_directory()?)?, false)
+            }
+            result => (result?, true),
+        };
+        fchown(&file, Some(owner.user_id), Some(owner.group_id))?;
+        Ok(Self { file, target, is_beside_target, state_directory })
+    }
+
+    /// Gives the target the staged contents. An existing one keeps its owner, mode, extended
+    /// attributes and hard links.
+    pub(super) fn commit_contents(self) -> io::Result<()> {
+        if !self.is_beside_target {
+            return self.copy_without_record();
+        }
+        match link_file(&self.file, &self.target) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+            result => return result,
+        }
+        let previous = find_regular_file(&self.target)?;
+        if let Some(metadata) = &previous {
+            copy_attributes(&self.target, metadata, &self.file)?;
+        }
+        // Otherwise a reboot could leave the new name without its contents.
+        self.file.sync_data()?;
+        if previous.is_none_or(|metadata| metadata.nlink() <= 1) {
+            let rename = |temporary_path: &Path| fs::rename(temporary_path, &self.target);
+            match self.run_with_temporary_name(RENAME_RECORD_PREFIX, rename) {
+                // The target is a mount point.
+                Err(error) if error.kind() == ErrorKind::ResourceBusy => {}
+                result => return result,
+            }
+        }
+        let _guard = COPY_LOCK.lock();
+        let result = self.run_with_temporary_name(COPY_RECORD_PREFIX, |temporary_path| {
+            sync_directory(self.state_directory.get_path())?;
+            sync_directory(get_parent(temporary_path))?;
+            overwrite_contents(&self.file, &self.target)?.sync_data()
+        });
+        // A record that reappeared after a reboot would revert later writes to the target.
+        result.and(sync_directory(self.state_directory.get_path()))
+    }
+
+    fn copy_without_record(&self) -> io::Result<()> {
+        if let Ok(file) = File::create_new(&self.target) {
+            let metadata = self.file.metadata()?;
+            fchown(file, Some(metadata.uid()), Some(metadata.gid()))?;
+        }
+        let _guard = COPY_LOCK.lock();
+        overwrite_contents(&self.file, &self.target).map(drop)
+    }
+
+    fn run_with_temporary_name(
+        &self,
+        record_prefix: &str,
+        operation: impl FnOnce(&Path) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let metadata = self.file.metadata()?;
+        let record_name = format!("{record_prefix}{}-{}", metadata.dev(), metadata.ino());
+        let record_path = self.state_directory.create_directory()?.join(&record_name);
+        let temporary_path = get_temporary_path(&self.target, &record_name);
+        symlink(&self.target, &record_path)?;
+        let result =
+            link_file(&self.file, &temporary_path).and_then(|()| operation(&temporary_path));
+        result.and(remove_files([&temporary_path, &record_path]))
+    }
+}
+
+/// Completes the copies that a crash interrupted, and removes all temporary names.
+pub(crate) fn recover_uploads(state_directory: &StateDirectory) {
+    for record in fs::read_dir(state_directory.get_path()).into_iter().flatten().flatten() {
+        let (name, path) = (record.file_name(), record.path());
+        if let Ok(target) = path.read_link()
+            && let Err(error) = recover_upload(&name.to_string_lossy(), &path, &target)
+        {
+            eprintln!("cannot recover the upload to {}: {error}", target.display());
+        }
+    }
+}
+
+fn recover_upload(record_name: &str, record_path: &Path, target: &Path) -> io::Result<()> {
+    let temporary_path = get_temporary_path(target, record_name);
+    let result = match File::open(&temporary_path) {
+        Ok(source) if record_name.starts_with(COPY_RECORD_PREFIX) => {
+            overwrite_contents(&source, target).and_then(|target| target.sync_data())
+        }
+        _ => Ok(()),
+    };
+    remove_files([&temporary_path, record_path])?;
+    result.and(sync_directory(get_parent(record_path)))
+}
+
+fn get_temporary_path(target: &Path, record_name: &str) -> PathBuf {
+    target.with_file_name(format!(".sandplane-{record_name}"))
+}
+
+fn get_parent(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}
+
+fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+fn remove_files(paths: [&Path; 2]) -> io::Result<()> {
+    paths.into_iter().try_for_each(|path| match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result,
+    })
+}
+
+/// Returns `None` if nothing is at `path`, and refuses a directory, FIFO, socket or device.
+fn find_regular_file(path: &Path) -> io::Result<Option<Metadata>> {
+    match path.metadata() {
+        Ok(metadata) if metadata.is_file() => Ok(Some(metadata)),
+        Ok(_) => Err(io::Error::new(ErrorKind::InvalidInput, "it is not a regular file")),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// Unlike `canonicalize`, also resolves a link whose target does not exist yet.
+fn follow_symlinks(path: &Path) -> PathBuf {
+    let mut path = path.to_owned();
+    for _ in 0..MAX_SYMLINK_COUNT {
+        let Ok(target) = path.read_link() else { break };
+        path = get_parent(&path).join(target);
+    }
+    path
+}
+
+fn create_unnamed_file(directory: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).custom_flags(libc::O_TMPFILE).open(directory)
+}
+
+fn link_file(file: &File, path: &Path) -> io::Result<()> {
+    let source = format!("/proc/self/fd/{}", file.as_raw_fd());
+    Ok(linkat(CWD, source, CWD, path, AtFlags::SYMLINK_FOLLOW)?)
+}
+
+/// Reserves the space first, so that a full disk leaves `path` unchanged. Returns the open file.
+fn overwrite_contents(mut source: &File, path: &Path) -> io::Result<File> {
+    let mut target = File::options().write(true).custom_flags(libc::O_NONBLOCK).open(path)?;
+    let length = source.metadata()?.len();
+    // Any other error means that `length` is 0, or that the file system reserves no space.
+    if let Err(error @ (Errno::NOSPC | Errno::DQUOT)) =
+        fallocate(&target, FallocateFlags::KEEP_SIZE, 0, length)
+    {
+        // This frees the part that was reserved.
+        target.set_len(target.metadata()?.len())?;
+        return Err(error.into());
+    }
+    source.rewind()?;
+    io::copy(&mut source, &mut target)?;
+    if target.metadata()?.len() > length {
+        target.set_len(length)?;
+    }
+    Ok(target)
+}
+
+fn copy_attributes(source: &Path, metadata: &Metadata, target: &File) -> io::Result<()> {
+    // The access list that `target` may have inherited from its directory is not that of `source`.
+    fremovexattr(target, "system.posix_acl_access").ok();
+    let (mut names, mut value) = (vec![0; MAX_ATTRIBUTE_BYTES], vec![0; MAX_ATTRIBUTE_BYTES]);
+    let names_length = match listxattr(source, &mut names[..]) {
+        Err(Errno::NOTSUP) => 0,
+        result => result?,
+    };
+    for name in names[..names_length].split(|&byte| byte == 0).filter(|name| !name.is_empty()) {
+        let length = getxattr(source, name, &mut value[..])?;
+        fsetxattr(target, name, &value[..length], XattrFlags::empty())?;
+    }
+    // Like a write, this clears file capabilities. It also clears the set-user-ID bit.
+    fchown(target, Some(metadata.uid()), Some(metadata.gid()))?;
+    target.set_permissions(metadata.permissions())
+}

@@ -1,0 +1,135 @@
+//! `POST /files`: raw and multipart uploads.
+
+use std::fmt::Display;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Query, State};
+use bytes::Bytes;
+use futures::{Stream, StreamExt};
+use http::{HeaderMap, Uri, header};
+use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
+
+use super::contents::FileQuery;
+use super::entry::get_file_name;
+use super::staging::StagedFile;
+use super::{create_parent_directories, run_blocking};
+use crate::Agent;
+use crate::account::Account;
+use crate::error::{AgentError, Code, IoContext, reject_argument};
+
+/// How long a refusal waits for the rest of its request. The SDKs wait for twice as long.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
+const FILE_NAME_ADVICE: &str = "write this file in a call of its own, or pass `use_octet_stream` \
+                                (`useOctetStream` in JavaScript)";
+
+/// Writes the body to `path`, or each part of a multipart body to `path` or else its file name.
+pub(super) async fn write_files(
+    State(agent): State<Arc<Agent>>,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<Vec<Value>>, AgentError> {
+    let mut chunks = body.into_data_stream().fuse();
+    let result = write_body(&agent, &uri, &headers, &mut chunks).await;
+    // Closing a connection with unread data resets it, and the proxies then lose the response.
+    let discard = tokio::spawn(async move { while let Some(Ok(_)) = chunks.next().await {} });
+    tokio::time::timeout(DISCARD_TIMEOUT, discard).await.ok();
+    result.map(Json)
+}
+
+async fn write_body(
+    agent: &Agent,
+    uri: &Uri,
+    headers: &HeaderMap,
+    chunks: impl Stream<Item = Result<Bytes, axum::Error>> + Send,
+) -> Result<Vec<Value>, AgentError> {
+    let Query(query) = Query::<FileQuery>::try_from_uri(uri).map_err(reject_argument)?;
+    let account = query.find_account(agent)?;
+    if let Some(encoding) = headers.get(header::CONTENT_ENCODING).filter(|it| *it != "identity") {
+        return Err(Code::Unimplemented.with_message(format_args!(
+            "Sandplane's guest agent does not support uploads with Content-Encoding {encoding:?}"
+        )));
+    }
+    let content_type = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok());
+    let Some(content_type) = content_type.filter(|it| it.starts_with("multipart/")) else {
+        return Ok(vec![write_file(agent, &account, query.require_path()?, chunks).await?]);
+    };
+    let boundary = multer::parse_boundary(content_type).map_err(reject_argument)?;
+    let mut parts = multer::Multipart::new(chunks, boundary);
+    let mut entries = Vec::new();
+    while let Some(part) = parts.next_field().await.map_err(reject_part)? {
+        let path = match &query.path {
+            Some(path) if entries.is_empty() => path.clone(),
+            Some(path) => {
+                return Err(reject_argument(format_args!(
+                    "the query parameter `path` is {path:?}, but the body has several files"
+                )));
+            }
+            None => parse_file_name(&part)?,
+        };
+        entries.push(write_file(agent, &account, &path, part).await?);
+    }
+    Ok(entries)
+}
+
+fn reject_part(error: multer::Error) -> AgentError {
+    match error {
+        multer::Error::ReadHeaderFailed(cause) => reject_argument(format_args!(
+            "a part has invalid headers ({cause}); if its file name has a control character, \
+             {FILE_NAME_ADVICE}"
+        )),
+        _ => reject_argument(error),
+    }
+}
+
+fn parse_file_name(part: &multer::Field) -> Result<String, AgentError> {
+    if let Some(name) = part.file_name().filter(|name| !is_ambiguous(name)) {
+        return Ok(name.to_owned());
+    }
+    let header = part.headers().get(header::CONTENT_DISPOSITION).map(|value| value.as_bytes());
+    Err(reject_argument(format_args!(
+        "the file name in `{}` is missing or ambiguous, because multipart escapes for quotes, \
+         backslashes and control characters are not reversible; {FILE_NAME_ADVICE}",
+        String::from_utf8_lossy(header.unwrap_or_default())
+    )))
+}
+
+/// Returns whether two file names are both sent as `name`. Encoders replace quotes and control
+/// characters with `%XX` but do not escape `%`, and only some double each backslash.
+fn is_ambiguous(name: &str) -> bool {
+    let is_escape =
+        |bytes: &[u8]| matches!(bytes, b"%22" | [b'%', b'0' | b'1', b'0'..=b'9' | b'A'..=b'F']);
+    name.contains(r"\\") || name.as_bytes().windows(3).any(is_escape)
+}
+
+/// Changes the file at `path` only once all `chunks` have arrived.
+async fn write_file(
+    agent: &Agent,
+    account: &Account,
+    path: &str,
+    chunks: impl Stream<Item = Result<Bytes, impl Display>>,
+) -> Result<Value, AgentError> {
+    let path = account.resolve_path(path);
+    let (owner, target, directory) = (account.clone(), path.clone(), agent.state_directory.clone());
+    let staged = run_blocking(move || {
+        create_parent_directories(&owner, &target)?;
+        StagedFile::create(&target, &owner, directory).with_path("write", &target)
+    })
+    .await?;
+    let mut file = tokio::fs::File::from_std(staged.file.try_clone().with_path("write", &path)?);
+    let mut chunks = pin!(chunks.map(|chunk| chunk.map_err(reject_argument)));
+    while let Some(chunk) = chunks.next().await {
+        file.write_all(&chunk?).await.with_path("write", &path)?;
+    }
+    file.flush().await.with_path("write", &path)?;
+    run_blocking(move || {
+        staged.commit_contents().with_path("write", &path)?;
+        Ok(json!({ "name": get_file_name(&path), "type": "file", "path": path.to_string_lossy() }))
+    })
+    .await
+}

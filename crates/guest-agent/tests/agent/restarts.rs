@@ -1,0 +1,203 @@
+//! What survives the end of an agent.
+
+use std::io::{BufRead, BufReader};
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use http::Request;
+use hyper_util::rt::TokioIo;
+use rustix::process::{self, Pid, Signal};
+use sandplane_guest_init::Supervisor;
+use serde_json::{Value, json};
+use tokio::net::TcpStream;
+use tokio::task::JoinHandle;
+
+use crate::fixture::{Events, TestAgent, encode_frames};
+use crate::processes::create_input;
+
+/// It only ends a test that hangs.
+const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+const SUBREAPER_VARIABLE: &str = "SANDPLANE_TEST_IS_SUBREAPER";
+
+/// The agent's executable, with this process in the role of process 1.
+struct SupervisedAgent {
+    client: TestAgent,
+    supervisor: Arc<Supervisor>,
+    run: Option<(Pid, JoinHandle<()>)>,
+}
+
+impl SupervisedAgent {
+    async fn start_agent(&mut self) {
+        let (stdout, writer) = std::io::pipe().unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_sandplane-guest-agent"));
+        command.arg("127.0.0.1:0").arg(self.client.root.path()).stdout(writer);
+        let supervisor = self.supervisor.clone();
+        let task = tokio::task::spawn_blocking(move || supervisor.run_agent(command).unwrap());
+        let line = BufReader::new(stdout).lines().next().unwrap().unwrap();
+        let address = line.rsplit(' ').next().unwrap().to_owned();
+        self.client.router = Router::new().fallback(async move |request: Request<Body>| {
+            let stream = TokioIo::new(TcpStream::connect(address).await.unwrap());
+            let (mut sender, connection) =
+                hyper::client::conn::http1::handshake(stream).await.unwrap();
+            tokio::spawn(connection);
+            sender.send_request(request).await.unwrap()
+        });
+        let output = self.client.start_script("echo $PPID", json!({})).await.read_to_end().await;
+        self.run = Some((Pid::from_raw(output.stdout.trim().parse().unwrap()).unwrap(), task));
+    }
+
+    async fn kill_agent(&mut self) {
+        let (pid, task) = self.run.take().unwrap();
+        process::kill_process(pid, Signal::KILL).unwrap();
+        task.await.unwrap();
+    }
+
+    async fn restart_agent(&mut self) {
+        self.kill_agent().await;
+        self.start_agent().await;
+    }
+
+    async fn start_script(&self, script: &str, options: Value) -> Value {
+        self.client.start_script(script, options).await.read_selector().await
+    }
+
+    async fn connect_process(&self, process: &Value) -> Events {
+        let frames = encode_frames(&[json!({ "process": process })]);
+        self.client.open_stream(Request::post("/process.Process/Connect"), frames).await
+    }
+
+    async fn call_method(&self, method: &str, message: Value) -> Value {
+        let reply = self.client.call_method(&format!("process.Process/{method}"), message).await;
+        assert_eq!(reply["code"], Value::Null, "{method}: {reply}");
+        reply
+    }
+
+    async fn wait_until_no_command_runs(&self) {
+        while self.call_method("List", json!({})).await["processes"] != json!([]) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+}
+
+impl Drop for SupervisedAgent {
+    fn drop(&mut self) {
+        if let Some((pid, _)) = self.run {
+            process::kill_process(pid, Signal::KILL).ok();
+        }
+    }
+}
+
+/// Runs `test` in a process of its own, because a supervisor reaps the children of all threads.
+async fn run_supervised(test: impl AsyncFnOnce(SupervisedAgent)) {
+    if std::env::var_os(SUBREAPER_VARIABLE).is_none() {
+        let output = Command::new(std::env::current_exe().unwrap())
+            .args(["--exact", std::thread::current().name().unwrap()])
+            .env(SUBREAPER_VARIABLE, "1")
+            .output()
+            .unwrap();
+        let report = String::from_utf8_lossy(&output.stdout);
+        return assert!(output.status.success() && report.contains(" 1 passed"), "{report}");
+    }
+    process::set_child_subreaper(Some(process::getpid())).unwrap();
+    let supervisor = Arc::new(Supervisor::new().unwrap());
+    let mut agent = SupervisedAgent { client: TestAgent::new(), supervisor, run: None };
+    agent.start_agent().await;
+    tokio::time::timeout(WAIT_TIMEOUT, test(agent)).await.unwrap();
+}
+
+#[tokio::test]
+async fn command_keeps_its_streams_and_exit_code_through_restarts() {
+    run_supervised(async |mut agent| {
+        let script =
+            "cat trigger; echo written; : >written; read line; echo $line; cat >&2; exit 7";
+        let trigger = agent.client.home.join("trigger");
+        rustix::fs::mkfifoat(rustix::fs::CWD, &trigger, rustix::fs::Mode::RWXU).unwrap();
+        let process = agent.start_script(script, json!({ "tag": "build" })).await;
+        let listing = agent.call_method("List", json!({})).await;
+
+        // The command writes to stdout while no agent runs.
+        agent.kill_agent().await;
+        std::fs::write(trigger, "").unwrap();
+        while !agent.client.home.join("written").exists() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        agent.start_agent().await;
+        agent.restart_agent().await;
+
+        assert_eq!(agent.call_method("List", json!({})).await, listing);
+        let events = agent.connect_process(&json!({ "tag": "build" })).await;
+        agent.call_method("SendInput", create_input(&process, "one\ntwo")).await;
+        agent.call_method("CloseStdin", json!({ "process": process })).await;
+        let output = events.read_to_end().await;
+        assert!(output.stdout.ends_with("one\n"), "{output:?}");
+        assert_eq!((output.stderr.as_str(), &output.end["exitCode"]), ("two", &json!(7)));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn terminal_survives_a_restart() {
+    run_supervised(async |mut agent| {
+        let process = agent.start_script("read line; stty size", json!({ "pty": {} })).await;
+        agent.restart_agent().await;
+        let events = agent.connect_process(&process).await;
+        let update = json!({ "process": process, "pty": { "size": { "cols": 100, "rows": 50 } } });
+        agent.call_method("Update", update).await;
+        agent.call_method("SendInput", create_input(&process, "\n")).await;
+        assert_eq!(events.read_to_end().await.stdout.trim(), "50 100");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn signal_reaches_an_adopted_command_and_the_children_of_one_that_exited() {
+    run_supervised(async |mut agent| {
+        // The subshell's `cat` ends once the shell, which holds the FIFO open, has exited.
+        let orphaning = "mkfifo f; (cat f; echo ready; exec sleep 1000) & exec 3>f; exit 5";
+        for (script, expected_code) in [("echo ready; exec sleep 1000", -1), (orphaning, 5)] {
+            let mut events = agent.client.start_script(script, json!({})).await;
+            let process = events.read_selector().await;
+            events.read_until(|output| output.stdout == "ready\n").await;
+            for _ in 0..2 {
+                agent.call_method("CloseStdin", json!({ "process": process })).await;
+                agent.restart_agent().await;
+            }
+            let events = agent.connect_process(&process).await;
+            let request = json!({ "process": process, "signal": "SIGNAL_SIGKILL" });
+            agent.call_method("SendSignal", request).await;
+            assert_eq!(events.read_to_end().await.end["exitCode"], expected_code, "{script}");
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn timeout_of_a_command_survives_a_restart() {
+    run_supervised(async |mut agent| {
+        let request = Request::post("/process.Process/Start").header("connect-timeout-ms", "1000");
+        let frames = encode_frames(&[json!({ "process": { "cmd": "cat" } })]);
+        agent.client.open_stream(request, frames).await.read_selector().await;
+        agent.restart_agent().await;
+        agent.wait_until_no_command_runs().await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn environment_is_read_from_the_disk_and_never_dropped_silently() {
+    let mut agent = TestAgent::new();
+    for init in [json!({ "envVars": { "A": "one" } }), json!({ "envVars": { "B": "two" } })] {
+        assert_eq!(agent.send_request(Request::post("/init"), init.to_string()).await.0, 204);
+        agent.replace_router();
+    }
+    let output = agent.start_script("echo $A $B", json!({})).await.read_to_end().await;
+    assert_eq!(output.stdout, "one two\n");
+
+    std::fs::write(agent.get_state_directory().join("environment.json"), "{").unwrap();
+    agent.replace_router();
+    let error = agent.start_script("true", json!({})).await.read_to_end().await.error;
+    assert!(error["message"].as_str().unwrap().contains("environment.json"), "{error}");
+}

@@ -1,0 +1,139 @@
+//! Running the guest agent, and passing its commands on to the next agent.
+
+use std::collections::BTreeMap;
+use std::io::{self, PipeWriter, Write};
+use std::net::Shutdown;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use parking_lot::Mutex;
+use rustix::io::retry_on_intr;
+use rustix::net::{AddressFamily, RecvFlags, SocketFlags, SocketType, recv, socketpair};
+use rustix::process::{
+    Pid, Resource, Rlimit, WaitId, WaitIdOptions, WaitOptions, getrlimit, setrlimit, wait, waitid,
+};
+
+use crate::command_store::Message;
+
+struct Entry {
+    pid: u32,
+    descriptors: Vec<OwnedFd>,
+    /// Set once this process has reaped the command.
+    wait_status: Option<i32>,
+    /// Set while an agent that is not the command's parent waits for `wait_status`.
+    status_pipe: Option<PipeWriter>,
+}
+
+impl Entry {
+    fn deliver_status(&mut self) {
+        if let Some(status) = self.wait_status
+            && let Some(mut pipe) = self.status_pipe.take()
+        {
+            // This fails if the agent has exited. The next one gets another pipe.
+            pipe.write_all(&status.to_ne_bytes()).ok();
+        }
+    }
+
+    /// Returns `false` if an agent reaped the command, and exited before it removed the entry.
+    fn is_status_obtainable(&self) -> bool {
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        self.wait_status.is_some()
+            || Pid::from_raw(self.pid.cast_signed())
+                .is_some_and(|pid| waitid(WaitId::Pid(pid), options).is_ok())
+    }
+}
+
+/// The other end of a [`CommandStore`](crate::CommandStore). Its process must be process 1 or a
+/// child subreaper, which becomes the parent of the commands when their agent exits.
+pub struct Supervisor {
+    entries: Mutex<BTreeMap<u64, Entry>>,
+    agent_descriptor_limit: Rlimit,
+}
+
+impl Supervisor {
+    /// Raises this process's descriptor limit, which must exceed the agent's.
+    pub fn new() -> io::Result<Self> {
+        let limit = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+        Ok(Self { entries: Mutex::default(), agent_descriptor_limit: limit })
+    }
+
+    /// Runs `command` as the agent until it exits, and reaps every other child in the meantime.
+    pub fn run_agent(&self, mut command: Command) -> io::Result<()> {
+        let (socket, agent_socket) =
+            socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+        let (socket, limit) = (UnixStream::from(socket), self.agent_descriptor_limit);
+        // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
+        unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Nofile, limit)?)) };
+        let agent_pid = command.stdin(agent_socket).spawn()?.id();
+        // This closes `agent_socket`, so that a send fails instead of blocking if the agent exits.
+        drop(command);
+        if let Err(error) = self.send_commands(&socket) {
+            eprintln!("cannot pass the running commands to the guest agent: {error}");
+        }
+        socket.shutdown(Shutdown::Write)?;
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while let Ok((1.., _)) = retry_on_intr(|| recv(&socket, &mut [0], RecvFlags::PEEK))
+                {
+                    self.apply_messages(&socket);
+                }
+            });
+            let result = self.reap_children(agent_pid, &socket);
+            result.and(socket.shutdown(Shutdown::Read))
+        })
+    }
+
+    fn send_commands(&self, socket: &UnixStream) -> io::Result<()> {
+        let mut entries = self.entries.lock();
+        entries.retain(|_, entry| entry.is_status_obtainable());
+        for (&key, entry) in entries.iter_mut() {
+            let (reader, writer) = io::pipe()?;
+            entry.status_pipe = Some(writer);
+            entry.deliver_status();
+            let descriptors: Vec<_> =
+                entry.descriptors.iter().map(AsFd::as_fd).chain([reader.as_fd()]).collect();
+            Message::Store { key, pid: entry.pid }.send(socket, &descriptors)?;
+        }
+        Ok(())
+    }
+
+    /// Applies every message that was sent before this call.
+    fn apply_messages(&self, socket: &UnixStream) {
+        let mut entries = self.entries.lock();
+        while let Ok(Some((message, descriptors))) = Message::receive(socket, RecvFlags::DONTWAIT) {
+            match message {
+                Message::Store { key, pid } => {
+                    let entry = Entry { pid, descriptors, wait_status: None, status_pipe: None };
+                    entries.insert(key, entry);
+                }
+                Message::CloseLastDescriptor { key } => {
+                    if let Some(entry) = entries.get_mut(&key) {
+                        entry.descriptors.pop();
+                    }
+                }
+                Message::Remove { key } => drop(entries.remove(&key)),
+            }
+        }
+    }
+
+    fn reap_children(&self, agent_pid: u32, socket: &UnixStream) -> io::Result<()> {
+        loop {
+            let Some((pid, status)) = retry_on_intr(|| wait(WaitOptions::empty()))? else {
+                continue;
+            };
+            let pid = pid.as_raw_pid().cast_unsigned();
+            if pid == agent_pid {
+                return Ok(());
+            }
+            // A short command can be reaped before the other thread has read its message.
+            self.apply_messages(socket);
+            for entry in self.entries.lock().values_mut().filter(|entry| entry.pid == pid) {
+                entry.wait_status.get_or_insert(status.as_raw());
+                entry.deliver_status();
+            }
+        }
+    }
+}
