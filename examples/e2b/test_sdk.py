@@ -5,6 +5,8 @@ import os
 import socket
 import time
 import unittest
+from collections.abc import Iterator
+from contextlib import suppress
 from urllib.parse import urlsplit
 
 import httpx
@@ -12,10 +14,13 @@ from e2b import (
     CommandExitException,
     FileNotFoundException,
     FileType,
+    InvalidArgumentException,
+    NotEnoughSpaceException,
     PtySize,
     Sandbox,
     SandboxException,
     SandboxNotFoundException,
+    SandboxNotRunningException,
     SandboxQuery,
     SandboxState,
     TimeoutException,
@@ -57,6 +62,20 @@ class SdkTest(unittest.TestCase):
         time.sleep(3)
         self.assertTrue(self.sandbox.is_running())
         self.sandbox.set_timeout(LONG_IDLE_TIMEOUT)
+
+    def run_as_root(self, command: str) -> str:
+        result = self.sandbox.commands.run(command, user="root", cwd="/home/user", timeout=TIMEOUT)
+        return result.stdout.strip()
+
+    def wait_until_output_changes(self, command: str, previous_output: str) -> None:
+        """Ignores errors, because a restart interrupts the requests in progress."""
+
+        def has_changed() -> bool:
+            with suppress(Exception):
+                return self.run_as_root(command) != previous_output
+            return False
+
+        wait_until(f"the output of {command!r} changes", has_changed)
 
     def test_commands(self) -> None:
         commands = self.sandbox.commands
@@ -104,6 +123,82 @@ class SdkTest(unittest.TestCase):
         self.assertFalse(files.exists("a"))
         self.assertRaises(FileNotFoundException, files.read, "a")
         self.assertRaisesRegex(SandboxException, "does not support", files.watch_dir, "project")
+
+    def test_failed_upload_raises_its_cause_and_keeps_the_previous_file(self) -> None:
+        files, data = self.sandbox.files, bytes(3 << 20)
+        self.run_as_root(
+            "mkdir small; mount -t tmpfs -o size=1m none small; cd small;"
+            "printf previous | tee file linked; ln linked link"
+        )
+
+        def generate_fragment() -> Iterator[bytes]:
+            yield bytes(100_000)
+            raise OSError("the source failed")
+
+        self.assertRaisesRegex(Exception, "source", files.write, "small/file", generate_fragment())
+        self.assertRaises(NotEnoughSpaceException, files.write, "small/file", data)
+        # There is space for the staged file, but not for its copy in the linked one.
+        self.assertRaises(NotEnoughSpaceException, files.write, "small/linked", bytes(700_000))
+        self.assertRaises(InvalidArgumentException, files.write, "small", data)
+        self.assertRaises(InvalidArgumentException, files.write, "small/file", data, user="absent")
+        self.assertEqual(
+            {entry.name: files.read(entry.path) for entry in files.list("small")},
+            dict.fromkeys(["file", "link", "linked"], "previous"),
+        )
+
+    def test_overwrite_of_a_file_that_cannot_be_renamed(self) -> None:
+        self.run_as_root("touch source mounted; mount --bind source mounted")
+        for path in ["mounted", "/proc/sys/kernel/hostname"]:
+            self.sandbox.files.write(path, "new")
+        self.assertEqual(self.run_as_root("cat source; uname -n"), "newnew")
+
+    def test_batch_upload_never_changes_a_name(self) -> None:
+        files = self.sandbox.files
+        names = ['a"b', "a\\b", "a\\", "a\tb", "a\nb", "a%22b", "a\x1bb"]
+        for name in names:
+            with self.assertRaisesRegex(InvalidArgumentException, "use_octet_stream"):
+                files.write_files([{"path": f"d/{it}", "data": it} for it in ["50%25 é", name]])
+        self.assertEqual([entry.name for entry in files.list("d")], ["50%25 é"])
+        files.write_files([{"path": f"raw/{it}", "data": it} for it in names], use_octet_stream=True)
+        for name in names[:-1]:
+            files.write(f"single/{name}", name)
+        for directory, expected in [("raw", names), ("single", names[:-1])]:
+            self.assertCountEqual([entry.name for entry in files.list(directory)], expected)
+
+    def test_commands_survive_a_restart_of_the_agent(self) -> None:
+        commands = self.sandbox.commands
+        handle = commands.run("cat; exit 7", background=True, stdin=True, timeout=0)
+        handle.disconnect()
+        agent_pid = self.run_as_root("echo $PPID")
+        with suppress(Exception):
+            self.run_as_root("kill -KILL $PPID")
+        self.wait_until_output_changes("echo $PPID", agent_pid)
+        self.assertEqual(run_command(self.sandbox, "echo $GREETING $(id -un)"), "hello user")
+        self.assertIn(handle.pid, [process.pid for process in commands.list()])
+        handle = commands.connect(handle.pid, timeout=TIMEOUT)
+        handle.send_stdin("after the restart")
+        handle.close_stdin()
+        with self.assertRaises(CommandExitException) as end:
+            handle.wait()
+        self.assertEqual((end.exception.exit_code, end.exception.stdout), (7, "after the restart"))
+
+    def test_lifecycle_options(self) -> None:
+        with self.assertRaisesRegex(SandboxException, "never kills"):
+            Sandbox.create(lifecycle={"on_timeout": "kill"}, request_timeout=TIMEOUT)
+        cpu_count = int(run_command(self.sandbox, "nproc"))
+        sandbox = Sandbox.create(
+            cpu_count=cpu_count,
+            lifecycle={"on_timeout": "pause", "auto_resume": False},
+            timeout=LONG_IDLE_TIMEOUT,
+            request_timeout=TIMEOUT,
+        )
+        self.addCleanup(sandbox.kill)
+        self.assertTrue(sandbox.pause())
+        self.assertRaisesRegex(SandboxNotRunningException, "paused", sandbox.commands.run, "true")
+        info = sandbox.get_info()
+        self.assertEqual((info.state, info.cpu_count), (SandboxState.PAUSED, cpu_count))
+        self.assertEqual(info.lifecycle and info.lifecycle["auto_resume"], False)
+        self.assertTrue(sandbox.connect().files.exists("/etc"))
 
     def test_websocket_is_activity_and_a_pause_closes_it(self) -> None:
         with self.open_websocket() as websocket:

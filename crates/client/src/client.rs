@@ -122,14 +122,24 @@ impl Client {
         id: &SessionId,
         seconds: Option<u64>,
     ) -> Result<Session, ClientError> {
-        let path = format!("/v1/sessions/{id}/idle-timeout");
-        let generation = Some(self.get_session(id).await?.idle_timeout_generation);
-        let request = SetIdleTimeout { seconds, generation };
-        match self.post_json(path, &request, Latency::Consensus).await {
+        let generation = self.get_session(id).await?.idle_timeout_generation;
+        match self.replace_idle_timeout(id, generation, seconds).await {
             // Another update was applied during this call, which is ordered just before it.
             Err(error) if error.code() == Some(ErrorCode::StaleEpoch) => self.get_session(id).await,
             result => result,
         }
+    }
+
+    /// Like [`Self::set_idle_timeout`], but fails with `stale_epoch` unless `generation` is current.
+    pub async fn replace_idle_timeout(
+        &self,
+        id: &SessionId,
+        generation: Generation,
+        seconds: Option<u64>,
+    ) -> Result<Session, ClientError> {
+        let request = SetIdleTimeout { seconds, generation: Some(generation) };
+        self.post_json(format!("/v1/sessions/{id}/idle-timeout"), &request, Latency::Consensus)
+            .await
     }
 
     /// Deletes a session, at `epoch` if one is given. Returns once its VM can no longer answer.

@@ -23,6 +23,11 @@ pub(crate) enum E2bError {
     /// The SDKs recognize the words "was not found".
     #[error("sandbox {0} was not found")]
     SandboxNotFound(SessionId),
+    /// The words "was not found" make the SDKs report a sandbox that is not running.
+    #[error(
+        "a running sandbox {0} was not found: it is paused and auto_resume is off; call connect"
+    )]
+    Paused(SessionId),
     #[error("{0}")]
     GuestUnavailable(String),
 }
@@ -59,6 +64,7 @@ impl IntoResponse for E2bError {
             Self::Unsupported(_) => (StatusCode::NOT_IMPLEMENTED, json!("unsupported")),
             Self::AlreadyPaused(_) => (StatusCode::CONFLICT, json!("already_paused")),
             Self::SandboxNotFound(_) => (StatusCode::NOT_FOUND, json!(ErrorCode::NotFound)),
+            Self::Paused(_) => (StatusCode::BAD_GATEWAY, json!("paused")),
             Self::GuestUnavailable(_) => (StatusCode::BAD_GATEWAY, json!(ErrorCode::Unavailable)),
         };
         let body = json!({ "code": status.as_u16(), "message": self.to_string(), "error_code": error_code });

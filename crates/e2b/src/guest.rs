@@ -1,33 +1,26 @@
-//! Forwarding requests to a sandbox's guest agent, and through it to the guest's other ports.
+//! Requests for a sandbox's guest agent, and through it for the guest's other ports.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::State;
 use axum::middleware::Next;
 use axum::response::IntoResponse;
-use futures::future::{self, Either};
 use http::{HeaderMap, StatusCode, header};
 use sandplane_guest_agent::{
-    AGENT_PORT, FORWARDED_AUTHORIZATION, FORWARDED_HOST, InitRequest, VERSION_HEADER,
-    is_streaming_call, refuse_stream,
+    AGENT_PORT, FORWARDED_AUTHORIZATION, FORWARDED_HOST, InitRequest, is_streaming_call,
+    refuse_stream,
 };
 use sandplane_lifecycle::SessionId;
 use sandplane_protocol::ErrorCode;
-use sandplane_protocol::json::{MAX_JSON_BYTES, read_body};
-use sandplane_protocol::proxy::{rewrite_request, rewrite_response};
-use sandplane_protocol::tunnel::UpgradeRequest;
 use sandplane_runtime::{Request, Response};
 
 use crate::Adapter;
 use crate::credentials::{API_KEY_HEADER, Scope, get_header_text};
 use crate::error::E2bError;
+use crate::forwarding::describe_response;
 use crate::lifecycle::parse_id;
 use crate::sandbox::{PUBLIC_PORTS_KEY, SandboxState, get_state};
-
-/// How often a request without a response checks that its sandbox still runs.
-const STATE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Answers the requests that name a sandbox, and passes on the others.
 pub(crate) async fn intercept_guest_request(
@@ -113,54 +106,6 @@ impl Adapter {
         }
     }
 
-    /// Sends `request` once. The preceding resume counts as activity, so the binding is current
-    /// unless a pause or a failure intervenes.
-    async fn forward_request(
-        &self,
-        id: &SessionId,
-        path_prefix: &str,
-        request: Request,
-    ) -> Result<Response, E2bError> {
-        let describe_failure = |cause: &dyn std::fmt::Display| {
-            E2bError::GuestUnavailable(format!(
-                "the guest agent of sandbox {id} did not answer: {cause}"
-            ))
-        };
-        let session = self.resume_session(id).await?;
-        let binding = session.binding.ok_or_else(|| describe_failure(&"it has no binding"))?;
-        let upgrade = UpgradeRequest::from_request(&request);
-        let mut request = rewrite_request(request, 0, &format!("{}{path_prefix}", binding.url))?;
-        request.headers_mut().insert(header::AUTHORIZATION, binding.token.to_header_value());
-        let exchange = Box::pin(self.runtime.send(request));
-        let mut response =
-            match future::select(exchange, Box::pin(self.wait_until_stopped(id))).await {
-                Either::Left((result, _)) => result.map_err(|error| describe_failure(&error))?,
-                Either::Right(((), _)) => return Err(describe_failure(&"the VM stopped serving")),
-            };
-        if response.headers_mut().remove(VERSION_HEADER).is_none() {
-            return Err(describe_failure(&describe_response(response).await));
-        }
-        if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
-            self.runtime.spawn_detached(tunnel.relay(|| true));
-        }
-        Ok(rewrite_response(response))
-    }
-
-    /// Bounds a request to a host that is cut off. A guest request has no timeout of its own.
-    async fn wait_until_stopped(&self, id: &SessionId) {
-        loop {
-            self.runtime.sleep(STATE_CHECK_INTERVAL).await;
-            if self
-                .client
-                .get_session(id)
-                .await
-                .is_ok_and(|it| get_state(&it) != Some(SandboxState::Running))
-            {
-                return;
-            }
-        }
-    }
-
     pub(crate) async fn set_environment(
         &self,
         id: &SessionId,
@@ -178,10 +123,4 @@ impl Adapter {
         let message = format!("the guest refused envVars: {}", describe_response(response).await);
         Err(ErrorCode::InvalidRequest.with_message(message).into())
     }
-}
-
-async fn describe_response(response: Response) -> String {
-    let status = response.status();
-    let body = read_body(response.into_body(), MAX_JSON_BYTES).await.unwrap_or_default();
-    format!("{status} {}", String::from_utf8_lossy(&body))
 }

@@ -6,19 +6,23 @@
 
 mod credentials;
 mod error;
+mod forwarding;
 mod guest;
 mod lifecycle;
 mod listing;
 mod options;
 mod sandbox;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Router;
 use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post};
 use http::{Method, Uri};
+use parking_lot::Mutex;
 use sandplane_client::{Client, ClientConfig, InvalidConfig};
+use sandplane_lifecycle::TemplateName;
 use sandplane_protocol::server::discard_unread_bodies;
 use sandplane_runtime::Runtime;
 
@@ -30,6 +34,8 @@ struct Adapter {
     client: Client,
     credentials: Credentials,
     domain: String,
+    /// A cache. A template never changes.
+    cpu_counts: Mutex<BTreeMap<TemplateName, u32>>,
 }
 
 /// Creates the adapter's routes. `config.api_token` is also the API key that callers present.
@@ -44,6 +50,7 @@ pub fn create_router(
         client: Client::new(runtime.clone(), config)?,
         runtime: runtime.clone(),
         domain,
+        cpu_counts: Mutex::default(),
     });
     let router = Router::new()
         .route("/sandboxes", post(lifecycle::create_sandbox))

@@ -84,7 +84,9 @@ pub(crate) async fn list_sandboxes(
     }
     let next_token =
         (matches.len() > limit).then(|| [("x-next-token", matches[limit - 1].id.to_string())]);
-    let sandboxes: Vec<_> =
-        matches.iter().take(limit).map(|it| adapter.describe_sandbox(it)).collect();
+    let mut sandboxes = Vec::new();
+    for session in matches.iter().take(limit) {
+        sandboxes.push(adapter.describe_sandbox(session).await?);
+    }
     Ok((next_token, Json(sandboxes)).into_response())
 }

@@ -1,15 +1,17 @@
-//! Request bodies of the lifecycle calls. An option that Sandplane cannot honor is an error, and
-//! an unknown field is ignored.
+//! Request bodies of the lifecycle calls. Each option is honored or refused. An unknown one is
+//! refused unless it is null or empty.
 
 use std::collections::BTreeMap;
 
 use sandplane_lifecycle::{TemplateName, Timeouts};
 use sandplane_protocol::ErrorCode;
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::error::E2bError;
-use crate::sandbox::{CPU_COUNT, RESERVED_PREFIX};
+use crate::sandbox::RESERVED_PREFIX;
+
+const MEMORY_REASON: &str = "a snapshot always includes the memory";
 
 /// An idle timeout in seconds that the coordinator accepts.
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -21,16 +23,24 @@ impl Timeout {
     pub(crate) const DEFAULT: Self = Self(300);
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the timeout is {0} s, but must be from 1 s to 365 days")]
+pub(crate) struct InvalidTimeout(u64);
+
 impl TryFrom<u64> for Timeout {
-    type Error = sandplane_lifecycle::InvalidTimeout;
+    type Error = InvalidTimeout;
 
     fn try_from(seconds: u64) -> Result<Self, Self::Error> {
         let idle_timeout = std::time::Duration::from_secs(seconds);
-        Timeouts { idle_timeout, ..Timeouts::default() }.validate().map(|()| Self(seconds))
+        Timeouts { idle_timeout, ..Timeouts::default() }
+            .validate()
+            .map(|()| Self(seconds))
+            .map_err(|_| InvalidTimeout(seconds))
     }
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct TimeoutOptions {
     pub(crate) timeout: Timeout,
 }
@@ -54,23 +64,42 @@ pub(crate) struct CreateOptions {
 }
 
 impl CreateOptions {
-    pub(crate) fn validate(&self) -> Result<(), E2bError> {
+    /// `cpu_count` is the template's.
+    pub(crate) fn validate(&self, cpu_count: u32) -> Result<(), E2bError> {
         if let Some(key) = self.metadata.keys().find(|key| key.starts_with(RESERVED_PREFIX)) {
             let message =
                 format!("metadata key {key:?} has the reserved prefix {RESERVED_PREFIX:?}");
             return Err(ErrorCode::InvalidRequest.with_message(message).into());
         }
         check_options(&self.other, |name, value| match name {
-            "mcp" | "iam" | "volumeMounts" | "pausedRetentionSeconds" => is_empty(value),
-            "allow_internet_access" => *value == false,
-            "autoPauseMemory" => *value == true,
-            "cpuCount" => *value == CPU_COUNT,
-            _ => true,
+            "autoPause" => require_value(
+                value,
+                true,
+                "a timeout pauses a sandbox and never kills it; set on_timeout to pause",
+            ),
+            "autoPauseMemory" => require_value(value, true, MEMORY_REASON),
+            "autoResume" => require_value(
+                value,
+                json!({ "enabled": self.has_auto_resume() }),
+                "its only field is the boolean `enabled`",
+            ),
+            "allow_internet_access" => require_value(value, false, "a guest has no network"),
+            "cpuCount" => require_size(value, cpu_count.into()),
+            // As in E2B, access always needs a token.
+            "secure" => Ok(()),
+            _ => Err(String::new()),
         })?;
-        // A guest has no network, which satisfies any `denyOut`.
-        check_options(&self.network, |name, value| {
-            matches!(name, "allowPublicTraffic" | "denyOut") || is_empty(value)
+        check_options(&self.network, |name, value| match name {
+            "allowPublicTraffic" if value.is_boolean() => Ok(()),
+            "exposeLocalhostPorts" => require_value(value, true, "all guest ports are on loopback"),
+            // A guest has no network, which satisfies any list.
+            "denyOut" => Ok(()),
+            _ => Err(String::new()),
         })
+    }
+
+    pub(crate) fn has_auto_resume(&self) -> bool {
+        self.other.get("autoResume").is_none_or(|config| config["enabled"] != false)
     }
 
     pub(crate) fn has_public_ports(&self) -> bool {
@@ -78,37 +107,61 @@ impl CreateOptions {
     }
 }
 
-/// Body of connect and pause.
 #[derive(Deserialize)]
-pub(crate) struct TransitionOptions {
+pub(crate) struct ConnectOptions {
     pub(crate) timeout: Option<Timeout>,
     #[serde(flatten)]
     other: BTreeMap<String, Value>,
 }
 
-impl TransitionOptions {
-    pub(crate) fn validate(&self) -> Result<(), E2bError> {
+impl ConnectOptions {
+    /// The arguments are the sandbox's size.
+    pub(crate) fn validate(&self, cpu_count: u32, memory_bytes: u64) -> Result<(), E2bError> {
         check_options(&self.other, |name, value| match name {
-            "memory" => *value == true,
-            "requireHealthyGuest" => *value == false,
-            "memoryMB" | "cpuCount" => false,
-            _ => true,
+            "memory" => require_value(value, true, "a resume always restores the memory"),
+            "cpuCount" => require_size(value, cpu_count.into()),
+            "memoryMB" => require_size(value, memory_bytes >> 20),
+            _ => Err(String::new()),
         })
     }
 }
 
-fn is_empty(value: &Value) -> bool {
-    value.as_array().is_some_and(Vec::is_empty) || value.as_object().is_some_and(|it| it.is_empty())
+#[derive(Deserialize)]
+pub(crate) struct PauseOptions(BTreeMap<String, Value>);
+
+impl PauseOptions {
+    pub(crate) fn validate(&self) -> Result<(), E2bError> {
+        check_options(&self.0, |name, value| match name {
+            "memory" => require_value(value, true, MEMORY_REASON),
+            "requireHealthyGuest" => require_value(value, false, "a pause does not call the guest"),
+            _ => Err(String::new()),
+        })
+    }
 }
 
+fn require_value(value: &Value, expected: impl Into<Value>, reason: &str) -> Result<(), String> {
+    if *value == expected.into() { Ok(()) } else { Err(format!(": {reason}")) }
+}
+
+fn require_size(value: &Value, expected: u64) -> Result<(), String> {
+    require_value(value, expected, &format!("the template fixes it at {expected}"))
+}
+
+fn is_empty(value: &Value) -> bool {
+    value.is_null() || *value == json!([]) || *value == json!({})
+}
+
+/// Applies `check_option` to each option that is not empty. Its error is appended to the refusal.
 fn check_options(
     options: &BTreeMap<String, Value>,
-    is_supported: impl Fn(&str, &Value) -> bool,
+    check_option: impl Fn(&str, &Value) -> Result<(), String>,
 ) -> Result<(), E2bError> {
-    match options.iter().find(|(name, value)| !value.is_null() && !is_supported(name, value)) {
-        // An object may contain credentials.
-        Some((name, Value::Object(_))) => Err(E2bError::Unsupported(format!("the option {name}"))),
-        Some((name, value)) => Err(E2bError::Unsupported(format!("the option {name}={value}"))),
-        None => Ok(()),
-    }
+    options.iter().filter(|(_, value)| !is_empty(value)).try_for_each(|(name, value)| {
+        check_option(name, value).map_err(|suffix| {
+            // Any other value may contain credentials.
+            let is_printable = value.is_boolean() || value.is_number();
+            let assignment = if is_printable { format!("={value}") } else { String::new() };
+            E2bError::Unsupported(format!("the option {name}{assignment}{suffix}"))
+        })
+    })
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use jiff::Timestamp;
 use sandplane_client::ClientError;
 use sandplane_guest_agent::PROTOCOL_VERSION;
-use sandplane_lifecycle::{DeadReason, SessionId, SessionState};
+use sandplane_lifecycle::{DeadReason, SessionId, SessionState, TemplateName};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::Session;
 use serde::Serialize;
@@ -21,8 +21,9 @@ pub(crate) const RESERVED_PREFIX: &str = "e2b.";
 pub(crate) const STARTED_AT_KEY: &str = "e2b.started_at";
 pub(crate) const PUBLIC_PORTS_KEY: &str = "e2b.public_ports";
 pub(crate) const OPTIONS_HASH_KEY: &str = "e2b.options_hash";
-/// The default of the hosts. A session does not record its number of virtual CPUs.
-pub(crate) const CPU_COUNT: u64 = 1;
+pub(crate) const MANUAL_RESUME_KEY: &str = "e2b.manual_resume";
+/// Reported for a stand-in VM, which has no virtual CPU.
+const DEFAULT_CPU_COUNT: u32 = 1;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, serde::Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -47,6 +48,36 @@ pub(crate) fn get_start_time(session: &Session) -> Timestamp {
     session.metadata.get(STARTED_AT_KEY).and_then(|text| text.parse().ok()).unwrap_or_default()
 }
 
+pub(crate) fn has_auto_resume(session: &Session) -> bool {
+    !session.metadata.contains_key(MANUAL_RESUME_KEY)
+}
+
+/// Returns the error for a session whose latest writes are not saved and not reachable.
+pub(crate) fn reject_rollback(session: &Session) -> E2bError {
+    let (cause, advice) = match &session.exit_reason {
+        Some(reason) => (format!("its VM exited ({reason})"), "accept"),
+        None => ("its VM is unreachable or gone".into(), "wait for its host to return, or accept"),
+    };
+    let message = format!(
+        "sandbox {} may lose the writes since its last snapshot, because {cause}; {advice} the \
+         rollback with a native resume that has allow_rollback and epoch {}",
+        session.id, session.epoch
+    );
+    ErrorCode::RollbackRequired.with_message(message).into()
+}
+
+/// Fails if `session` is dead.
+pub(crate) fn require_live(session: Session) -> Result<Session, E2bError> {
+    let Some(reason) = session.dead_reason else { return Ok(session) };
+    if reason == DeadReason::Deleted {
+        return Err(E2bError::SandboxNotFound(session.id));
+    }
+    let cause = session.saved_snapshot.and_then(|saved| saved.damage).or(session.exit_reason);
+    let cause = cause.map(|cause| format!(" ({cause})")).unwrap_or_default();
+    let message = format!("sandbox {} is dead: {reason}{cause}", session.id);
+    Err(ErrorCode::SessionDead.with_message(message).into())
+}
+
 impl Adapter {
     pub(crate) fn get_time(&self) -> Timestamp {
         self.runtime.wall_time()
@@ -63,25 +94,43 @@ impl Adapter {
 
     /// Returns a session that is not dead.
     pub(crate) async fn find_live_session(&self, id: &SessionId) -> Result<Session, E2bError> {
-        let session = self.find_session(id).await?;
-        let Some(reason) = session.dead_reason else { return Ok(session) };
-        Err(ErrorCode::SessionDead
-            .with_message(format_args!("sandbox {id} is dead: {reason}"))
-            .into())
+        require_live(self.find_session(id).await?)
     }
 
-    /// Explains a native refusal with the sandbox's state, so that a killed one is "not found".
+    /// Explains a native refusal with the sandbox's state: a killed one is "not found", and a
+    /// rollback names the cause of the VM's exit.
     pub(crate) async fn explain_failure(&self, id: &SessionId, error: ClientError) -> E2bError {
-        if matches!(error.code(), Some(ErrorCode::NotFound | ErrorCode::SessionDead))
-            && let Err(not_found @ E2bError::SandboxNotFound(_)) = self.find_session(id).await
-        {
-            return not_found;
+        use ErrorCode::{NotFound, RollbackRequired, SessionDead};
+        if !matches!(error.code(), Some(NotFound | SessionDead | RollbackRequired)) {
+            return error.into();
         }
-        error.into()
+        match self.find_session(id).await {
+            Err(not_found @ E2bError::SandboxNotFound(_)) => not_found,
+            Ok(session) if error.code() == Some(RollbackRequired) => reject_rollback(&session),
+            _ => error.into(),
+        }
+    }
+
+    pub(crate) async fn find_cpu_count(
+        &self,
+        template: Option<&TemplateName>,
+    ) -> Result<u32, E2bError> {
+        let Some(name) = template else { return Ok(DEFAULT_CPU_COUNT) };
+        if !self.cpu_counts.lock().contains_key(name) {
+            let counts = self.client.list_templates().await?.into_iter().map(|template| {
+                let count = template.platform.and_then(|platform| platform.get_cpu_count());
+                (template.name, count.unwrap_or(DEFAULT_CPU_COUNT))
+            });
+            self.cpu_counts.lock().extend(counts);
+        }
+        self.cpu_counts.lock().get(name).copied().ok_or_else(|| {
+            ErrorCode::NotFound.with_message(format_args!("template {name} does not exist")).into()
+        })
     }
 
     /// Returns the fields of both get and list.
-    pub(crate) fn describe_sandbox(&self, session: &Session) -> Value {
+    pub(crate) async fn describe_sandbox(&self, session: &Session) -> Result<Value, E2bError> {
+        let cpu_count = self.find_cpu_count(session.template.as_ref()).await?;
         let state = get_state(session);
         let end_time = match &session.saved_snapshot {
             Some(snapshot) if state == Some(SandboxState::Paused) => snapshot.saved_at,
@@ -92,7 +141,7 @@ impl Adapter {
         };
         let metadata: BTreeMap<_, _> =
             session.metadata.iter().filter(|(key, _)| !key.starts_with(RESERVED_PREFIX)).collect();
-        json!({
+        Ok(json!({
             "sandboxID": session.id,
             "templateID": session.template.as_ref().map_or("", |name| name.as_str()),
             "clientID": session.host.as_ref().map_or("", |host| host.as_str()),
@@ -103,19 +152,20 @@ impl Adapter {
             "endAt": end_time,
             "expiresAt": null,
             "pausedRetentionSeconds": null,
-            "cpuCount": CPU_COUNT,
+            "cpuCount": cpu_count,
             "memoryMB": session.memory_bytes >> 20,
             "diskSizeMB": session.disk_bytes >> 20,
             "metadata": metadata,
-        })
+            "lifecycle": { "onTimeout": "pause", "autoResume": has_auto_resume(session) },
+        }))
     }
 
     /// Returns the response of create and connect, which adds the sandbox's tokens.
-    pub(crate) fn describe_connection(&self, session: &Session) -> Value {
-        let mut sandbox = self.describe_sandbox(session);
+    pub(crate) async fn describe_connection(&self, session: &Session) -> Result<Value, E2bError> {
+        let mut sandbox = self.describe_sandbox(session).await?;
         sandbox["envdAccessToken"] = json!(self.credentials.issue_token(&session.id, Scope::Agent));
         sandbox["trafficAccessToken"] =
             json!(self.credentials.issue_token(&session.id, Scope::Traffic));
-        sandbox
+        Ok(sandbox)
     }
 }

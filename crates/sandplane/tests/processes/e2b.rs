@@ -1,7 +1,11 @@
 //! The E2B adapter's lifecycle routes, on stand-in VMs. `examples/e2b` covers real guests.
 
-use axum::Router;
-use http::{HeaderMap, Request};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use http::{HeaderMap, Request, StatusCode};
 use sandplane_client::ClientConfig;
 use sandplane_lifecycle::{SessionId, SessionState};
 use sandplane_protocol::json::read_body;
@@ -39,6 +43,18 @@ impl Reply {
     }
 }
 
+fn create_adapter_config(cluster: &TestCluster) -> ClientConfig {
+    let description = cluster.get_description();
+    // Without hedging, no late duplicate of a resume can wake a sandbox.
+    ClientConfig {
+        api_token: description.client_token.clone(),
+        timeout: WAIT_TIMEOUT,
+        hedge_delay: WAIT_TIMEOUT,
+        attempt_timeout: WAIT_TIMEOUT,
+        ..description.create_client_config()
+    }
+}
+
 impl Adapter {
     async fn start() -> Self {
         let cluster = TestCluster::start().await;
@@ -47,14 +63,7 @@ impl Adapter {
             .run_cli("template build base --disk-image image --memory 1MiB --disk 2MiB")
             .expect_text();
         let description = cluster.get_description();
-        // Without hedging, no late duplicate of a resume can wake a sandbox.
-        let config = ClientConfig {
-            api_token: description.client_token.clone(),
-            timeout: WAIT_TIMEOUT,
-            hedge_delay: WAIT_TIMEOUT,
-            attempt_timeout: WAIT_TIMEOUT,
-            ..description.create_client_config()
-        };
+        let config = create_adapter_config(&cluster);
         let router = sandplane_e2b::create_router(create_runtime(), config, "test".into()).unwrap();
         Self { cluster, router, api_key: description.client_token.expose_secret().to_owned() }
     }
@@ -91,6 +100,27 @@ impl Adapter {
         self.send_request(request_line, &headers, json!({})).await
     }
 
+    /// Replaces the coordinators and the host with `routes`, and with a copy of `sandbox`'s session
+    /// that has the fields of `changes`.
+    async fn mock_cluster(
+        &mut self,
+        sandbox: &Value,
+        changes: Value,
+        routes: impl FnOnce(Value) -> Router,
+    ) {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let mut session = json!(self.cluster.client.get_session(&get_id(sandbox)).await.unwrap());
+        session["binding"]["url"] = json!(url);
+        session.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
+        let routes = routes(session.clone()).route("/v1/sessions/{id}", get(Json(session)));
+        tokio::spawn(axum::serve(listener, routes).into_future());
+        let config =
+            ClientConfig { coordinator_urls: vec![url], ..create_adapter_config(&self.cluster) };
+        self.router =
+            sandplane_e2b::create_router(create_runtime(), config, "test".into()).unwrap();
+    }
+
     async fn create_sandbox(&self, mut options: Value) -> Value {
         options["templateID"] = json!("base");
         options["timeout"] = json!(86_400);
@@ -105,8 +135,7 @@ fn get_id(sandbox: &Value) -> SessionId {
 #[tokio::test]
 async fn timeout_pauses_a_sandbox_and_only_kill_ends_it() {
     let adapter = Adapter::start().await;
-    let sandbox =
-        adapter.create_sandbox(json!({ "autoPause": false, "metadata": { "a": "b" } })).await;
+    let sandbox = adapter.create_sandbox(json!({ "metadata": { "a": "b" } })).await;
     let id = get_id(&sandbox);
     adapter.call_sandbox("POST", &sandbox, "/pause").await.expect_status(204);
     adapter.call_sandbox("POST", &sandbox, "/pause").await.expect_status(409);
@@ -223,7 +252,12 @@ async fn invalid_credentials_and_unsupported_calls_change_nothing() {
     for (name, value, status, text) in [
         ("allow_internet_access", json!(true), 501, "allow_internet_access=true"),
         ("network", json!({ "allowOut": ["example.test"] }), 501, "allowOut"),
-        ("timeout", json!(0), 400, "timeout"),
+        ("autoPause", json!(false), 501, "never kills"),
+        ("autoResume", json!({ "policy": "off" }), 501, "autoResume"),
+        ("cpuCount", json!(2), 501, "fixes it at 1"),
+        ("memoryMB", json!(2), 400, "template"),
+        ("unknownOption", json!(true), 501, "unknownOption"),
+        ("timeout", json!(0), 400, "timeout is 0 s, but must be from 1 s"),
         ("templateID", json!("missing"), 404, "missing"),
         ("metadata", json!({ "e2b.public_ports": "true" }), 400, "reserved"),
         // A stand-in VM has no guest agent, so this create fails after it has started the VM.
@@ -239,4 +273,119 @@ async fn invalid_credentials_and_unsupported_calls_change_nothing() {
         running.as_array().unwrap().iter().map(get_id).collect::<Vec<_>>(),
         [get_id(&other)]
     );
+}
+
+#[tokio::test]
+async fn pause_does_not_evict_again_after_a_later_connect() {
+    let adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let (id, cluster) = (get_id(&sandbox), &adapter.cluster);
+    cluster.pause_node("store").unwrap();
+    let connect = async {
+        cluster.client.wait_for_session_state(&id, SessionState::Evicting).await.unwrap();
+        adapter.call_sandbox("POST", &sandbox, "/connect").await.expect_status(200);
+        cluster.continue_node("store").unwrap();
+    };
+    let (pause, ()) = futures::join!(adapter.call_sandbox("POST", &sandbox, "/pause"), connect);
+    pause.expect_error(412, "another request resumed it");
+    assert_eq!(cluster.client.get_session(&id).await.unwrap().state, SessionState::Active);
+}
+
+#[tokio::test]
+async fn guest_request_resumes_a_sandbox_only_with_auto_resume() {
+    let adapter = Adapter::start().await;
+    // The adapter quotes the answer of a stand-in VM, which is not that of a guest agent.
+    let guest_answer = "write_sequence";
+    for (is_enabled, expected_text, expected_state) in
+        [(false, "auto_resume is off", "paused"), (true, guest_answer, "running")]
+    {
+        let options = json!({ "autoPause": true, "autoResume": { "enabled": is_enabled } });
+        let sandbox = adapter.create_sandbox(options).await;
+        adapter.call_sandbox("POST", &sandbox, "/pause").await.expect_status(204);
+        adapter.call_agent("GET /status", &sandbox).await.expect_error(502, expected_text);
+        let info = adapter.call_sandbox("GET", &sandbox, "").await.expect_status(200);
+        assert_eq!(info["state"], expected_state);
+        assert_eq!(info["lifecycle"], json!({ "onTimeout": "pause", "autoResume": is_enabled }));
+        adapter.call_sandbox("POST", &sandbox, "/connect").await;
+        adapter.call_agent("GET /status", &sandbox).await.expect_error(502, guest_answer);
+    }
+}
+
+#[tokio::test]
+async fn timeout_of_a_running_sandbox_is_shortened_neither_by_connect_nor_by_a_repeated_create() {
+    let adapter = Adapter::start().await;
+    let headers = [("x-api-key", adapter.api_key.as_str()), ("idempotency-key", "key")];
+    let options = json!({ "templateID": "base", "timeout": 5000 });
+    let create = || adapter.send_request("POST /v2/sandboxes", &headers, options.clone());
+    let sandbox = create().await.expect_status(201);
+    let (id, client) = (get_id(&sandbox), &adapter.cluster.client);
+    let get_timeout = async || client.get_session(&id).await.unwrap().idle_timeout_seconds;
+    for (call, body, expected_status, expected_seconds) in [
+        ("connect", json!({ "timeout": 4000, "cpuCount": 1, "memoryMB": 1 }), 200, 5000),
+        ("connect", json!({ "timeout": 9000, "memoryMB": 2 }), 501, 5000),
+        ("connect", json!({ "timeout": 8000 }), 200, 8000),
+        ("timeout", json!({ "timeout": 7000, "action": "kill" }), 400, 8000),
+        ("timeout", json!({ "timeout": 7000 }), 204, 7000),
+        ("pause", json!({ "timeout": 9000 }), 501, 7000),
+        ("pause", json!({ "memory": true }), 204, 7000),
+        ("connect", json!({ "timeout": 6000 }), 201, 6000),
+    ] {
+        let request_line = format!("POST /sandboxes/{id}/{call}");
+        adapter.call_api(&request_line, body.clone()).await.expect_status(expected_status);
+        assert_eq!(get_timeout().await, Some(expected_seconds), "{call} {body}");
+    }
+    create().await.expect_status(201);
+    assert_eq!(get_timeout().await, Some(6000));
+}
+
+#[tokio::test]
+async fn guest_request_is_sent_again_only_after_a_refusal_of_its_binding() {
+    let mut adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let [request_count, resume_count] = [(); 2].map(|()| Arc::new(AtomicUsize::new(0)));
+    let counts = [request_count.clone(), resume_count.clone()];
+    let serve_request = async move |body: String| match request_count.fetch_add(1, Ordering::SeqCst)
+    {
+        0 => (StatusCode::CONFLICT, "not_serving".to_owned()),
+        _ => (StatusCode::SERVICE_UNAVAILABLE, format!("unknown outcome of {body}")),
+    };
+    let create_routes = |session| {
+        let resume = async move || {
+            resume_count.fetch_add(1, Ordering::SeqCst);
+            Json(session)
+        };
+        Router::new()
+            .route("/init", post(serve_request))
+            .route("/v1/sessions/{id}/resume", post(resume))
+    };
+    adapter.mock_cluster(&sandbox, json!({}), create_routes).await;
+    adapter.call_agent("POST /init", &sandbox).await.expect_error(502, "unknown outcome of {}");
+    assert_eq!(counts.map(|count| count.load(Ordering::SeqCst)), [2, 1]);
+}
+
+#[tokio::test]
+async fn cpu_count_of_the_template_and_exit_reason_reach_the_caller() {
+    let mut adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let mut template = json!(adapter.cluster.client.list_templates().await.unwrap()[0]);
+    template["platform"] = json!("qemu_tcg_2cpu");
+    let refusal = json!({ "code": "rollback_required", "message": "" });
+    let routes = Router::new()
+        .route("/v1/templates", get(Json(json!({ "templates": [template] }))))
+        .route("/v1/sessions/{id}/resume", post((StatusCode::CONFLICT, Json(refusal))));
+
+    let lost = json!({ "state": "idle", "binding": null, "rollback_required": true, "exit_reason": "kernel panic" });
+    adapter.mock_cluster(&sandbox, lost, |_| routes.clone()).await;
+    assert_eq!(adapter.call_sandbox("GET", &sandbox, "").await.expect_status(200)["cpuCount"], 2);
+    let options = json!({ "templateID": "base", "cpuCount": 1 });
+    adapter.call_api("POST /v2/sandboxes", options).await.expect_error(501, "fixes it at 2");
+    for suffix in ["/connect", "/pause"] {
+        adapter.call_sandbox("POST", &sandbox, suffix).await.expect_error(412, "kernel panic");
+    }
+    adapter.call_agent("GET /files", &sandbox).await.expect_error(412, "kernel panic");
+
+    let dead = json!({ "state": "dead", "binding": null, "dead_reason": "vm_exited", "exit_reason": "kernel panic" });
+    adapter.mock_cluster(&sandbox, dead, |_| routes).await;
+    adapter.call_sandbox("GET", &sandbox, "").await.expect_error(410, "kernel panic");
+    adapter.call_agent("GET /files", &sandbox).await.expect_error(410, "kernel panic");
 }

@@ -1,0 +1,146 @@
+//! Delivering one request to a sandbox's current binding.
+
+use std::time::Duration;
+
+use axum::body::HttpBody;
+use futures::future::{self, Either};
+use http::header;
+use sandplane_guest_agent::VERSION_HEADER;
+use sandplane_lifecycle::{SessionId, SessionState};
+use sandplane_protocol::api::{Binding, Session};
+use sandplane_protocol::json::{MAX_JSON_BYTES, read_body};
+use sandplane_protocol::proxy::{rewrite_request, rewrite_response};
+use sandplane_protocol::tunnel::UpgradeRequest;
+use sandplane_runtime::{Backoff, Request, Response};
+
+use crate::Adapter;
+use crate::error::E2bError;
+use crate::sandbox::{SandboxState, get_state, has_auto_resume, reject_rollback};
+
+/// How often a request without a response checks that its sandbox still runs.
+const STATE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// A request with a body up to this size is buffered, so that it can be sent again.
+const MAX_BUFFERED_BYTES: usize = 64 << 10;
+const MAX_ATTEMPT_COUNT: usize = 8;
+const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(40);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+enum Delivery {
+    Answered(Response),
+    /// The host refused the binding with this message, so the guest did not receive the request.
+    Refused(String),
+}
+
+fn describe_failure(id: &SessionId, cause: impl std::fmt::Display) -> E2bError {
+    E2bError::GuestUnavailable(format!("the guest agent of sandbox {id} did not answer: {cause}"))
+}
+
+pub(crate) async fn describe_response(response: Response) -> String {
+    let status = response.status();
+    let body = read_body(response.into_body(), MAX_JSON_BYTES).await.unwrap_or_default();
+    format!("{status} {}", String::from_utf8_lossy(&body))
+}
+
+impl Adapter {
+    /// Delivers `request` to the guest at most once.
+    ///
+    /// A request that can be sent again first tries an active sandbox without a resume, whose late
+    /// duplicate would cancel a following pause. Any other is preceded by a resume, which counts as
+    /// activity and so prevents an idle eviction in between.
+    pub(crate) async fn forward_request(
+        &self,
+        id: &SessionId,
+        path_prefix: &str,
+        request: Request,
+    ) -> Result<Response, E2bError> {
+        let (parts, mut body) = request.into_parts();
+        let send = async |body, is_resume_required| {
+            let binding = self.find_binding(id, is_resume_required).await?;
+            let request = Request::from_parts(parts.clone(), body);
+            self.send_request(id, &binding, path_prefix, request).await
+        };
+        if body.size_hint().upper().is_some_and(|length| length <= MAX_BUFFERED_BYTES as u64) {
+            let bytes = read_body(body, MAX_BUFFERED_BYTES).await?;
+            let mut backoff = Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY);
+            for attempt in 1..MAX_ATTEMPT_COUNT {
+                match send(bytes.clone().into(), attempt > 1).await? {
+                    Delivery::Answered(response) => return Ok(response),
+                    Delivery::Refused(_) => backoff.wait(&self.runtime).await,
+                }
+            }
+            body = bytes.into();
+        }
+        match send(body, true).await? {
+            Delivery::Answered(response) => Ok(response),
+            Delivery::Refused(cause) => Err(describe_failure(id, cause)),
+        }
+    }
+
+    /// Resumes a sandbox that is not active, or any if `is_resume_required`, but never one whose
+    /// automatic resume is disabled.
+    async fn find_binding(
+        &self,
+        id: &SessionId,
+        is_resume_required: bool,
+    ) -> Result<Binding, E2bError> {
+        let mut session = self.find_live_session(id).await?;
+        if has_auto_resume(&session) && (is_resume_required || session.binding.is_none()) {
+            session = self.resume_session(id).await?;
+        } else if session.binding.is_none() {
+            let is_settled =
+                |it: &Session| !matches!(it.state, SessionState::Resuming | SessionState::Evicting);
+            session = self.client.wait_for_session(id, is_settled).await?;
+        }
+        if session.rollback_required {
+            return Err(reject_rollback(&session));
+        }
+        session.binding.ok_or_else(|| E2bError::Paused(id.clone()))
+    }
+
+    async fn send_request(
+        &self,
+        id: &SessionId,
+        binding: &Binding,
+        path_prefix: &str,
+        request: Request,
+    ) -> Result<Delivery, E2bError> {
+        let upgrade = UpgradeRequest::from_request(&request);
+        let mut request = rewrite_request(request, 0, &format!("{}{path_prefix}", binding.url))?;
+        request.headers_mut().insert(header::AUTHORIZATION, binding.token.to_header_value());
+        let exchange = Box::pin(self.runtime.send(request));
+        let mut response = match future::select(exchange, Box::pin(self.wait_until_stopped(id)))
+            .await
+        {
+            Either::Left((result, _)) => result.map_err(|error| describe_failure(id, error))?,
+            Either::Right(((), _)) => return Err(describe_failure(id, "the VM stopped serving")),
+        };
+        if response.headers_mut().remove(VERSION_HEADER).is_none() {
+            let is_refused = response.status() == http::StatusCode::CONFLICT;
+            let cause = describe_response(response).await;
+            return if is_refused {
+                Ok(Delivery::Refused(cause))
+            } else {
+                Err(describe_failure(id, cause))
+            };
+        }
+        if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
+            self.runtime.spawn_detached(tunnel.relay(|| true));
+        }
+        Ok(Delivery::Answered(rewrite_response(response)))
+    }
+
+    /// Bounds a request to a host that is cut off. A guest request has no timeout of its own.
+    async fn wait_until_stopped(&self, id: &SessionId) {
+        loop {
+            self.runtime.sleep(STATE_CHECK_INTERVAL).await;
+            if self
+                .client
+                .get_session(id)
+                .await
+                .is_ok_and(|it| get_state(&it) != Some(SandboxState::Running))
+            {
+                return;
+            }
+        }
+    }
+}
