@@ -32,6 +32,7 @@ from cluster import TIMEOUT, wait_until
 from resume import read_line, run_command, start_script, write_project
 
 LONG_IDLE_TIMEOUT = 3600
+MS_BIND = 4096
 
 
 class SdkTest(unittest.TestCase):
@@ -66,6 +67,11 @@ class SdkTest(unittest.TestCase):
     def run_as_root(self, command: str) -> str:
         result = self.sandbox.commands.run(command, user="root", cwd="/home/user", timeout=TIMEOUT)
         return result.stdout.strip()
+
+    def call_mount(self, *arguments: bytes | int | None) -> None:
+        """Calls mount(2) in the guest, whose template has no `mount` program."""
+        program = f"import ctypes; exit(ctypes.CDLL(None).mount{arguments})"
+        self.run_as_root(f'python3 -c "{program}"')
 
     def wait_until_output_changes(self, command: str, previous_output: str) -> None:
         """Ignores errors, because a restart interrupts the requests in progress."""
@@ -126,10 +132,9 @@ class SdkTest(unittest.TestCase):
 
     def test_failed_upload_raises_its_cause_and_keeps_the_previous_file(self) -> None:
         files, data = self.sandbox.files, bytes(3 << 20)
-        self.run_as_root(
-            "mkdir small; mount -t tmpfs -o size=1m none small; cd small;"
-            "printf previous | tee file linked; ln linked link"
-        )
+        files.make_dir("small")
+        self.call_mount(b"none", b"small", b"tmpfs", 0, b"size=1m")
+        self.run_as_root("cd small && printf previous | tee file linked && ln linked link")
 
         def generate_fragment() -> Iterator[bytes]:
             yield bytes(100_000)
@@ -147,7 +152,8 @@ class SdkTest(unittest.TestCase):
         )
 
     def test_overwrite_of_a_file_that_cannot_be_renamed(self) -> None:
-        self.run_as_root("touch source mounted; mount --bind source mounted")
+        self.run_as_root("touch source mounted")
+        self.call_mount(b"source", b"mounted", None, MS_BIND, None)
         for path in ["mounted", "/proc/sys/kernel/hostname"]:
             self.sandbox.files.write(path, "new")
         self.assertEqual(self.run_as_root("cat source; uname -n"), "newnew")
@@ -159,7 +165,9 @@ class SdkTest(unittest.TestCase):
             with self.assertRaisesRegex(InvalidArgumentException, "use_octet_stream"):
                 files.write_files([{"path": f"d/{it}", "data": it} for it in ["50%25 é", name]])
         self.assertEqual([entry.name for entry in files.list("d")], ["50%25 é"])
-        files.write_files([{"path": f"raw/{it}", "data": it} for it in names], use_octet_stream=True)
+        files.write_files(
+            [{"path": f"raw/{it}", "data": it} for it in names], use_octet_stream=True
+        )
         for name in names[:-1]:
             files.write(f"single/{name}", name)
         for directory, expected in [("raw", names), ("single", names[:-1])]:
