@@ -190,6 +190,15 @@ class SdkTest(unittest.TestCase):
             handle.wait()
         self.assertEqual((end.exception.exit_code, end.exception.stdout), (7, "after the restart"))
 
+    def test_environment_survives_a_reboot_without_sync(self) -> None:
+        read_boot_id = "cat /proc/sys/kernel/random/boot_id"
+        boot_id = self.run_as_root(read_boot_id)
+        with suppress(Exception):
+            self.run_as_root("echo b >/proc/sysrq-trigger")
+        self.wait_until_output_changes(read_boot_id, boot_id)
+        result = self.sandbox.commands.run("echo $GREETING $(id -un)", timeout=TIMEOUT)
+        self.assertEqual(result.stdout, "hello user\n")
+
     def test_lifecycle_options(self) -> None:
         with self.assertRaisesRegex(SandboxException, "never kills"):
             Sandbox.create(lifecycle={"on_timeout": "kill"}, request_timeout=TIMEOUT)

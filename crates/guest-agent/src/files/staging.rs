@@ -15,8 +15,8 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use rustix::fs::{
-    AtFlags, CWD, FallocateFlags, XattrFlags, fallocate, fremovexattr, fsetxattr, getxattr, linkat,
-    listxattr,
+    AtFlags, CWD, FallocateFlags, StatxAttributes, StatxFlags, XattrFlags, fallocate, fremovexattr,
+    fsetxattr, getxattr, linkat, listxattr, statx,
 };
 use rustix::io::Errno;
 
@@ -38,7 +38,7 @@ pub(super) struct StagedFile {
     pub(super) file: File,
     /// Its last component is not a symbolic link.
     target: PathBuf,
-    /// False if the target's file system has no unnamed files, as is the case for `/proc`.
+    /// False if the target's directory accepts no unnamed file, as is the case in `/proc`.
     is_beside_target: bool,
     state_directory: StateDirectory,
 }
@@ -49,10 +49,13 @@ impl StagedFile {
         owner: &Account,
         state_directory: StateDirectory,
     ) -> io::Result<Self> {
+        use ErrorKind::{PermissionDenied, ReadOnlyFilesystem, Unsupported};
         find_regular_file(path)?;
         let target = follow_symlinks(path);
         let (file, is_beside_target) = match create_unnamed_file(get_parent(&target)) {
-            Err(error) if error.kind() == ErrorKind::Unsupported => {
+            Err(error)
+                if matches!(error.kind(), Unsupported | PermissionDenied | ReadOnlyFilesystem) =>
+            {
                 (create_unnamed_file(state_directory.create_directory()?)?, false)
             }
             result => (result?, true),
@@ -67,6 +70,8 @@ impl StagedFile {
         if !self.is_beside_target {
             return self.copy_without_record();
         }
+        // Otherwise a reboot could leave the name without its contents.
+        self.file.sync_data()?;
         match link_file(&self.file, &self.target) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
             result => return result,
@@ -75,15 +80,9 @@ impl StagedFile {
         if let Some(metadata) = &previous {
             copy_attributes(&self.target, metadata, &self.file)?;
         }
-        // Otherwise a reboot could leave the new name without its contents.
-        self.file.sync_data()?;
-        if previous.is_none_or(|metadata| metadata.nlink() <= 1) {
+        if previous.is_none_or(|metadata| metadata.nlink() <= 1) && !is_mount_point(&self.target) {
             let rename = |temporary_path: &Path| fs::rename(temporary_path, &self.target);
-            match self.run_with_temporary_name(RENAME_RECORD_PREFIX, rename) {
-                // The target is a mount point.
-                Err(error) if error.kind() == ErrorKind::ResourceBusy => {}
-                result => return result,
-            }
+            return self.run_with_temporary_name(RENAME_RECORD_PREFIX, rename);
         }
         let _guard = COPY_LOCK.lock();
         let result = self.run_with_temporary_name(COPY_RECORD_PREFIX, |temporary_path| {
@@ -96,9 +95,10 @@ impl StagedFile {
     }
 
     fn copy_without_record(&self) -> io::Result<()> {
-        if let Ok(file) = File::create_new(&self.target) {
-            let metadata = self.file.metadata()?;
-            fchown(file, Some(metadata.uid()), Some(metadata.gid()))?;
+        let metadata = self.file.metadata()?;
+        match File::create_new(&self.target) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+            result => fchown(result?, Some(metadata.uid()), Some(metadata.gid()))?,
         }
         let _guard = COPY_LOCK.lock();
         overwrite_contents(&self.file, &self.target).map(drop)
@@ -171,6 +171,11 @@ fn find_regular_file(path: &Path) -> io::Result<Option<Metadata>> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         Err(error) => Err(error),
     }
+}
+
+fn is_mount_point(path: &Path) -> bool {
+    statx(CWD, path, AtFlags::empty(), StatxFlags::empty())
+        .is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }
 
 /// Unlike `canonicalize`, also resolves a link whose target does not exist yet.
