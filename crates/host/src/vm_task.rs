@@ -137,8 +137,9 @@ impl VmTask {
         );
         // An absent or completed future counts as terminated, and is not polled.
         select_biased! {
-            observation = &mut self.transfer => Some(observation),
+            // First, because each upload of a VM that has exited fails at once.
             event = event => event.flatten(),
+            observation = &mut self.transfer => Some(observation),
             () = self.slot.task_signal.notified().fuse() => None,
             _ = timer => None,
         }
