@@ -101,7 +101,7 @@ impl Operation<'_> {
     }
 
     /// Decodes `fetched_data`, or else the cached bytes of `target`. A failure is only a miss.
-    async fn read_local_copy<T: Send + 'static>(
+    pub(crate) async fn read_local_copy<T: Send + 'static>(
         &self,
         target: &ReadTarget,
         fetched_data: Option<Bytes>,

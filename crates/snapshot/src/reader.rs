@@ -175,15 +175,19 @@ impl Operation<'_> {
         read: &FrameRead,
         fetched_data: Option<Bytes>,
     ) -> Result<(Bytes, Reservation), RestoreError> {
+        let target = self.create_read_target(source, read);
+        let (pack, read) = (source.pack.clone(), read.clone());
+        self.read_fetched(target, fetched_data, move |data| pack.decode_frames(&read, data)).await
+    }
+
+    pub(crate) fn create_read_target(&self, source: &PackPages, read: &FrameRead) -> ReadTarget {
         let output_bytes = read.pages.len() * u64::from(source.pack.layout.page_bytes);
-        let target = ReadTarget {
+        ReadTarget {
             writer: source.writer.clone(),
             key: self.format_pack_key(source),
             range: read.byte_range.clone(),
             output_bytes,
             work: CpuWork::Decompress(output_bytes),
-        };
-        let (pack, read) = (source.pack.clone(), read.clone());
-        self.read_fetched(target, fetched_data, move |data| pack.decode_frames(&read, data)).await
+        }
     }
 }

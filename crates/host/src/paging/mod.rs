@@ -50,6 +50,8 @@ struct State {
     saved_loader: Option<Arc<PageLoader>>,
     /// Whether damage was observed since the last complete load. Retries are not new findings.
     is_damage_observed: bool,
+    /// Number of loads that failed for another cause since the last complete load.
+    failure_count: u64,
     fault_error_sender: Option<oneshot::Sender<RestoreError>>,
 }
 
@@ -119,6 +121,10 @@ impl Paging {
             Ok::<_, RestoreError>(())
         };
         self.host.measure_phase(RestorePhase::Background, load).await.ok();
+        if let Some(Some(loader)) = self.base_loader.get() {
+            loader.wait_for_template_eviction().await;
+        }
+        self.load_with_retries(LoadScope::All).await;
     }
 
     async fn load_with_retries(&self, scope: LoadScope) {
@@ -126,7 +132,8 @@ impl Paging {
         while self.load_pages(scope).await.is_err() {
             backoff.wait(&self.host.runtime).await;
         }
-        self.state.lock().is_damage_observed = false;
+        let state = &mut *self.state.lock();
+        (state.is_damage_observed, state.failure_count) = (false, 0);
     }
 
     async fn load_pages(&self, scope: LoadScope) -> Result<(), RestoreError> {
@@ -162,7 +169,13 @@ impl Paging {
             Err(error @ RestoreError::Corrupt(_)) => {
                 tracing::error!(%vm, %error, "cannot load missing pages; accesses to them block");
             }
-            Err(error) => tracing::warn!(%vm, %error, "cannot load missing pages; retrying"),
+            Err(error) => {
+                let failure_count = &mut self.state.lock().failure_count;
+                *failure_count += 1;
+                if failure_count.is_power_of_two() {
+                    tracing::warn!(%vm, %error, failure_count, "cannot load missing pages; retrying");
+                }
+            }
         }
         result.map(drop)
     }

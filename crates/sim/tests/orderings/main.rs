@@ -6,5 +6,6 @@
 mod activity;
 mod cleanup;
 mod node_loss;
+mod saving;
 mod script;
 mod uploads;

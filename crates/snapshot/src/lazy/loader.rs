@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
@@ -14,6 +15,7 @@ use sandplane_vm::{Geometry, PageFault, Pager};
 use tokio::sync::Notify;
 
 use super::source::PageSource;
+use super::template_copy::TemplateEviction;
 use super::working_set::WorkingSetFetch;
 use crate::RestoreError;
 use crate::engine::Shared;
@@ -27,8 +29,6 @@ const PREFETCH_DELAY: Duration = Duration::from_millis(50);
 /// The background load starts after this, or at the first fault. A guest whose working set was
 /// predicted correctly thus computes its first answer without competing with installs.
 const START_DELAY: Duration = Duration::from_millis(75);
-/// A template stays in the cache only if this many of its size fit there.
-const MIN_TEMPLATES_PER_CACHE: u64 = 4;
 
 /// Which pages [`PageLoader::load_pages`] installs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,8 +56,12 @@ pub struct PageLoader {
     missing_pages: Mutex<RoaringBitmap>,
     read_around: Mutex<ReadAround>,
     fault_signal: Notify,
+    /// Set while template pages are left in the cache.
+    template_eviction: Mutex<Option<TemplateEviction>>,
     /// Whether [`Self::load_pages`] was called.
     has_started: AtomicBool,
+    /// The last page of the latest install that failed, and its contents.
+    refused_page: Mutex<Option<(u32, Bytes)>>,
 }
 
 impl PageLoader {
@@ -76,7 +80,9 @@ impl PageLoader {
             missing_pages,
             read_around: Mutex::default(),
             fault_signal: Notify::new(),
+            template_eviction: Mutex::default(),
             has_started: false.into(),
+            refused_page: Mutex::default(),
         }
     }
 
@@ -193,22 +199,42 @@ impl PageLoader {
         } else {
             self.engine.runtime.timeout(START_DELAY, self.fault_signal.notified()).await.ok();
         }
+        // Nothing is downloaded for a VM that still refuses pages, as it does on a full disk.
+        let refused_page = self.refused_page.lock().take();
+        if let Some((address, data)) = refused_page {
+            self.install_pages(&RoaringBitmap::from([address]), data).await?;
+        }
         let operation = Operation::for_prefetch(&self.engine);
         let source = &self.source;
-        let is_template_cacheable = self.engine.cache.as_ref().is_some_and(|cache| {
-            let packs = source.get_template_packs().iter();
-            let template_bytes: u64 = packs.map(|pack| pack.pack.length()).sum();
-            template_bytes * MIN_TEMPLATES_PER_CACHE <= cache.get_capacity_bytes()
-        });
-        let keeps_template_in_cache = scope == LoadScope::Session && is_template_cacheable;
-        let template_packs =
-            if keeps_template_in_cache { &[] } else { source.get_template_packs() };
         let other_pages = &source.own_pages - &source.working_set;
-        let groups = [
-            (&source.own_packs[..], &source.working_set),
-            (&source.own_packs[..], &other_pages),
-            (template_packs, &source.template_pages),
-        ];
+        let own_groups =
+            [(&source.own_packs[..], &source.working_set), (&source.own_packs[..], &other_pages)];
+        let mut corruption = self.load_groups(&operation, &own_groups).await?;
+        *self.template_eviction.lock() = None;
+        if let Some(template) = source.template.as_ref().filter(|_| scope == LoadScope::Session) {
+            *self.template_eviction.lock() = operation.cache_template(template).await?;
+        }
+        if self.template_eviction.lock().is_none() {
+            let template_group = (source.get_template_packs(), &source.template_pages);
+            corruption = corruption.or(self.load_groups(&operation, &[template_group]).await?);
+        }
+        corruption.map_or(Ok(()), Err)
+    }
+
+    /// Completes once the cache may lack a template page that [`Self::load_pages`] left there. The VM
+    /// then depends on the store until it has loaded [`LoadScope::All`].
+    pub async fn wait_for_template_eviction(&self) {
+        let eviction = self.template_eviction.lock().clone();
+        OptionFuture::from(eviction).await;
+    }
+
+    /// Installs, for each group, those of its pages that are in its packs. Returns the error of a
+    /// corrupt range, if there is one.
+    async fn load_groups(
+        &self,
+        operation: &Operation<'_>,
+        groups: &[(&[PackPages], &RoaringBitmap)],
+    ) -> Result<Option<RestoreError>, RestoreError> {
         // Planned as late as possible, so that pages which faults have loaded are skipped.
         let plan_reads = |(packs, pages): (&[PackPages], &RoaringBitmap), index: usize| {
             let pack = packs[index].select_pages(pages);
@@ -220,14 +246,14 @@ impl PageLoader {
             .flat_map(|group| (0..groups[group].0.len()).map(move |it| (group, it)))
             .collect();
         let reads = indexes.into_iter().flat_map(|(group, index)| plan_reads(groups[group], index));
-        let corruption = Mutex::new(Ok(()));
+        let corruption = Mutex::new(None);
         let load_range = |(pack, read): (PackPages, FrameRead)| {
-            let (operation, corruption) = (&operation, &corruption);
+            let corruption = &corruption;
             async move {
-                self.yield_to_restores().await;
+                operation.yield_to_restores().await;
                 match self.load_range(operation, &pack, &read, None).await {
                     Err(error @ RestoreError::Corrupt(_)) => {
-                        *corruption.lock() = Err(error);
+                        *corruption.lock() = Some(error);
                         self.salvage_frames(operation, &pack, &read).await?;
                     }
                     result => result?,
@@ -238,37 +264,7 @@ impl PageLoader {
         let jobs = stream::iter(reads.map(load_range));
         let concurrency = self.engine.config.prefetch_concurrency.max(1);
         jobs.buffer_unordered(concurrency).try_collect::<()>().boxed().await?;
-        if keeps_template_in_cache {
-            self.cache_template(&operation).await?;
-        }
-        corruption.into_inner()
-    }
-
-    async fn yield_to_restores(&self) {
-        if self.engine.stats.lock().restores_in_flight > 0 {
-            self.engine.runtime.sleep(PREFETCH_DELAY).await;
-        }
-    }
-
-    /// Copies the template's packs to the cache, unless another loader has started to.
-    async fn cache_template(&self, operation: &Operation<'_>) -> Result<(), RestoreError> {
-        let template = self.source.template.as_ref();
-        let Some(template) =
-            template.filter(|it| !it.is_caching_started.swap(true, Ordering::Relaxed))
-        else {
-            return Ok(());
-        };
-        // The next loader takes over if this one fails or is dropped.
-        let guard = scopeguard::guard(template, |template| {
-            template.is_caching_started.store(false, Ordering::Relaxed);
-        });
-        let cache_range = |(pack, read): (_, FrameRead)| async move {
-            self.yield_to_restores().await;
-            operation.read_pages(pack, &read).await.map(drop)
-        };
-        operation.run_concurrently(operation.plan_reads(&template.packs).map(cache_range)).await?;
-        scopeguard::ScopeGuard::into_inner(guard);
-        Ok(())
+        Ok(corruption.into_inner())
     }
 
     /// Installs `read.pages`, from `fetched_data` if that passes verification.
@@ -297,11 +293,25 @@ impl PageLoader {
     ) -> Result<(), RestoreError> {
         for (device, pages) in split_devices(addresses) {
             let length = pages.len() * u64::from(self.geometry.page_bytes);
-            let install = self.pager.install_pages(device, &pages, data.split_to(length as usize));
-            install.await.map_err(RestoreError::Writer)?;
+            let device_data = data.split_to(length as usize);
+            if let Err(error) = self.pager.install_pages(device, &pages, device_data.clone()).await
+            {
+                let last_page = device_data.rchunks(self.geometry.page_bytes as usize).next();
+                let address = pages.max().map(|page| get_address(device, page));
+                *self.refused_page.lock() = address.zip(last_page.map(Bytes::copy_from_slice));
+                return Err(RestoreError::Writer(error));
+            }
             self.engine.stats.lock().restored_bytes += length;
         }
         *self.missing_pages.lock() -= addresses;
         Ok(())
+    }
+}
+
+impl Operation<'_> {
+    pub(super) async fn yield_to_restores(&self) {
+        if self.engine.stats.lock().restores_in_flight > 0 {
+            self.engine.runtime.sleep(PREFETCH_DELAY).await;
+        }
     }
 }

@@ -5,6 +5,7 @@
 mod loader;
 mod salvage;
 mod source;
+mod template_copy;
 mod working_set;
 
 use std::sync::Arc;

@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use roaring::RoaringBitmap;
 use sandplane_lifecycle::SnapshotRef;
 use sandplane_testpoint::is_bug_planted;
 
+use super::template_copy::TemplateCopy;
 use crate::RestoreError;
 use crate::format::manifest::Manifest;
 use crate::operation::Operation;
@@ -23,8 +23,8 @@ pub(crate) struct Template {
     manifest: Manifest,
     pages: RoaringBitmap,
     pub(super) packs: Vec<PackPages>,
-    /// Whether a loader has copied the packs to the disk cache, or is copying them.
-    pub(super) is_caching_started: AtomicBool,
+    /// Locked while a loader copies the packs to the disk cache.
+    pub(super) copy: tokio::sync::Mutex<TemplateCopy>,
 }
 
 /// Templates by age.
@@ -110,8 +110,8 @@ impl Operation<'_> {
             if cache.len() == MAX_CACHED_TEMPLATES {
                 cache.pop_front();
             }
-            let (snapshot, is_caching_started) = (snapshot.clone(), false.into());
-            let template = Template { snapshot, manifest, pages, packs, is_caching_started };
+            let (snapshot, copy) = (snapshot.clone(), TemplateCopy::default().into());
+            let template = Template { snapshot, manifest, pages, packs, copy };
             cache.push_back(Arc::new(template));
         }
         Ok(find_template(&cache))

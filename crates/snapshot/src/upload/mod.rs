@@ -221,6 +221,11 @@ impl Upload<'_> {
         if !is_bug_planted("r8_failed_put_counts_as_stored") {
             self.confirm_storage(&snapshot, &packs).await?;
         }
+        let engine = self.operation.engine;
+        if let Some(cache) = &engine.cache {
+            let pack_keys = packs.iter().map(|pack| self.operation.format_pack_key(pack));
+            cache.retain_packs(&engine.keys.format_manifest_key(&snapshot), pack_keys);
+        }
         Ok(snapshot)
     }
 

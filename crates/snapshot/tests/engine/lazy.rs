@@ -1,6 +1,7 @@
 //! Lazy restore, hedged reads and the cache.
 
 mod rewrites;
+mod templates;
 
 use std::sync::Arc;
 use std::time::Duration;
