@@ -25,6 +25,7 @@ mod reads;
 mod replica;
 mod seen;
 mod server;
+mod slowdown;
 mod snapshots;
 mod supervisor;
 mod transfer;

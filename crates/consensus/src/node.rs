@@ -19,6 +19,7 @@ use crate::messages::Envelope;
 use crate::proposals::Proposals;
 use crate::reads::Reads;
 use crate::seen::SeenMessages;
+use crate::slowdown::Slowdown;
 use crate::snapshots::SnapshotStore;
 use crate::transfer::Transfers;
 use crate::types::{Leader, Position, Types};
@@ -36,7 +37,9 @@ pub(crate) enum StopReason {
 pub(crate) struct Node<M: StateMachine> {
     pub(crate) config: ReplicaConfig,
     pub(crate) backup_hash: Option<[u8; 32]>,
+    /// Has the clock of `slowdown`.
     pub(crate) runtime: Runtime,
+    pub(crate) slowdown: Slowdown,
     pub(crate) rpc: RpcClient,
     pub(crate) log: Arc<Log>,
     pub(crate) snapshots: SnapshotStore<M>,
@@ -92,6 +95,7 @@ impl<M: StateMachine> Node<M> {
             to_unavailable(format_args!("replica {peer_id} is not one of the configured peers"))
         })?;
         let group_id = self.log.get_metadata().group_id;
+        let _timer = self.slowdown.start_call();
         self.rpc.call(url, &Envelope { receiver_id: peer_id, group_id, request }, timeout).await
     }
 

@@ -124,6 +124,11 @@ impl<M: StateMachine> Replica<M> {
         self.node.log.leader.wait_until(|leader| leader.is_some_and(|it| it.id != id)).await;
     }
 
+    /// Returns the factor by which slow peers currently extend every duration of the tuning.
+    pub fn get_slowdown_factor(&self) -> u32 {
+        self.node.slowdown.get_factor()
+    }
+
     /// Returns the replica's term and log indexes.
     pub fn get_status(&self) -> ReplicaStatus {
         let node = &self.node;

@@ -19,6 +19,7 @@ use crate::network::Network;
 use crate::node::{Node, Raft, StopReason};
 use crate::proposals::Proposals;
 use crate::reads::Reads;
+use crate::slowdown::Slowdown;
 use crate::snapshots::{self, SnapshotStore};
 use crate::types::Position;
 use crate::{Backup, FormatError, OnApply, ReplicaConfig, StartError, StateMachine};
@@ -31,6 +32,8 @@ pub(crate) async fn start_node<M: StateMachine>(
     on_apply: OnApply<M::Effect>,
 ) -> Result<Arc<Node<M>>, StartError> {
     let raft_config = config.to_raft_config()?;
+    let slowdown = Slowdown::new(runtime, config.tuning.election_timeout);
+    let runtime = slowdown.create_runtime();
     let (initial_state, backup_hash) = load_initial_state(&mut config, &runtime).await?;
     let (log, writer) =
         Log::open(runtime.clone(), disk.clone(), config.id, config.tuning.segment_bytes).await?;
@@ -50,6 +53,7 @@ pub(crate) async fn start_node<M: StateMachine>(
         config,
         backup_hash,
         runtime: runtime.clone(),
+        slowdown,
         log,
         snapshots,
         applied_position: Watched::new(state.position),
@@ -132,6 +136,10 @@ async fn supervise<M: StateMachine>(
             }
         }
     });
+    let latency_task = node.runtime.spawn({
+        let node = node.clone();
+        async move { node.adapt_to_latency().await }
+    });
     let run = async {
         let raft = join_cluster(&node, raft_config, initial_state).await?;
         let services = async {
@@ -148,6 +156,7 @@ async fn supervise<M: StateMachine>(
         node.stop(StopReason::Failed(error.to_string()));
     }
 
+    drop(latency_task);
     writer_task.await;
     node.snapshots.close().await;
     // This also ends the reference cycle between the node and the library's tasks.

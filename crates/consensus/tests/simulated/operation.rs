@@ -168,6 +168,64 @@ fn a_cluster_with_slow_disks_and_links_makes_progress() {
     }
 }
 
+fn set_round_trip(cluster: &Cluster, round_trip: Duration) {
+    cluster.simulation.network().configure(|config| {
+        (config.min_latency, config.max_latency) = (round_trip * 4 / 10, round_trip * 6 / 10);
+    });
+}
+
+#[test]
+fn round_trips_above_the_election_timeout_keep_a_leader() {
+    for (seed, round_trip_ms) in (0..).zip([200, 300, 400, 600, 1200, 3000, 7000].repeat(3)) {
+        let mut cluster = Cluster::start_three(seed, &Tuning::default());
+        let round_trip = round_trip_ms * MILLISECOND;
+        set_round_trip(&cluster, round_trip);
+        cluster.simulation.run_for(20 * round_trip);
+        let [leader, follower, _] = cluster.get_roles();
+        let term = cluster.get_replica(leader).leader_term();
+        for _ in 0..10 {
+            cluster.simulation.block_on(cluster.get_member(leader).confirm()).unwrap();
+            cluster.append(follower, 1);
+        }
+        assert_eq!(cluster.get_replica(leader).leader_term(), term, "{round_trip:?}");
+
+        cluster.start(leader);
+        cluster.simulation.run_for(40 * round_trip);
+        cluster.check_convergence();
+
+        // Failover is as fast as before once the latency has ended.
+        set_round_trip(&cluster, MILLISECOND);
+        cluster.simulation.run_for(2 * round_trip + 3 * SECOND);
+        let [leader, follower, _] = cluster.get_roles();
+        cluster.lose_power(leader);
+        let stall = measure(&cluster, || cluster.append(follower, 1));
+        assert!(stall < SECOND, "{stall:?} after {round_trip:?}");
+    }
+}
+
+#[test]
+fn neither_one_slow_peer_nor_a_partition_extends_the_timeouts() {
+    let cluster = Cluster::start_three(1, &Tuning::default());
+    let [leader, slow_follower, _] = cluster.get_roles();
+    let run_without_slowdown = || {
+        for _ in 0..500 {
+            cluster.simulation.run_for(10 * MILLISECOND);
+            assert_eq!(cluster.get_replica(leader).get_slowdown_factor(), 1);
+        }
+    };
+    let network = cluster.simulation.network();
+    let slow_name = format!("r{slow_follower}");
+    network.set_filter(move |message| {
+        (message.source.name() == slow_name).then_some(MessageAction::Delay(SECOND))
+    });
+    run_without_slowdown();
+    network.configure(|config| config.retransmit_probability = 1.0);
+    network.set_isolated(&cluster.machines[leader], true);
+    run_without_slowdown();
+    network.heal();
+    run_without_slowdown();
+}
+
 #[test]
 fn a_peer_with_the_wrong_token_or_address_does_not_join() {
     let changes: [fn(&mut ReplicaConfig); 2] = [

@@ -1,0 +1,183 @@
+//! Stretches all of a replica's timeouts while its quorum is slow.
+//!
+//! Raft elects no leader and commits nothing if a round trip outlasts the election timeout, and
+//! `openraft`'s timeouts cannot change while it runs. So the replica has a clock of its own, and
+//! slows that instead. No guarantee depends on this clock.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::FutureExt;
+use futures::future::{BoxFuture, select_ok};
+use parking_lot::RwLock;
+use sandplane_runtime::{
+    CpuWork, Instant, Request, Response, Runtime, Scheduler, Transport, TransportError,
+};
+use tokio::sync::Notify;
+
+use crate::StateMachine;
+use crate::messages::QueryFloor;
+use crate::node::Node;
+
+/// A peer that is slower than this counts as unreachable.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
+/// A sleep notices within this time that the clock has become faster.
+const RATE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A runtime whose clock runs `factor` times slower than that of `base`.
+#[derive(Clone)]
+pub(crate) struct Slowdown(Arc<Shared>);
+
+struct Shared {
+    base: Runtime,
+    rate: RwLock<Rate>,
+    /// Round trips up to this long need no slowdown.
+    normal_round_trip: Duration,
+    slow_call_signal: Notify,
+}
+
+/// The current factor, and the readings of both clocks when it was set.
+struct Rate {
+    factor: u32,
+    base_time: Instant,
+    time: Instant,
+}
+
+impl Rate {
+    fn convert_time(&self, base_time: Instant) -> Instant {
+        self.time + (base_time - self.base_time) / self.factor
+    }
+}
+
+/// Requests a measurement if it is dropped later than a normal round trip.
+pub(crate) struct CallTimer<'a> {
+    shared: &'a Shared,
+    started_at: Instant,
+}
+
+impl Drop for CallTimer<'_> {
+    fn drop(&mut self) {
+        if self.shared.base.now() - self.started_at > self.shared.normal_round_trip {
+            self.shared.slow_call_signal.notify_one();
+        }
+    }
+}
+
+impl Slowdown {
+    pub(crate) fn new(base: Runtime, election_timeout: Duration) -> Self {
+        let now = base.now();
+        Self(Arc::new(Shared {
+            base,
+            rate: RwLock::new(Rate { factor: 1, base_time: now, time: now }),
+            normal_round_trip: election_timeout / 2,
+            slow_call_signal: Notify::new(),
+        }))
+    }
+
+    pub(crate) fn create_runtime(&self) -> Runtime {
+        Runtime::new(Arc::new(self.clone()), Arc::new(self.clone()))
+    }
+
+    pub(crate) fn get_factor(&self) -> u32 {
+        self.0.rate.read().factor
+    }
+
+    pub(crate) fn start_call(&self) -> CallTimer<'_> {
+        CallTimer { shared: &self.0, started_at: self.0.base.now() }
+    }
+
+    /// Makes the election timeout last at least three times a slow `round_trip`. The factor falls by
+    /// at most half, so that one fast reply among slow ones causes no election.
+    fn adapt_factor(&self, round_trip: Duration) {
+        let ratio = round_trip.div_duration_f64(self.0.normal_round_trip);
+        let required_factor = if ratio > 1.0 { (ratio * 1.5).ceil() as u32 } else { 1 };
+        let mut rate = self.0.rate.write();
+        let (base_time, factor) = (self.0.base.now(), required_factor.max(rate.factor.div_ceil(2)));
+        *rate = Rate { factor, base_time, time: rate.convert_time(base_time) };
+    }
+}
+
+impl Scheduler for Slowdown {
+    fn now(&self) -> Instant {
+        // The lock is taken first, so that the reading is not older than the rate.
+        self.0.rate.read().convert_time(self.0.base.now())
+    }
+
+    fn wall_time(&self) -> jiff::Timestamp {
+        self.0.base.wall_time()
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        let clock = self.clone();
+        Box::pin(async move {
+            loop {
+                let remaining_time = deadline - clock.now();
+                let base_duration = remaining_time.saturating_mul(clock.get_factor());
+                clock
+                    .0
+                    .base
+                    .sleep(base_duration.min(remaining_time.max(RATE_CHECK_INTERVAL)))
+                    .await;
+                if clock.now() >= deadline {
+                    return;
+                }
+            }
+        })
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.0.base.spawn_detached(task);
+    }
+
+    fn spawn_compute(&self, work: CpuWork, job: Box<dyn FnOnce() + Send>) {
+        // The first poll submits the job, which sends its result by itself.
+        self.0.base.compute(work, job).now_or_never();
+    }
+
+    fn random_u64(&self) -> u64 {
+        self.0.base.random_u64()
+    }
+}
+
+#[async_trait]
+impl Transport for Slowdown {
+    async fn send(&self, request: Request) -> Result<Response, TransportError> {
+        self.0.base.send(request).await
+    }
+}
+
+impl<M: StateMachine> Node<M> {
+    /// Measures round trips after a slow call, until they and the factor are normal again.
+    pub(crate) async fn adapt_to_latency(&self) {
+        let Shared { base, normal_round_trip, slow_call_signal, .. } = &*self.slowdown.0;
+        let mut previous_round_trip = Duration::ZERO;
+        loop {
+            let was_normal = self.slowdown.get_factor() == 1;
+            if was_normal && previous_round_trip <= *normal_round_trip {
+                slow_call_signal.notified().await;
+            }
+            let round_trip = self.measure_round_trip().await.unwrap_or_default();
+            // One late reply can come from a pause or a partition that has ended.
+            self.slowdown.adapt_factor(round_trip.min(previous_round_trip));
+            previous_round_trip = round_trip;
+            if was_normal && self.slowdown.get_factor() > 1 {
+                let replica_id = self.config.id;
+                tracing::warn!(replica_id, ?round_trip, "peers are slow; extending the timeouts");
+            }
+            base.sleep(normal_round_trip.saturating_sub(round_trip)).await;
+        }
+    }
+
+    /// Returns the round trip to the fastest peer, with which this replica forms a majority of three.
+    /// A peer answers floor queries from memory, so its disk does not count.
+    async fn measure_round_trip(&self) -> Option<Duration> {
+        let base = &self.slowdown.0.base;
+        let started_at = base.now();
+        let peer_ids = self.config.peers.keys().filter(|&&id| id != self.config.id);
+        let queries =
+            peer_ids.map(|&id| self.call(id, QueryFloor { nonce: 0 }, MAX_ROUND_TRIP).boxed());
+        drop(base.timeout(MAX_ROUND_TRIP, select_ok(queries)).await.ok()?.ok()?);
+        Some(base.now() - started_at)
+    }
+}
