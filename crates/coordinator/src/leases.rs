@@ -24,6 +24,7 @@ fn with_timers<T>(
     if timers.term() < term {
         *timers = LeaseTimers::new(term);
     }
+    timers.set_slowdown_factor(node.replica.get_slowdown_factor());
     (timers.term() == term).then(|| node.read(|state| access(&mut timers, state)))
 }
 
@@ -47,8 +48,13 @@ pub(crate) async fn grant_lease(
             }
             let timeouts = get_host_timeouts(node, host);
             let is_receiving = heartbeat.silence < timeouts.silence_before(LeaseState::Suspect);
-            let decision = is_receiving
-                .then(|| timers.request_grant(host, &node.config.timeouts, node.runtime.now()));
+            let (cluster_timeouts, now) = (&node.config.timeouts, node.runtime.now());
+            let decision = if is_receiving {
+                Some(timers.request_grant(host, cluster_timeouts, now))
+            } else {
+                timers.deny_grant(host, cluster_timeouts, now);
+                None
+            };
             let is_granted = decision == Some(GrantDecision::Granted);
             Ok((decision, HeartbeatReply { is_granted, timeouts, update }))
         };

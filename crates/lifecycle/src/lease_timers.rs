@@ -12,8 +12,8 @@ use crate::{
     LeaseState, LogIndex, Term, Timeouts,
 };
 
-/// Confirmations by a slow but working quorum are never this far apart. If they counted as outages,
-/// one grace period would follow another and no lease would expire.
+/// Confirmations by a slow but working quorum are never this far apart, times its slowdown. If they
+/// counted as outages, one grace period would follow another and no lease would expire.
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(2);
 
 /// A clock that advances only between quorum confirmations that are close together. It is never
@@ -27,13 +27,13 @@ struct QuorumClock {
 
 impl QuorumClock {
     /// Advances to a confirmation at `confirmed_at`, and returns whether that ends an outage.
-    fn advance(&mut self, confirmed_at: Instant, max_step: Duration) -> bool {
+    fn advance(&mut self, confirmed_at: Instant, max_step: Duration, min_outage: Duration) -> bool {
         let gap = confirmed_at - self.confirmed_at.replace(confirmed_at).unwrap_or(confirmed_at);
         if is_bug_planted("r21_counts_silence_without_quorum") {
             self.now = self.now + gap;
             return false;
         }
-        let is_outage = gap > max_step.max(MIN_OUTAGE_DURATION);
+        let is_outage = gap > max_step.max(min_outage);
         if !is_outage {
             self.now = self.now + gap.min(max_step);
         }
@@ -48,11 +48,18 @@ struct Timer {
     started_at: Instant,
     /// Once set, an expiry can commit at any later time, until a renewal ends this generation.
     is_expiry_proposed: bool,
+    /// The first heartbeat since `started_at` that was answered without a grant.
+    first_denied_at: Option<Instant>,
 }
 
 impl Timer {
     fn start(lease: &Lease, now: Instant) -> Self {
-        Self { generation: lease.generation, started_at: now, is_expiry_proposed: false }
+        Self {
+            generation: lease.generation,
+            started_at: now,
+            is_expiry_proposed: false,
+            first_denied_at: None,
+        }
     }
 }
 
@@ -70,6 +77,7 @@ pub enum GrantDecision {
 pub struct LeaseTimers {
     term: Term,
     clock: QuorumClock,
+    slowdown_factor: u32,
     /// No command is due before this, so that hosts have time to reach the leader after an outage.
     grace_period_end: Instant,
     hosts: BTreeMap<HostId, HostTimers>,
@@ -100,7 +108,7 @@ impl LeaseTimers {
     /// Creates the timers of `term`. Each starts when its lease is first examined.
     pub fn new(term: Term) -> Self {
         let (clock, grace_period_end, hosts, checks, examined_index) = Default::default();
-        Self { term, clock, grace_period_end, hosts, checks, examined_index }
+        Self { term, clock, slowdown_factor: 1, grace_period_end, hosts, checks, examined_index }
     }
 
     /// Returns the term of these timers.
@@ -108,12 +116,18 @@ impl LeaseTimers {
         self.term
     }
 
+    /// Sets the factor by which latency between the replicas has extended their timeouts.
+    pub fn set_slowdown_factor(&mut self, factor: u32) {
+        self.slowdown_factor = factor;
+    }
+
     /// Advances the timers. A quorum has just confirmed the caller's leadership in this term.
     ///
     /// At most one heartbeat interval counts between two calls. After an outage, in which the
     /// leader had no quorum or did not run, hosts get the time that would make them suspect.
     pub fn record_quorum(&mut self, timeouts: &Timeouts, now: Instant) {
-        if self.clock.advance(now, timeouts.heartbeat_interval()) {
+        let min_outage = MIN_OUTAGE_DURATION * self.slowdown_factor;
+        if self.clock.advance(now, timeouts.heartbeat_interval(), min_outage) {
             self.grace_period_end = self.clock.now + timeouts.silence_before(LeaseState::Suspect);
             if is_bug_planted("r21_forgets_proposed_expiry") {
                 let timers = self.hosts.values_mut().flat_map(|host| host.timers.values_mut());
@@ -141,8 +155,18 @@ impl LeaseTimers {
             let lease = LeaseId::new(host, host.incarnation(), lease);
             return GrantDecision::RenewFirst(Command::RenewLease(lease));
         }
-        timer.started_at = now;
+        (timer.started_at, timer.first_denied_at) = (now, None);
         GrantDecision::Granted
+    }
+
+    /// Records a heartbeat that gets no grant because `host` has not been receiving replies.
+    ///
+    /// A host that receives this reply asks again, and its expiry waits one suspect timeout for
+    /// that. Only the first such heartbeat counts, so a host that receives nothing still expires.
+    pub fn deny_grant(&mut self, host: &Host, timeouts: &Timeouts, now: Instant) {
+        self.record_quorum(timeouts, now);
+        let (timers, now) = (self.hosts.entry(host.id().clone()).or_default(), self.clock.now);
+        timers.get_timer(host.incarnation(), host.lease(), now).first_denied_at.get_or_insert(now);
     }
 
     /// Returns a command for each lease that has been silent for long enough to change its state.
@@ -184,9 +208,15 @@ impl LeaseTimers {
         for (incarnation, lease) in host.leases() {
             let timer = timers.get_timer(incarnation, lease, now);
             let timeouts = timeouts.with_lease_duration(lease.duration);
-            let started_at = timer.started_at;
-            let get_due_time =
-                |state| (started_at + timeouts.silence_before(state)).max(self.grace_period_end);
+            let Timer { started_at, first_denied_at, .. } = *timer;
+            let get_due_time = |state| {
+                let retry_deadline = first_denied_at
+                    .filter(|_| state >= LeaseState::Expired)
+                    .map(|time| time + timeouts.silence_before(LeaseState::Suspect));
+                (started_at + timeouts.silence_before(state))
+                    .max(self.grace_period_end)
+                    .max(retry_deadline.unwrap_or_default())
+            };
             let mut transitions = [LeaseState::Suspect, LeaseState::Expired, LeaseState::Lost]
                 .into_iter()
                 .filter(|&state| state > lease.state)

@@ -116,13 +116,27 @@ fn time_before_a_grant_does_not_count_after_it() {
 
 #[test]
 fn slow_confirmations_delay_the_timers_but_do_not_stop_them() {
-    let (fixture, mut timers) = (Fixture::new(), LeaseTimers::new(TERM));
     let timeouts = Timeouts { suspect_timeout: Duration::from_secs(1), ..Timeouts::default() };
-    let first_due_second = (0..100).find(|&second| {
-        timers.record_quorum(&timeouts, at_second(second));
-        !timers.collect_due_commands(&fixture.state, &timeouts).is_empty()
-    });
-    assert_eq!(first_due_second, Some(4));
+    for factor in [1, 20] {
+        let (fixture, mut timers) = (Fixture::new(), LeaseTimers::new(TERM));
+        timers.set_slowdown_factor(factor);
+        let confirmation_count = (0..100).find(|&index| {
+            timers.record_quorum(&timeouts, at_second(index * u64::from(factor)));
+            !timers.collect_due_commands(&fixture.state, &timeouts).is_empty()
+        });
+        assert_eq!(confirmation_count, Some(4));
+    }
+}
+
+#[test]
+fn only_the_first_reply_without_a_grant_postpones_the_expiry() {
+    let (mut fixture, mut leader) = (Fixture::with_saved_session(), Leader::new(TERM));
+    leader.request_grant(&fixture, 0);
+    for second in [122, 131] {
+        leader.assert_states(&mut fixture, &[(second, Suspect)]);
+        leader.timers.deny_grant(fixture.get_host("a"), &Timeouts::default(), at_second(second));
+    }
+    leader.assert_states(&mut fixture, &[(132, Expired)]);
 }
 
 #[test]
