@@ -28,11 +28,27 @@ pub(crate) enum Disruption {
 
 /// The disruptions of one round.
 #[derive(Default)]
-pub(crate) struct Silences(Vec<(Disruption, Range<Instant>)>);
+pub(crate) struct Silences(Vec<Record>);
+
+struct Record {
+    disruption: Disruption,
+    start_time: Instant,
+    end_time: Option<Instant>,
+}
 
 impl Silences {
-    pub(crate) fn add_disruption(&mut self, disruption: Disruption, period: Range<Instant>) {
-        self.0.push((disruption, period));
+    /// Returns the index for [`Self::end_disruption`].
+    pub(crate) fn start_disruption(
+        &mut self,
+        disruption: Disruption,
+        start_time: Instant,
+    ) -> usize {
+        self.0.push(Record { disruption, start_time, end_time: None });
+        self.0.len() - 1
+    }
+
+    pub(crate) fn end_disruption(&mut self, index: usize, end_time: Instant) {
+        self.0[index].end_time = Some(end_time);
     }
 
     /// Returns whether faults can have moved the lease of `host`, or of any one host, to `state`
@@ -57,7 +73,7 @@ impl Silences {
                 self.list_at(time).filter(|it| **it == Disruption::CoordinatorDown).count()
                     < MAJORITY_COUNT
             });
-        self.0.iter().any(|(silence, _)| {
+        self.0.iter().any(|Record { disruption: silence, .. }| {
             let Disruption::HostSilent(id) = silence else { return false };
             let silent_times =
                 counted_times.clone().filter(|&time| self.list_at(time).any(|it| it == silence));
@@ -67,7 +83,9 @@ impl Silences {
     }
 
     fn list_at(&self, time: Instant) -> impl Iterator<Item = &Disruption> {
-        self.0.iter().filter(move |(_, period)| period.contains(&time)).map(|(it, _)| it)
+        let is_active =
+            move |it: &&Record| it.start_time <= time && it.end_time.is_none_or(|end| time < end);
+        self.0.iter().filter(is_active).map(|it| &it.disruption)
     }
 }
 
@@ -86,13 +104,12 @@ mod tests {
         faults: [(Disruption, Range<u64>); N],
     ) -> bool {
         let (origin, mut silences) = (Instant::now(), Silences::default());
-        let to_period = |Range { start, end }| {
-            origin + Duration::from_secs(start)..origin + Duration::from_secs(end)
-        };
+        let at_second = |second| origin + Duration::from_secs(second);
         for (disruption, seconds) in faults {
-            silences.add_disruption(disruption, to_period(seconds));
+            let index = silences.start_disruption(disruption, at_second(seconds.start));
+            silences.end_disruption(index, at_second(seconds.end));
         }
-        silences.explains_state(host, LeaseState::Expired, &to_period(20..21))
+        silences.explains_state(host, LeaseState::Expired, &(at_second(20)..at_second(21)))
     }
 
     #[test]

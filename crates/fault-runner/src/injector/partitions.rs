@@ -26,17 +26,19 @@ impl Injection<'_> {
 
         let (description, end_time) =
             (self.injector.cluster.get_description(), self.get_end_time());
+        let mut silences = Vec::new();
         for node in description.coordinators.iter().chain(&description.hosts) {
             if description.coordinators.iter().any(|coordinator| {
                 partition.is_blocking(&node.id, &coordinator.id)
                     || partition.is_blocking(&coordinator.id, &node.id)
             }) {
-                self.record_silence(node, end_time);
+                silences.push(self.start_silence(node));
             }
         }
         self.injector.network.add_partition(partition.clone());
         sleep_until(end_time).await;
         self.injector.network.remove_partition(&partition);
+        silences.into_iter().for_each(|silence| self.end_silence(silence));
         Ok(())
     }
 

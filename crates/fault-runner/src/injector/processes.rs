@@ -12,7 +12,8 @@ use rustix::process::Signal;
 use sandplane_local_cluster::NodeDescription;
 use sandplane_runtime_tokio::run_blocking;
 use sandplane_vm_process::find_vm_processes;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Injection;
 use crate::checks::describe_exit;
@@ -21,34 +22,47 @@ use crate::silences::Disruption;
 use crate::{Failure, FaultKind as Kind};
 
 const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
+const START_TIMEOUT: Duration = Duration::from_secs(10);
+const START_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 type DirectoryChange = fn(&Path) -> io::Result<()>;
 
 impl Injection<'_> {
     /// Stops `nodes` at once, changes their directories as the fault's kind says, and restarts them.
     pub(super) async fn kill_nodes(&self, nodes: &[NodeDescription]) -> Result<(), Failure> {
-        let Some(_guards) = self.lock_nodes(nodes).await else { return Ok(()) };
+        let Some(guards) = self.lock_nodes(nodes).await else { return Ok(()) };
         let ids: Vec<_> = nodes.iter().map(|node| node.id.as_str()).collect();
         self.record_start(&ids.join(","));
         let end_time = self.get_end_time();
-        try_join_all(nodes.iter().map(|node| self.stop_node(node, end_time))).await?;
+        let silences: Vec<_> = nodes.iter().map(|node| self.start_silence(node)).collect();
+        try_join_all(nodes.iter().map(|node| self.stop_node(node))).await?;
         for node in nodes {
             self.damage_node(node).await?;
         }
         sleep_until(end_time).await;
-        ids.iter().try_for_each(|id| self.injector.start_node(id))
+        ids.iter().try_for_each(|id| self.injector.start_node(id))?;
+        drop(guards);
+        for (node, silence) in nodes.iter().zip(silences) {
+            self.end_silence_after_start(node, silence).await;
+        }
+        Ok(())
     }
 
     /// A node without an image of its directory is first restarted to take one, and gets the
     /// fault's duration to move on from it.
     pub(super) async fn roll_back_node(&self, node: NodeDescription) -> Result<(), Failure> {
         if !has_image(&node.data_dir)
-            && let Some(_guards) = self.lock_nodes(slice::from_ref(&node)).await
+            && let Some(guards) = self.lock_nodes(slice::from_ref(&node)).await
         {
-            self.stop_node(&node, Instant::now()).await?;
+            let silence = self.start_silence(&node);
+            self.stop_node(&node).await?;
             change_directory(&node, save_image).await?;
             self.injector.start_node(&node.id)?;
-            sleep_until(self.get_end_time()).await;
+            let hold_lock = async {
+                sleep_until(self.get_end_time()).await;
+                drop(guards);
+            };
+            tokio::join!(hold_lock, self.end_silence_after_start(&node, silence));
         }
         self.kill_nodes(&[node]).await
     }
@@ -79,7 +93,8 @@ impl Injection<'_> {
             return Ok(());
         }
         self.record_start(&host.id);
-        self.stop_node(&host, self.round_end_time).await?;
+        self.start_silence(&host);
+        self.stop_node(&host).await?;
         self.damage_node(&host).await
     }
 
@@ -87,19 +102,20 @@ impl Injection<'_> {
         let Some(_guards) = self.lock_nodes(slice::from_ref(node)).await else { return Ok(()) };
         let end_time = self.get_end_time();
         self.record_start(&node.id);
-        self.record_silence(node, end_time);
+        let silence = self.start_silence(node);
         self.injector.cluster.pause_node(&node.id)?;
         sleep_until(end_time).await;
+        self.end_silence(silence);
         Ok(self.injector.cluster.continue_node(&node.id)?)
     }
 
-    /// Records what this fault of `node` does to heartbeats until `end_time`.
-    pub(super) fn record_silence(&self, node: &NodeDescription, end_time: Instant) {
+    /// Records what this fault of `node` does to heartbeats, from now until [`Self::end_silence`].
+    pub(super) fn start_silence(&self, node: &NodeDescription) -> Option<usize> {
         let description = self.injector.cluster.get_description();
         let is_among = |nodes: &[NodeDescription]| nodes.iter().any(|it| it.id == node.id);
         let disruption = match self.fault.kind {
             _ if is_among(&description.hosts) => Disruption::HostSilent(node.id.clone()),
-            _ if !is_among(&description.coordinators) => return,
+            _ if !is_among(&description.coordinators) => return None,
             // A replica keeps running for a while after SIGTERM.
             Kind::RestartNode
             | Kind::PartitionLeader
@@ -108,13 +124,33 @@ impl Injection<'_> {
             | Kind::PartitionOneWay => Disruption::QuorumUncertain,
             _ => Disruption::CoordinatorDown,
         };
-        self.injector.losses.lock().silences.add_disruption(disruption, Instant::now()..end_time);
+        Some(self.injector.losses.lock().silences.start_disruption(disruption, Instant::now()))
+    }
+
+    pub(super) fn end_silence(&self, silence: Option<usize>) {
+        if let Some(index) = silence {
+            self.injector.losses.lock().silences.end_disruption(index, Instant::now());
+        }
+    }
+
+    /// An agent is still down until its new process listens, which takes seconds on a busy machine.
+    /// The settling check reports one that never does.
+    async fn end_silence_after_start(&self, node: &NodeDescription, silence: Option<usize>) {
+        if self.injector.cluster.get_description().hosts.iter().any(|host| host.id == node.id) {
+            let deadline = Instant::now() + START_TIMEOUT;
+            while TcpStream::connect(node.url.trim_start_matches("http://")).await.is_err()
+                && !self.is_host_lost(node)
+                && Instant::now() < deadline
+            {
+                sleep(START_POLL_INTERVAL).await;
+            }
+        }
+        self.end_silence(silence);
     }
 
     /// Fails if the node had exited by itself, or does not exit cleanly after SIGTERM.
-    async fn stop_node(&self, node: &NodeDescription, end_time: Instant) -> Result<(), Failure> {
+    async fn stop_node(&self, node: &NodeDescription) -> Result<(), Failure> {
         let cluster = &self.injector.cluster;
-        self.record_silence(node, end_time);
         self.injector.signalled_nodes.lock().insert(node.id.clone());
         let (status, signal) = match self.fault.kind {
             Kind::RestartNode => {
