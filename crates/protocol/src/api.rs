@@ -32,6 +32,7 @@ pub struct Session {
     /// Number of resumes that accepted a rollback.
     pub rollback_count: u64,
     /// Number of times that the guest lost its memory and booted again from its disk.
+    #[serde(default)]
     pub reboot_count: u64,
     /// `deleted`, `snapshot_corrupt`, `vm_exited` or `host_lost`. Set while `dead`.
     #[schema(value_type = Option<String>)]
@@ -52,6 +53,7 @@ pub struct Session {
     pub idle_timeout_seconds: Option<u64>,
     /// Rises with every change of the idle timeout.
     #[schema(value_type = u64)]
+    #[serde(default)]
     pub idle_timeout_generation: Generation,
     /// The client's labels.
     pub metadata: BTreeMap<String, String>,
@@ -80,6 +82,7 @@ pub struct SavedSnapshot {
     pub saved_at: jiff::Timestamp,
     /// `intact` or `corrupt`, or until a coordinator has read it, `suspect` or `incomplete`.
     #[schema(value_type = String)]
+    #[serde(default)]
     pub integrity: Integrity,
     /// The error that names the damaged object. Set only while `corrupt`.
     pub damage: Option<String>,
@@ -195,6 +198,7 @@ pub struct Host {
     pub incarnation: Incarnation,
     /// Earlier starts whose VMs the current one has not found. `confirm-lost` accepts each.
     #[schema(value_type = Vec<u64>)]
+    #[serde(default)]
     pub earlier_incarnations: Vec<Incarnation>,
     /// Rises with every drain and undrain.
     #[schema(value_type = u64)]

@@ -146,7 +146,9 @@ pub(super) async fn checkpoint_session(
             return match saved.integrity {
                 Integrity::Intact => Some(Ok(to_api_session(&node, state, session))),
                 Integrity::Suspect | Integrity::Incomplete => None,
-                Integrity::Corrupt => Some(Err(ErrorCode::Unavailable.with_message(format_args!(
+                // A retry would upload the VM again with the same result. The request has changed
+                // nothing that a background checkpoint could not have.
+                Integrity::Corrupt => Some(Err(ErrorCode::InvalidState.with_message(format_args!(
                     "the snapshot is stored, but cannot be restored until an object is put back: {}",
                     session.damage().unwrap_or("run `sandplane fleet verify`")
                 )))),

@@ -14,10 +14,11 @@ use crate::{LogIndex, SessionId, SnapshotId};
 
 /// What is known about the objects of a saved snapshot. Format version 2 stores the first two
 /// variants as a `bool`, which has the same encoding.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Integrity {
     /// No damage is known.
+    #[default]
     Intact,
     /// A coordinator found an object of the snapshot or of its template missing or damaged.
     Corrupt,
