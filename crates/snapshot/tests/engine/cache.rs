@@ -8,9 +8,10 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use sandplane_runtime::{Disk, DiskSpace, File, Runtime};
 use sandplane_runtime_sim::{DiskImage, SimDisk, Simulation};
-use sandplane_snapshot::{ObjectCache, SnapshotEngine};
+use sandplane_snapshot::{ObjectCache, SnapshotEngine, format_cache_file_name};
+use sandplane_vm::Device;
 
-use crate::fixture::{Fixture, Session, create_config};
+use crate::fixture::{Fixture, PAGES_PER_PACK, Session, create_config};
 use crate::store::TestStore;
 
 const CACHE_BYTES: u64 = 1 << 30;
@@ -306,5 +307,22 @@ fn watched_file_is_evicted_last() {
         drop(eviction);
         host.save_session("carol").await;
         assert!(host.cache.watch_eviction(key).is_none());
+    });
+}
+
+#[test]
+fn upload_removes_the_packs_that_it_replaces() {
+    run_cache_test(async |host| {
+        let other_session = host.save_session("alice-2").await;
+        let mut session = host.save_session("alice").await;
+        session.vm.write(Device::Memory, 0..3 * PAGES_PER_PACK, 2);
+        host.fixture.save_session(&mut session, true).await;
+        host.fixture.collect_garbage(&session).await;
+        let objects = host.fixture.engine.list_session_objects(&session.name).await.unwrap();
+        let names = host.disk.inner.list_file_names();
+        assert!(objects.iter().all(|object| names.contains(&format_cache_file_name(&object.key))));
+        // The previous manifest stays.
+        assert_eq!(host.disk.count_files(&session), objects.len() + 1);
+        assert_eq!(host.disk.count_files(&other_session), 5);
     });
 }
