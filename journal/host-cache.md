@@ -45,6 +45,9 @@ during a store outage.
 
 With another program filling a disk of 600 MiB, the cache went from 32 MiB to 0, and the idle agent used
 0.2% of a core and sent no store request. A resume on that host failed in 0.03 s and was not retried.
+A partly loaded VM, however, downloaded its ranges again after every failed install: 21 MB/s, 6.7 requests
+a second and 6% of a core. Since the loader waits for an install to succeed, it sends no request and uses
+0.3%; a blocked fault adds 0.7 requests a second.
 
 ## Requests behind a missing page
 
