@@ -104,6 +104,8 @@ pub(crate) struct Executor {
     next_id: AtomicU64,
     trace_hash: AtomicU64,
     event_count: AtomicU64,
+    /// Number of reads of the time during the current event.
+    clock_read_count: AtomicU64,
     /// The machine of the running task, or `usize::MAX`.
     current_machine_index: AtomicUsize,
     ready: Mutex<ReadyQueue>,
@@ -113,6 +115,8 @@ pub(crate) struct Executor {
 impl Executor {
     /// Probability, per event, that ready tasks are overtaken by the next timer.
     const TASK_DELAY_PROBABILITY: f64 = 0.1;
+    /// An event that reads the time this often is in a loop that never yields.
+    const MAX_CLOCK_READS_PER_EVENT: u64 = 20_000_000;
 
     pub(crate) fn new(rng: ChaCha8Rng) -> Self {
         Self {
@@ -120,6 +124,7 @@ impl Executor {
             next_id: AtomicU64::new(1),
             trace_hash: AtomicU64::new(0),
             event_count: AtomicU64::new(0),
+            clock_read_count: AtomicU64::new(0),
             current_machine_index: AtomicUsize::new(usize::MAX),
             ready: Mutex::new(ReadyQueue { events: Vec::new(), rng, max_task_delay_nanos: 0 }),
             timers: Mutex::default(),
@@ -127,6 +132,13 @@ impl Executor {
     }
 
     pub(crate) fn now_nanos(&self) -> u64 {
+        let read_count = self.clock_read_count.load(Relaxed) + 1;
+        self.clock_read_count.store(read_count, Relaxed);
+        // Destructors may read the time again during the panic.
+        assert!(
+            read_count != Self::MAX_CLOCK_READS_PER_EVENT,
+            "busy loop: a task read the clock {read_count} times without yielding"
+        );
         self.now_nanos.load(Relaxed)
     }
 
@@ -262,6 +274,7 @@ impl Executor {
     /// Counts and traces the event with the given id.
     pub(crate) fn record_event(&self, id: u64) {
         self.event_count.store(self.event_count() + 1, Relaxed);
+        self.clock_read_count.store(0, Relaxed);
         self.trace(self.now_nanos());
         self.trace(id);
     }

@@ -30,6 +30,7 @@ mod process;
 mod simulation;
 mod store;
 mod store_client;
+mod store_damage;
 mod timers;
 mod transport;
 
@@ -39,3 +40,4 @@ pub use network::{Message, MessageAction, Network, NetworkConfig};
 pub use process::Process;
 pub use simulation::{Failure, Simulation, World};
 pub use store::{SimStore, StoreConfig, StoreEvent, StoreFaults, StoreTransfer, TransferCost};
+pub use store_damage::ObjectDamage;

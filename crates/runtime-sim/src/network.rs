@@ -102,6 +102,8 @@ struct NetworkState {
     /// Pairs of source and destination machine indexes.
     blocked: BTreeSet<(usize, usize)>,
     isolated: BTreeSet<usize>,
+    /// By machine index.
+    extra_latencies: BTreeMap<usize, Duration>,
 }
 
 impl Network {
@@ -112,6 +114,7 @@ impl Network {
             servers: BTreeMap::new(),
             blocked: BTreeSet::new(),
             isolated: BTreeSet::new(),
+            extra_latencies: BTreeMap::new(),
         });
         Self(Arc::new(NetworkCore { executor, state, filter: Mutex::default() }))
     }
@@ -145,6 +148,21 @@ impl Network {
     /// are unaffected.
     pub fn set_isolated(&self, machine: &Machine, is_isolated: bool) {
         set_membership(&mut self.0.state.lock().isolated, machine.0.index, is_isolated);
+    }
+
+    /// Adds `latency` to every later message from or to `machine`.
+    pub fn set_extra_latency(&self, machine: &Machine, latency: Duration) {
+        let latencies = &mut self.0.state.lock().extra_latencies;
+        match latency.is_zero() {
+            true => latencies.remove(&machine.0.index),
+            false => latencies.insert(machine.0.index, latency),
+        };
+    }
+
+    /// Returns whether neither direction between two machines is blocked.
+    pub fn is_connected(&self, first: &Machine, second: &Machine) -> bool {
+        let (first, second) = (first.0.index, second.0.index);
+        !self.is_blocked(first, second) && !self.is_blocked(second, first)
     }
 
     /// Ends all partitions and isolations.
@@ -218,8 +236,10 @@ impl Network {
             source.0.config.network_bandwidth.min(destination.0.config.network_bandwidth);
         let transmission_time = Duration::from_secs_f64(byte_count as f64 / bandwidth as f64);
         let (latency, is_retransmitted) = {
-            let NetworkState { config, rng, .. } = &mut *self.0.state.lock();
-            let latency = rng.random_range(config.min_latency..=config.max_latency);
+            let NetworkState { config, rng, extra_latencies, .. } = &mut *self.0.state.lock();
+            let get_extra_latency = |machine: &&Machine| extra_latencies.get(&machine.0.index);
+            let latency = rng.random_range(config.min_latency..=config.max_latency)
+                + [source, destination].iter().filter_map(get_extra_latency).sum();
             (latency, rng.random_bool(config.retransmit_probability))
         };
         let packet = Packet {

@@ -15,7 +15,7 @@ use sandplane_throttle::{InvalidProfile, Link, LinkLimits, RequestKind, StoreMod
 use crate::executor::Executor;
 use crate::network::set_membership;
 use crate::store_client::StoreClient;
-use crate::{Machine, World};
+use crate::{Machine, ObjectDamage, World};
 
 /// Fixed properties of a store.
 #[derive(Clone, Debug, PartialEq)]
@@ -110,6 +110,8 @@ pub(crate) struct StoreCore {
     pub(crate) state: Mutex<StoreState>,
     runtime: Runtime,
     objects: Mutex<BTreeMap<String, Bytes>>,
+    /// Each key is also in `objects`, which keeps the intact bytes.
+    damage: Mutex<BTreeMap<String, ObjectDamage>>,
     listener: Mutex<Option<Listener>>,
     pub(crate) cost_model: Mutex<CostModel>,
 }
@@ -120,6 +122,8 @@ pub(crate) struct StoreState {
     is_available: bool,
     /// Indexes of the machines that are partitioned from the store.
     blocked: BTreeSet<usize>,
+    /// Indexes of the machines on which every ranged read is corrupt.
+    pub(crate) corrupt_readers: BTreeSet<usize>,
     /// Outbound and inbound link of each machine.
     interfaces: BTreeMap<usize, [Link; 2]>,
 }
@@ -133,6 +137,7 @@ impl SimStore {
             rng: world.create_rng("store"),
             is_available: true,
             blocked: BTreeSet::new(),
+            corrupt_readers: BTreeSet::new(),
             interfaces: BTreeMap::new(),
         };
         Ok(Self(Arc::new(StoreCore {
@@ -142,6 +147,7 @@ impl SimStore {
             state: Mutex::new(state),
             runtime,
             objects: Mutex::default(),
+            damage: Mutex::default(),
             listener: Mutex::default(),
             cost_model: Mutex::new(Box::new(|transfer| TransferCost {
                 delay: Duration::ZERO,
@@ -182,6 +188,38 @@ impl SimStore {
         set_membership(&mut self.0.state.lock().blocked, machine.0.index, is_blocked);
     }
 
+    /// Starts or ends the inversion of the first byte of every ranged read on `machine`.
+    pub fn set_reads_corrupt(&self, machine: &Machine, is_corrupt: bool) {
+        set_membership(&mut self.0.state.lock().corrupt_readers, machine.0.index, is_corrupt);
+    }
+
+    /// Damages the object `key`, if it exists, for all clients. Inspection still finds it intact.
+    pub fn damage_object(&self, key: &str, damage: ObjectDamage) {
+        if self.get_object(key).is_some() {
+            self.0.damage.lock().insert(key.to_owned(), damage);
+        }
+    }
+
+    /// Undoes [`Self::damage_object`].
+    pub fn repair_object(&self, key: &str) {
+        self.0.damage.lock().remove(key);
+    }
+
+    /// Returns the present damage of the object `key`.
+    pub fn get_damage(&self, key: &str) -> Option<ObjectDamage> {
+        self.0.damage.lock().get(key).copied()
+    }
+
+    /// Returns what a read of `range` would return if the object `key` had `damage`.
+    pub fn read_with_damage(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        damage: Option<ObjectDamage>,
+    ) -> Result<Bytes, StoreError> {
+        self.find_range(key, range, damage).map(|(object, range)| object.slice(range))
+    }
+
     /// Calls `listener` with the client's machine and the key after each event. It must not own a
     /// handle to this store, which would never be freed.
     pub fn set_listener(&self, listener: impl FnMut(&Machine, &str, StoreEvent) + Send + 'static) {
@@ -208,11 +246,13 @@ impl SimStore {
 
     /// Stores an object, and returns the one that it replaces.
     pub fn insert_object(&self, key: &str, data: Bytes) -> Option<Bytes> {
+        self.repair_object(key);
         self.0.objects.lock().insert(key.to_owned(), data)
     }
 
     /// Removes and returns an object.
     pub fn remove_object(&self, key: &str) -> Option<Bytes> {
+        self.repair_object(key);
         self.0.objects.lock().remove(key)
     }
 
@@ -227,13 +267,15 @@ impl SimStore {
         }
     }
 
-    /// Returns the object `key`, and the part of it that a read of `range` returns.
+    /// Returns the object `key` with `damage`, and the part of it that a read of `range` returns.
     pub(crate) fn find_range(
         &self,
         key: &str,
         range: Option<Range<u64>>,
+        damage: Option<ObjectDamage>,
     ) -> Result<(Bytes, Range<usize>), StoreError> {
-        let object = self.get_object(key).ok_or(StoreError::NotFound)?;
+        let object = self.get_object(key).and_then(|object| apply_damage(object, damage));
+        let object = object.ok_or(StoreError::NotFound)?;
         let length = object.len();
         let Some(Range { start, end }) = range else { return Ok((object, 0..length)) };
         let end = end.min(length as u64);
@@ -249,10 +291,20 @@ impl SimStore {
         let mut matches = objects
             .range::<str, _>((start, Bound::Unbounded))
             .take_while(|(key, _)| key.starts_with(prefix))
+            .filter_map(|(key, data)| {
+                Some((key, apply_damage(data.clone(), self.get_damage(key))?))
+            })
             .map(|(key, data)| ObjectInfo { key: key.clone(), length: data.len() as u64 });
         let objects: Vec<_> = matches.by_ref().take(self.0.config.list_page_size.max(1)).collect();
         let next_token = matches.next().and(objects.last()).map(|last| last.key.clone());
         ObjectPage { objects, next_token }
+    }
+}
+
+fn apply_damage(object: Bytes, damage: Option<ObjectDamage>) -> Option<Bytes> {
+    match damage {
+        Some(damage) => damage.apply(object),
+        None => Some(object),
     }
 }
 
@@ -264,7 +316,7 @@ impl ObjectStore for SimStore {
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
-        self.find_range(key, range).map(|(object, range)| object.slice(range))
+        self.read_with_damage(key, range, None)
     }
 
     async fn list(&self, prefix: &str, token: Option<String>) -> Result<ObjectPage, StoreError> {

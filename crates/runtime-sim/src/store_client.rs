@@ -12,7 +12,7 @@ use sandplane_runtime::{ObjectPage, ObjectStore, StoreError};
 use sandplane_throttle::{Link, Rejection, RequestKind};
 
 use crate::store::StoreState;
-use crate::{Machine, SimStore, StoreEvent, StoreTransfer, TransferCost};
+use crate::{Machine, ObjectDamage, SimStore, StoreEvent, StoreTransfer, TransferCost};
 
 /// Charged to every request, so that a caller that retries at once does not stop the clock.
 const ROUND_TRIP_TIME: Duration = Duration::from_micros(500);
@@ -79,8 +79,11 @@ impl StoreClient {
         Ok(())
     }
 
-    fn damage_read(&self, mut data: Bytes) -> Bytes {
-        let StoreState { faults, rng, .. } = &mut *self.store.0.state.lock();
+    fn damage_read(&self, mut data: Bytes, is_ranged: bool) -> Bytes {
+        let StoreState { faults, rng, corrupt_readers, .. } = &mut *self.store.0.state.lock();
+        if is_ranged && corrupt_readers.contains(&self.machine.0.index) {
+            data = ObjectDamage::InvertedByte(0).apply(data).unwrap_or_default();
+        }
         if !data.is_empty() && rng.random_bool(faults.corrupt_probability) {
             let mut copy = data.to_vec();
             copy[rng.random_range(0..data.len())] ^= 1 << rng.random_range(0..8);
@@ -159,11 +162,12 @@ impl ObjectStore for StoreClient {
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
         self.admit(RequestKind::Read, key).await?;
-        let (object, range) = self.store.find_range(key, range)?;
+        let is_ranged = range.is_some();
+        let (object, range) = self.store.find_range(key, range, self.store.get_damage(key))?;
         let (kind, data) = (RequestKind::Read, object.slice(range.clone()));
         let cost = self.compute_cost(&StoreTransfer { kind, key, object: &object, range });
         self.transfer([&self.inbound, self.store.0.model.download_link()], cost).await?;
-        Ok(self.damage_read(data))
+        Ok(self.damage_read(data, is_ranged))
     }
 
     async fn list(&self, prefix: &str, token: Option<String>) -> Result<ObjectPage, StoreError> {

@@ -121,3 +121,13 @@ fn deadlock_time_limit_and_hook_end_the_run() {
     };
     assert_eq!(simulation.run::<()>(endless, || true), Err(Failure::TimeLimit(SECOND)));
 }
+
+#[test]
+fn loop_that_never_yields_fails_the_run() {
+    let simulation = Simulation::new(0);
+    let runtime = simulation.start_process("node").runtime();
+    let deadline = runtime.now() + Duration::from_secs(1);
+    let task = runtime.clone().spawn(async move { while runtime.now() < deadline {} });
+    let result = simulation.run(task, || true);
+    assert!(matches!(result, Err(Failure::Panic(message)) if message.contains("busy loop")));
+}

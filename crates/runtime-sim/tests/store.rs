@@ -5,7 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future;
 use sandplane_runtime::StoreError;
-use sandplane_runtime_sim::{MachineConfig, SimStore, Simulation, StoreConfig, TransferCost};
+use sandplane_runtime_sim::{
+    MachineConfig, ObjectDamage, SimStore, Simulation, StoreConfig, TransferCost,
+};
 use sandplane_throttle::{ByteSize, StoreProfile};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -67,5 +69,49 @@ fn reads_are_damaged_transiently_and_listings_are_paged() {
         let first = client.list("a/", None).await.unwrap();
         let second = client.list("a/", first.next_token).await.unwrap();
         assert_eq!((first.objects.len(), second.objects.len(), second.next_token), (2, 1, None));
+    });
+}
+
+#[test]
+fn damage_lasts_until_a_repair_or_a_put_and_is_hidden_from_inspection() {
+    let simulation = Simulation::new(0);
+    let store = SimStore::new(&simulation, StoreConfig::default()).unwrap();
+    let client = store.connect(&simulation.add_machine("host", MachineConfig::default()));
+    for (key, damage) in [
+        ("a", ObjectDamage::Missing),
+        ("b", ObjectDamage::Truncated(6)),
+        ("c", ObjectDamage::InvertedByte(1)),
+    ] {
+        store.insert_object(key, "data".into());
+        store.damage_object(key, damage);
+        assert_eq!(store.get_object(key).unwrap(), "data");
+    }
+    simulation.block_on(async {
+        assert_eq!(client.get("a", None).await, Err(StoreError::NotFound));
+        assert_eq!(client.get("b", None).await.unwrap(), "da");
+        assert_eq!(client.get("c", None).await.unwrap()[..], [b'd', !b'a', b't', b'a']);
+        let objects = client.list("", None).await.unwrap().objects;
+        assert!(objects.iter().map(|it| (it.key.as_str(), it.length)).eq([("b", 2), ("c", 4)]));
+
+        store.repair_object("a");
+        client.put("b", "data".into()).await.unwrap();
+        for key in ["a", "b"] {
+            assert_eq!(client.get(key, None).await.unwrap(), "data");
+        }
+    });
+}
+
+#[test]
+fn persistent_corruption_affects_the_ranged_reads_of_one_machine() {
+    let simulation = Simulation::new(0);
+    let store = SimStore::new(&simulation, StoreConfig::default()).unwrap();
+    let machines = ["faulty", "other"].map(|name| simulation.add_machine(name, Default::default()));
+    store.insert_object("a", "data".into());
+    store.set_reads_corrupt(&machines[0], true);
+    let [faulty, other] = machines.map(|machine| store.connect(&machine));
+    simulation.block_on(async {
+        assert_eq!(faulty.get("a", Some(2..4)).await.unwrap()[..], [!b't', b'a']);
+        assert_eq!(faulty.get("a", None).await.unwrap(), "data");
+        assert_eq!(other.get("a", Some(2..4)).await.unwrap(), "ta");
     });
 }
