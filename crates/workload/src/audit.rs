@@ -73,11 +73,12 @@ impl RecordedSession {
     async fn compare_ranges(&self, ranges: &mut Vec<ByteRange>) -> Result<bool, ClientError> {
         let session = self.get().await?;
         let session = match session.state {
-            SessionState::Dead => return Ok(true),
+            SessionState::Dead if session.saved_snapshot.is_none() => return Ok(true),
             SessionState::Idle if session.rollback_required => {
                 self.roll_back(session.epoch).await?
             }
-            SessionState::Idle | SessionState::Active => {
+            // The resume of a dead session verifies its snapshot again.
+            SessionState::Idle | SessionState::Active | SessionState::Dead => {
                 self.resume(&ResumeSession::default()).await?
             }
             SessionState::Resuming | SessionState::Evicting | SessionState::Unreachable => {

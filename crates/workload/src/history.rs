@@ -58,6 +58,8 @@ pub enum Event {
 pub enum Step {
     /// The first step: the contents at `write_sequence` 0. Without it they are all zeros.
     Declare(Vec<Extent>),
+    /// From here on, the session's stored objects may be damaged. They are repaired before the audit.
+    AllowDamage,
     /// A request is about to be sent.
     Invoke {
         /// Unique within the session.
@@ -72,8 +74,8 @@ pub enum Step {
         /// The response.
         outcome: Outcome,
     },
-    /// Faults have healed. Unless the session is dead or was never created, a digest of each of
-    /// these ranges must succeed before the history ends.
+    /// Faults have healed. Unless the session is dead without a saved snapshot or was never created,
+    /// a digest of each of these ranges must succeed before the history ends.
     Audit(Vec<ByteRange>),
 }
 
@@ -94,6 +96,9 @@ pub enum Operation {
     },
     Checkpoint {
         epoch: Epoch,
+    },
+    SetIdleTimeout {
+        seconds: Option<u64>,
     },
     Delete {
         epoch: Option<Epoch>,
@@ -150,6 +155,8 @@ pub struct SessionView {
     pub rollback_required: bool,
     pub rollback_count: u64,
     pub dead_reason: Option<DeadReason>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub idle_timeout_seconds: Option<u64>,
 }
 
 impl From<&Session> for SessionView {
@@ -162,6 +169,7 @@ impl From<&Session> for SessionView {
             rollback_required: session.rollback_required,
             rollback_count: session.rollback_count,
             dead_reason: session.dead_reason,
+            idle_timeout_seconds: session.idle_timeout_seconds,
         }
     }
 }
@@ -178,7 +186,7 @@ impl Step {
                 GuestRequest::Digest { ranges, .. } => ranges.clone(),
                 GuestRequest::Status | GuestRequest::BackgroundWrites(_) => Vec::new(),
             },
-            Self::Invoke { .. } | Self::Complete { .. } => Vec::new(),
+            Self::AllowDamage | Self::Invoke { .. } | Self::Complete { .. } => Vec::new(),
         }
     }
 }

@@ -45,6 +45,11 @@ impl RecordedSession {
         self.log.record(Step::Declare(extents));
     }
 
+    /// Declares that the session's stored objects may be damaged until the audit.
+    pub fn allow_damage(&self) {
+        self.log.record(Step::AllowDamage);
+    }
+
     /// Creates the session. `request.id` must be this handle's session.
     pub async fn create(&self, request: &CreateSession) -> Result<Session, ClientError> {
         self.record_call(Operation::Create, self.client.create_session(request)).await
@@ -77,6 +82,12 @@ impl RecordedSession {
     pub async fn checkpoint(&self, epoch: Epoch) -> Result<Session, ClientError> {
         let call = self.client.checkpoint_session(&self.id, epoch);
         self.record_call(Operation::Checkpoint { epoch }, call).await
+    }
+
+    /// Sets the idle timeout. `None` selects the cluster's.
+    pub async fn set_idle_timeout(&self, seconds: Option<u64>) -> Result<Session, ClientError> {
+        let call = self.client.set_idle_timeout(&self.id, seconds);
+        self.record_call(Operation::SetIdleTimeout { seconds }, call).await
     }
 
     /// Deletes the session.

@@ -137,7 +137,6 @@ fn create_random_load(
     context: &RunContext,
 ) -> RandomLoad {
     let config = RandomLoadConfig {
-        seed: workload.seed,
         id_prefix: context.id_prefix.clone(),
         session_count: random.session_count.get() as usize,
         popularity_skew: random.popularity_skew.0,
@@ -145,9 +144,9 @@ fn create_random_load(
         template: None,
         max_transfer_bytes: random.max_transfer_size.0,
         max_think_time: random.max_think_time.0,
-        idle_timeout: workload.cluster.idle_timeout.0,
         rollback_probability: random.rollback_probability.0,
         drains_hosts: random.drains_hosts,
+        ..RandomLoadConfig::new(workload.seed, workload.cluster.idle_timeout.0)
     };
     RandomLoad::new(config, context.recorder.clone())
 }

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use sandplane_lifecycle::{DeadReason, Epoch, HostId, SessionState};
 use sandplane_protocol::ErrorCode;
 
+use super::idle_timeout::IdleTimeoutModel;
 use super::violation::{Finding, require};
 use crate::history::{Operation, Outcome, SessionView};
 
@@ -65,6 +66,8 @@ pub(super) struct LifecycleModel {
     /// Number of deletes that may have been applied.
     delete_count: u64,
     is_deleted: bool,
+    idle_timeout: IdleTimeoutModel,
+    pub(super) is_damage_allowed: bool,
 }
 
 fn push_recent<T>(recent: &mut VecDeque<T>, item: T) {
@@ -77,6 +80,12 @@ fn push_recent<T>(recent: &mut VecDeque<T>, item: T) {
 impl LifecycleModel {
     pub(super) fn get_latest_state(&self) -> Option<SessionState> {
         self.latest_state.map(|(_, state)| state)
+    }
+
+    /// Returns whether the session is dead, and no repair of stored objects can revive it.
+    pub(super) fn is_unrecoverable(&self) -> bool {
+        self.get_latest_state() == Some(SessionState::Dead)
+            && (self.is_deleted || !self.knowledge.has_snapshot)
     }
 
     /// Returns the `rollback_count` of the VM that answered a guest request, unless a concurrent
@@ -105,6 +114,9 @@ impl LifecycleModel {
             Operation::Delete { epoch } if !self.knowledge.is_stale(epoch) => {
                 self.delete_count += 1;
             }
+            Operation::SetIdleTimeout { seconds } => {
+                self.idle_timeout.invoke_update(seconds, self.knowledge.view_count);
+            }
             _ => {}
         }
     }
@@ -129,7 +141,9 @@ impl LifecycleModel {
             Outcome::Session(view) => {
                 self.check_accepted_epoch(operation, before)?;
                 check_view(operation, view, before)?;
+                self.check_death(operation, view, before)?;
                 self.learn_view(operation, view, before);
+                self.idle_timeout.check_value(view.idle_timeout_seconds, before.view_count)?;
                 self.check_binding(view)?;
                 self.check_snapshot(view, before)?;
             }
@@ -191,7 +205,10 @@ impl LifecycleModel {
             Operation::Delete { .. } if self.delete_count > 0 => None,
             Operation::Resume { epoch, .. } | Operation::Delete { epoch } => epoch,
             Operation::Evict { epoch } | Operation::Checkpoint { epoch } => Some(epoch),
-            Operation::Create | Operation::Get | Operation::Guest { .. } => None,
+            Operation::Create
+            | Operation::Get
+            | Operation::SetIdleTimeout { .. }
+            | Operation::Guest { .. } => None,
         };
         require!(
             !before.is_stale(epoch),
@@ -221,10 +238,43 @@ impl LifecycleModel {
         known.is_created |= view.state != SessionState::Resuming;
         known.has_snapshot |= view.saved_snapshot.is_some();
         known.is_permanently_dead |= is_permanently_dead(view);
+        if let Operation::SetIdleTimeout { seconds } = *operation {
+            self.idle_timeout.acknowledge_update(seconds, before.view_count, known.view_count);
+        }
         self.is_deleted |= view.dead_reason == Some(DeadReason::Deleted);
         if self.latest_state.is_none_or(|(requested_at, _)| requested_at <= before.view_count) {
             self.latest_state = Some((before.view_count, view.state));
         }
+    }
+
+    fn check_death(
+        &self,
+        operation: &Operation,
+        view: &SessionView,
+        before: &Knowledge,
+    ) -> Result<(), Finding> {
+        let has_snapshot = view.saved_snapshot.is_some();
+        match view.dead_reason {
+            // A session whose snapshot is corrupt shows `host_lost` while its VM may return.
+            Some(DeadReason::SnapshotCorrupt | DeadReason::HostLost)
+                if self.is_damage_allowed && has_snapshot => {}
+            Some(reason @ (DeadReason::VmExited | DeadReason::HostLost)) => {
+                require!(
+                    !has_snapshot && !must_have_snapshot(operation, before),
+                    NeedlessDeath,
+                    "dead_reason is {reason}, but the session has a saved snapshot"
+                );
+            }
+            reason => {
+                require!(
+                    reason != Some(DeadReason::SnapshotCorrupt),
+                    SnapshotCorrupt,
+                    "dead_reason is snapshot_corrupt at epoch {}",
+                    view.epoch
+                );
+            }
+        }
+        Ok(())
     }
 
     fn check_binding(&mut self, view: &SessionView) -> Result<(), Finding> {
@@ -273,7 +323,12 @@ impl LifecycleModel {
 }
 
 fn is_permanently_dead(view: &SessionView) -> bool {
-    view.state == SessionState::Dead && view.dead_reason != Some(DeadReason::HostLost)
+    view.state == SessionState::Dead
+        && !matches!(view.dead_reason, Some(DeadReason::HostLost | DeadReason::SnapshotCorrupt))
+}
+
+fn must_have_snapshot(operation: &Operation, before: &Knowledge) -> bool {
+    before.has_snapshot || matches!(operation, Operation::Checkpoint { .. })
 }
 
 fn check_view(
@@ -281,7 +336,7 @@ fn check_view(
     view: &SessionView,
     before: &Knowledge,
 ) -> Result<(), Finding> {
-    let SessionView { state, epoch, rollback_count, dead_reason, .. } = *view;
+    let SessionView { state, epoch, rollback_count, .. } = *view;
     let has_snapshot = view.saved_snapshot.is_some();
     require!(
         epoch >= before.epoch && rollback_count >= before.rollback_count,
@@ -308,24 +363,10 @@ fn check_view(
         IdleWithoutSnapshot,
         "the session is idle at epoch {epoch}, and saved_snapshot is null"
     );
-    let must_have_snapshot =
-        before.has_snapshot || matches!(operation, Operation::Checkpoint { .. });
     require!(
-        has_snapshot || !must_have_snapshot || state == SessionState::Dead,
+        has_snapshot || !must_have_snapshot(operation, before) || state == SessionState::Dead,
         SnapshotRegressed,
         "saved_snapshot is null at epoch {epoch} after a snapshot was saved"
-    );
-    if let Some(reason @ (DeadReason::VmExited | DeadReason::HostLost)) = dead_reason {
-        require!(
-            !has_snapshot && !must_have_snapshot,
-            NeedlessDeath,
-            "dead_reason is {reason}, but the session has a saved snapshot"
-        );
-    }
-    require!(
-        dead_reason != Some(DeadReason::SnapshotCorrupt),
-        SnapshotCorrupt,
-        "dead_reason is snapshot_corrupt at epoch {epoch}"
     );
     Ok(())
 }

@@ -5,6 +5,7 @@
 //! reported, because the model no longer describes the session afterwards.
 
 mod contents;
+mod idle_timeout;
 mod lifecycle;
 mod session;
 #[cfg(test)]

@@ -71,6 +71,7 @@ impl SessionChecker {
             _ if self.is_finished => {}
             Step::Declare(_) if self.request_count > 0 => return Err(InvalidStep::LateDeclaration),
             Step::Declare(extents) => self.contents = ContentModel::new(&extents),
+            Step::AllowDamage => self.lifecycle.is_damage_allowed = true,
             Step::Audit(ranges) => self.unaudited_ranges = Some(ranges),
             Step::Invoke { request: id, operation } => {
                 if self.pending.iter().any(|pending| pending.id == id) {
@@ -227,7 +228,7 @@ impl SessionChecker {
         let state = self.lifecycle.get_latest_state();
         require!(
             unaudited.is_empty()
-                || state == Some(SessionState::Dead)
+                || self.lifecycle.is_unrecoverable()
                 || !self.lifecycle.knowledge.is_created,
             NotSettled,
             "{} ranges could not be compared after faults healed; the last state was {}",

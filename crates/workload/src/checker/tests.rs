@@ -26,6 +26,7 @@ fn create_view(state: SessionState, epoch: u64, snapshot: Option<&str>) -> Sessi
         rollback_required: false,
         rollback_count: 0,
         dead_reason: None,
+        idle_timeout_seconds: None,
     }
 }
 
@@ -397,5 +398,51 @@ fn malformed_history_names_the_line() {
     ] {
         let message = check_history(malformed.as_bytes()).unwrap_err().to_string();
         assert!(message.starts_with(expected), "{message}");
+    }
+}
+
+impl History {
+    fn get_first_rule(&self) -> Option<Rule> {
+        self.check().violations.first().map(|violation| violation.rule)
+    }
+}
+
+#[test]
+fn idle_timeout_must_not_return_to_a_replaced_value() {
+    let create_update = |seconds| Operation::SetIdleTimeout { seconds };
+    let create_timeout_view = |idle_timeout_seconds| SessionView {
+        idle_timeout_seconds,
+        ..create_view(SessionState::Active, 1, None)
+    };
+    let check_value =
+        |history: &History, value| history.clone().get(create_timeout_view(value)).get_first_rule();
+    let mut history = History::new();
+    history.call(create_update(Some(2)), create_timeout_view(Some(2)));
+    history.exchange(create_update(Some(3)), create_timeout());
+    let concurrent_update = history.invoke(create_update(Some(4)));
+    history.call(create_update(Some(5)), create_timeout_view(Some(5)));
+    history.complete(concurrent_update, Outcome::Session(create_timeout_view(Some(4))));
+    for possible_value in [3, 4, 5] {
+        assert_eq!(check_value(&history, Some(possible_value)), None);
+    }
+    for replaced_value in [None, Some(2)] {
+        assert_eq!(check_value(&history, replaced_value), Some(Rule::IdleTimeoutReverted));
+    }
+}
+
+#[test]
+fn session_with_allowed_damage_may_die_but_must_revive_in_the_audit() {
+    for reason in [DeadReason::SnapshotCorrupt, DeadReason::HostLost] {
+        let mut history = History::new();
+        history.steps.push(Step::AllowDamage);
+        history.write(1, create_answer(1)).checkpoint("a").get(create_dead_view(reason, Some("a")));
+        assert_eq!(history.get_first_rule(), None);
+        history.steps.push(Step::Audit(vec![RANGE]));
+        assert_eq!(history.get_first_rule(), Some(Rule::NotSettled));
+
+        history.epoch = Some(Epoch(2));
+        history.call(RESUME, create_view(SessionState::Active, 2, Some("a")));
+        assert_eq!(history.clone().digest(&[1]).get_first_rule(), None);
+        assert_eq!(history.digest(&[]).get_first_rule(), Some(Rule::AcknowledgedWriteLost));
     }
 }

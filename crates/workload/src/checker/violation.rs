@@ -71,7 +71,7 @@ define_rules! {
     NeedlessDeath = P4 "needless_death",
     /// A session died of a corrupt snapshot. Only damage to stored objects justifies it.
     SnapshotCorrupt = P4 "snapshot_corrupt",
-    /// A dead session revived, and its `dead_reason` was not `host_lost`.
+    /// A dead session revived, and its `dead_reason` was `deleted` or `vm_exited`.
     DeadRevived = P4 "dead_revived",
     /// After faults healed, a session did not settle or could not be resumed and compared.
     NotSettled = P4 "not_settled",
@@ -81,6 +81,8 @@ define_rules! {
     UnrequestedRollback = P5 "unrequested_rollback",
     /// `write_sequence` counts a write that was refused, applied twice or never sent.
     UnexplainedWrite = P5 "unexplained_write",
+    /// The idle timeout has a value that an acknowledged update replaced.
+    IdleTimeoutReverted = P5 "idle_timeout_reverted",
     /// A read or digest differs from the model.
     ContentMismatch = P5 "content_mismatch",
 }

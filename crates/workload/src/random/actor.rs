@@ -12,7 +12,7 @@ use sandplane_client::{Client, ClientError, Outcome};
 use sandplane_lifecycle::{DeadReason, Epoch, Generation, SessionState};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{CreateSession, ListSessions, ResumeSession, Session};
-use sandplane_protocol::guest::{ByteRange, Device};
+use sandplane_protocol::guest::{BackgroundWrites, ByteRange, Device};
 use sandplane_runtime::Runtime;
 use sandplane_vm::PAGE_BYTES;
 
@@ -30,6 +30,7 @@ const MAX_BINDINGS: usize = 4;
 /// a session is written only with the token of a known epoch.
 const MAX_UNFENCED_WRITES: u32 = 6;
 const STALE_PROBABILITY: f64 = 0.1;
+const REPEATED_DRAIN_PROBABILITY: f64 = 0.3;
 /// Probability of choosing among all sessions, dead ones included, instead of those in use.
 const ANY_SESSION_PROBABILITY: f64 = 0.04;
 
@@ -48,9 +49,11 @@ enum Action {
     Pause,
     ToggleDrain,
     List,
+    SetIdleTimeout,
+    SetBackgroundWrites,
 }
 
-const ACTION_WEIGHTS: [(Action, u32); 13] = [
+const ACTION_WEIGHTS: [(Action, u32); 15] = [
     (Action::Write, 64),
     (Action::Read, 20),
     (Action::Digest, 20),
@@ -64,6 +67,8 @@ const ACTION_WEIGHTS: [(Action, u32); 13] = [
     (Action::Pause, 5),
     (Action::ToggleDrain, 3),
     (Action::List, 2),
+    (Action::SetIdleTimeout, 16),
+    (Action::SetBackgroundWrites, 8),
 ];
 
 pub(super) struct Actor<'a> {
@@ -123,9 +128,15 @@ impl<'a> Actor<'a> {
     }
 
     fn choose_action(&mut self, target: &Target) -> Action {
+        let config = &self.load.config;
+        let get_weight = |&(action, weight): &(Action, u32)| match action {
+            Action::SetIdleTimeout if config.max_idle_timeout_seconds == 0 => 0,
+            Action::SetBackgroundWrites if config.background_bytes == 0 => 0,
+            _ => weight,
+        };
         let (action, _) = *ACTION_WEIGHTS
-            .choose_weighted(&mut self.rng, |(_, weight)| *weight)
-            .expect("the weights are positive");
+            .choose_weighted(&mut self.rng, get_weight)
+            .expect("the sum of the weights is positive");
         self.update_notes(target, |notes| match action {
             _ if !notes.is_created => Action::Create,
             Action::ToggleDrain | Action::List => action,
@@ -138,7 +149,11 @@ impl<'a> Actor<'a> {
         let config = &self.load.config;
         let session = &target.session;
         let response = match action {
-            Action::Write | Action::Read | Action::Digest | Action::Status => {
+            Action::Write
+            | Action::Read
+            | Action::Digest
+            | Action::Status
+            | Action::SetBackgroundWrites => {
                 return self.use_guest(action, target).await;
             }
             Action::Create => {
@@ -146,6 +161,7 @@ impl<'a> Actor<'a> {
                     template: self.load.get_template(target.index).map(|(name, _)| name.clone()),
                     memory_bytes: Some(config.size.memory_bytes),
                     disk_bytes: Some(config.size.disk_bytes),
+                    metadata: Some([("owner".to_owned(), target.index.to_string())].into()),
                     ..CreateSession::new(session.id.clone())
                 };
                 session.create(&request).await?
@@ -154,6 +170,10 @@ impl<'a> Actor<'a> {
             Action::Resume => session.resume(&self.choose_resume_request(target)).await?,
             Action::Evict => session.evict(self.choose_epoch(target)).await?,
             Action::Checkpoint => session.checkpoint(self.choose_epoch(target)).await?,
+            Action::SetIdleTimeout => {
+                let seconds = self.rng.random_range(0..=config.max_idle_timeout_seconds);
+                session.set_idle_timeout(Some(seconds).filter(|&it| it > 0)).await?
+            }
             Action::Delete => {
                 let epoch = self.rng.random_bool(0.7).then(|| self.choose_epoch(target));
                 session.delete(epoch).await?;
@@ -203,9 +223,10 @@ impl<'a> Actor<'a> {
 
     fn note_response(&mut self, target: &Target, response: Session) {
         let mut state = self.load.state.lock();
-        // A session whose host is lost stays in use for a while, because it can revive.
+        // A repair revives a session with a snapshot, and so can the return of a lost host.
         let is_replaced = response
             .dead_reason
+            .filter(|_| response.saved_snapshot.is_none())
             .is_some_and(|reason| reason != DeadReason::HostLost || self.rng.random_bool(0.2));
         if is_replaced && let Some(rank) = state.slots.iter().position(|it| *it == target.index) {
             state.slots[rank] = state.sessions.len();
@@ -257,9 +278,10 @@ impl<'a> Actor<'a> {
 
     fn choose_range(&mut self) -> ByteRange {
         let config = &self.load.config;
+        let size = config.get_checked_size();
         let (device, device_bytes) = match self.rng.random() {
-            true => (Device::Memory, config.size.memory_bytes),
-            false => (Device::Disk, config.size.disk_bytes),
+            true => (Device::Memory, size.memory_bytes),
+            false => (Device::Disk, size.disk_bytes),
         };
         let mut offset = self.rng.random_range(0..device_bytes);
         let mut length = self.rng.random_range(1..=config.max_transfer_bytes);
@@ -289,7 +311,8 @@ impl<'a> Actor<'a> {
         };
         let request = match action {
             _ if is_full_digest => {
-                GuestRequest::Digest { nonce, ranges: list_all_ranges(self.load.config.size) }
+                let ranges = list_all_ranges(self.load.config.get_checked_size());
+                GuestRequest::Digest { nonce, ranges }
             }
             Action::Write => {
                 GuestRequest::Write(Extent { range: self.choose_range(), fill: self.choose_fill() })
@@ -299,6 +322,11 @@ impl<'a> Actor<'a> {
                 nonce,
                 ranges: vec![self.choose_range(), self.choose_range()],
             },
+            Action::SetBackgroundWrites => {
+                let range = self.load.config.get_background_range();
+                let bytes_per_minute = range.length * self.rng.random_range(0..=60);
+                GuestRequest::BackgroundWrites(BackgroundWrites { range, bytes_per_minute })
+            }
             _ => GuestRequest::Status,
         };
         let is_write = matches!(request, GuestRequest::Write(_));
@@ -346,6 +374,10 @@ impl<'a> Actor<'a> {
         };
         let age = u64::from(self.rng.random_bool(STALE_PROBABILITY));
         let generation = Generation(host.generation.0.saturating_sub(age));
-        self.load.recorder.set_draining(self.client, &host.id, generation, true).await
+        let drain = || self.load.recorder.set_draining(self.client, &host.id, generation, true);
+        if self.rng.random_bool(REPEATED_DRAIN_PROBABILITY) {
+            drain().await?;
+        }
+        drain().await
     }
 }

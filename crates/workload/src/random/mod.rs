@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use sandplane_client::{Client, ClientError};
 use sandplane_lifecycle::{HostId, SessionId, TemplateName, VmSize};
 use sandplane_protocol::api::Session;
+use sandplane_protocol::guest::{ByteRange, Device};
 use sandplane_runtime::{Backoff, Instant, Runtime};
 
 use crate::content::Extent;
@@ -42,6 +43,13 @@ pub struct RandomLoadConfig {
     pub rollback_probability: f64,
     /// Whether clients drain and undrain hosts, one at a time.
     pub drains_hosts: bool,
+    /// Clients set idle timeouts of up to this many seconds. 0: they set none.
+    pub max_idle_timeout_seconds: u64,
+    /// Size of the end of memory to which guests write without requests, and which clients do not
+    /// read. It must be less than the memory's size. 0: guests write only on request.
+    pub background_bytes: u64,
+    /// Whether stored objects may be damaged until the audit.
+    pub allows_damage: bool,
 }
 
 impl RandomLoadConfig {
@@ -59,7 +67,21 @@ impl RandomLoadConfig {
             idle_timeout,
             rollback_probability: 0.3,
             drains_hosts: true,
+            max_idle_timeout_seconds: 0,
+            background_bytes: 0,
+            allows_damage: false,
         }
+    }
+
+    /// Returns the range to which guests write without requests.
+    pub fn get_background_range(&self) -> ByteRange {
+        let offset = self.get_checked_size().memory_bytes;
+        ByteRange { device: Device::Memory, offset, length: self.background_bytes }
+    }
+
+    /// Returns the size of the part of a sandbox that only clients write.
+    fn get_checked_size(&self) -> VmSize {
+        VmSize { memory_bytes: self.size.memory_bytes - self.background_bytes, ..self.size }
     }
 }
 
@@ -136,8 +158,8 @@ impl RandomLoad {
         // A cluster that cannot undrain fails the sessions' audits.
         runtime.timeout(settle_timeout, undrain_hosts).await.ok();
         let sessions = self.open_sessions(runtime, client);
-        join_all(sessions.iter().map(|session| session.audit(self.config.size, settle_timeout)))
-            .await;
+        let size = self.config.get_checked_size();
+        join_all(sessions.iter().map(|session| session.audit(size, settle_timeout))).await;
     }
 
     /// Returns a handle to every session that the load has used.
@@ -151,10 +173,13 @@ impl RandomLoad {
         let id = id.parse().expect("id_prefix leaves room for the session's index");
         let session = RecordedSession::new(&self.recorder, runtime, client, id);
         let mut state = self.state.lock();
-        if let Some((_, extents)) = self.get_template(index)
-            && !std::mem::replace(&mut state.sessions[index].is_declared, true)
-        {
-            session.declare_contents(extents.clone());
+        if !std::mem::replace(&mut state.sessions[index].is_declared, true) {
+            if let Some((_, extents)) = self.get_template(index) {
+                session.declare_contents(extents.clone());
+            }
+            if self.config.allows_damage {
+                session.allow_damage();
+            }
         }
         session
     }
