@@ -13,7 +13,7 @@ use sandplane_runtime_sim::{Machine, MachineConfig, Process, SimStore, World};
 use sandplane_throttle::{InvalidProfile, StoreProfile};
 use sandplane_vm_sim::VmMachine;
 
-use crate::monitor::Monitor;
+use crate::monitor::{Monitor, Obstacle};
 use crate::node::Server;
 use crate::timeline::Timeline;
 use crate::{ClusterConfig, Invariant, Node};
@@ -192,9 +192,11 @@ impl Cluster {
     }
 
     /// Declares that a script is about to silence hosts. Otherwise an intact VM may become
-    /// unreachable only during [`crate::inject_faults`] and for 30 s after it.
+    /// unreachable only by the faults of [`crate::inject_faults`], and until 30 s after them.
     pub fn allow_lease_expiry(&self) {
         self.0.monitor.allow_lease_expiry();
+        let now = self.world().now();
+        self.0.monitor.leases.lock().agents.set_obstacle(Obstacle::AllHostsCutOff, true, now);
     }
 
     /// Fails the run, which stops after the current event.

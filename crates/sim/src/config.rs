@@ -45,6 +45,8 @@ pub struct ClusterConfig {
     pub vm_latencies: sandplane_vm_sim::Latencies,
     /// Time for which a guest request is busy for each MiB that it reads, writes or hashes.
     pub guest_time_per_mib: Duration,
+    /// Whether the VM driver can count dirty pages.
+    pub counts_dirty_pages: bool,
     /// Hardware of every machine.
     pub machine: MachineConfig,
     /// Clock rate errors in parts per million, which replace that of `machine`.
@@ -82,6 +84,7 @@ impl Default for ClusterConfig {
             page_bytes: vm.page_bytes,
             vm_latencies: vm.latencies,
             guest_time_per_mib: vm.guest_time_per_mib,
+            counts_dirty_pages: vm.counts_dirty_pages,
             machine: MachineConfig::default(),
             clock_drifts_ppm: BTreeMap::new(),
             network: NetworkConfig::default(),
@@ -97,6 +100,17 @@ impl ClusterConfig {
     pub fn has_bounded_drift(&self) -> bool {
         let mut drifts = self.clock_drifts_ppm.values().chain([&self.machine.clock_drift_ppm]);
         drifts.all(|drift| drift.unsigned_abs() <= MAX_CLOCK_DRIFT_PPM)
+    }
+
+    pub(crate) fn get_cache_purge_interval(&self) -> Duration {
+        self.sweep_interval.min(sandplane_host::DEFAULT_CACHE_PURGE_INTERVAL)
+    }
+
+    /// Returns the rates of the slowest and of the fastest clock, relative to true time.
+    pub(crate) fn get_clock_rate_range(&self) -> (f64, f64) {
+        let drifts = self.clock_drifts_ppm.values().chain([&self.machine.clock_drift_ppm]);
+        let rates = drifts.map(|&drift| 1.0 + f64::from(drift) / 1e6);
+        rates.fold((1.0, 1.0), |(min, max), rate| (rate.min(min), rate.max(max)))
     }
 }
 

@@ -78,6 +78,21 @@ pub enum MessageFault {
     DuplicateRequest(Duration),
 }
 
+/// The stored objects among which a fault selects those that it damages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ObjectClass {
+    /// The packs of sessions.
+    Packs,
+    /// The packs of sessions. They stay damaged until [`crate::Cluster::repair_objects`].
+    UnrepairedPacks,
+    /// The manifests of sessions.
+    Manifests,
+    /// The packs and manifests of templates.
+    Templates,
+    /// What each session's newest saved capture wrote. These are missing, as in a lagging bucket.
+    NewestCaptures,
+}
+
 /// A fault's effect, which lasts for its duration unless it is instantaneous.
 #[derive(Clone, Debug, PartialEq)]
 pub enum FaultKind {
@@ -89,6 +104,8 @@ pub enum FaultKind {
     LateMessages(f64),
     /// Affects every message whose request path contains the text.
     Messages(String, MessageFault),
+    /// Every message from or to the node takes this much longer.
+    Latency(Node, Duration),
     /// Blocks all messages from `sources` to `destinations`.
     Partition {
         /// One side.
@@ -133,6 +150,14 @@ pub enum FaultKind {
     StoreErrors(f64),
     /// Store reads are corrupt, and are truncated, each with this probability.
     DamagedReads(f64),
+    /// Every ranged store read of a host returns the same wrong bytes.
+    CorruptHostReads(usize),
+    /// Each existing object of the class is missing, truncated or corrupt with this probability.
+    DamagedObjects(ObjectClass, f64),
+    /// An operator has every saved snapshot verified, and waits for the results until the end.
+    Verification,
+    /// An operator tries to drain a host, and to undrain it at the end.
+    Drain(usize),
     /// Limits the store to this many reads and writes per second on each prefix.
     StoreThrottling(u32),
     /// Limits the store to this many bytes per second in each direction.
@@ -167,6 +192,11 @@ impl FaultKind {
             Self::WallClockStep(..) => "fault_wall_clock_step",
             Self::StoreErrors(_) => "fault_store_errors",
             Self::DamagedReads(_) => "fault_damaged_reads",
+            Self::Latency(..) => "fault_latency",
+            Self::CorruptHostReads(_) => "fault_corrupt_host_reads",
+            Self::DamagedObjects(..) => "fault_damaged_objects",
+            Self::Verification => "fault_verification",
+            Self::Drain(_) => "fault_drain",
             Self::StoreThrottling(_) => "fault_store_throttling",
             Self::StoreCongestion(_) => "fault_store_congestion",
             Self::StoreOutage => "fault_store_outage",
@@ -201,6 +231,7 @@ impl FaultKind {
             Self::StorePartition(nodes) => nodes.iter_mut().collect(),
             Self::Crash { node, .. }
             | Self::Shutdown(node)
+            | Self::Latency(node, _)
             | Self::Pause(node)
             | Self::StalledSync(node)
             | Self::FullDisk(node)
@@ -215,6 +246,8 @@ impl FaultKind {
             Self::ConfirmedHostLoss(number)
             | Self::Suspend(number)
             | Self::StoppedVms(number)
+            | Self::CorruptHostReads(number)
+            | Self::Drain(number)
             | Self::VmCrash(number)
             | Self::VmErrors(number, _) => Some(number),
             _ => match self.list_nodes_mut().first() {

@@ -18,11 +18,11 @@ use sandplane_testpoint::record_coverage;
 use sandplane_throttle::ByteSize;
 use sandplane_vm_sim::{DiskLoss, Faults};
 
-use crate::{Cluster, DiskFault, Fault, FaultKind, MessageFault, Node};
+use crate::obstacles::list_network_obstacles;
+use crate::{Cluster, DiskFault, Fault, FaultKind, MessageFault, Node, ObjectClass};
 
 const MAX_VM_STALL: Duration = Duration::from_secs(15);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
-const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(500);
 /// Probability that a failed or cancelled store write is applied later.
 const LATE_WRITE_PROBABILITY: f64 = 0.5;
 
@@ -35,11 +35,11 @@ type NodeImage = (DiskImage, sandplane_vm_sim::DiskImage);
 /// up to the network's `max_late_delay` later. It replaces the network's message filter.
 pub async fn inject_faults(cluster: &Cluster, faults: &[Fault], duration: Duration) {
     let end_time = cluster.world().now().saturating_add(duration);
-    let injector =
-        Injector { cluster, end_time, active: RefCell::default(), stale_replica: Cell::new(None) };
+    let (active, damaged_keys, stale_replica) = Default::default();
+    let injector = Injector { cluster, end_time, active, damaged_keys, stale_replica };
     cluster.monitor().begin_faults();
     if !faults.is_empty() {
-        cluster.allow_lease_expiry();
+        cluster.monitor().allow_lease_expiry();
     }
     injector.apply_conditions(LATE_WRITE_PROBABILITY);
     let runs: FuturesUnordered<_> =
@@ -55,6 +55,7 @@ pub async fn inject_faults(cluster: &Cluster, faults: &[Fault], duration: Durati
         }
     }
     injector.apply_conditions(0.0);
+    injector.damaged_keys.take().values().flatten().for_each(|key| cluster.repair_object(key));
     for node in cluster.list_servers() {
         cluster.start_node(node);
     }
@@ -67,6 +68,8 @@ struct Injector<'a> {
     end_time: Duration,
     /// By index in the list, with roles resolved to replicas.
     active: RefCell<BTreeMap<usize, FaultKind>>,
+    /// The objects that are repaired at the end of each active fault.
+    damaged_keys: RefCell<BTreeMap<usize, Vec<String>>>,
     /// The last replica whose disk was emptied or rolled back.
     stale_replica: Cell<Option<Node>>,
 }
@@ -96,7 +99,7 @@ impl Injector<'_> {
         self.active.borrow_mut().insert(index, kind.clone());
         self.apply_conditions(LATE_WRITE_PROBABILITY);
         let end = world.sleep(fault.duration);
-        self.start_fault(&kind, fault, images).await;
+        self.start_fault(index, &kind, fault, images).await;
         end.await;
 
         cluster.record_event(None, format_args!("fault {index} ends"));
@@ -107,11 +110,17 @@ impl Injector<'_> {
         {
             cluster.start_node(node);
         }
+        let damaged_keys = self.damaged_keys.borrow_mut().remove(&index);
+        damaged_keys.iter().flatten().for_each(|key| cluster.repair_object(key));
+        if let FaultKind::Drain(number) = kind {
+            cluster.set_draining(number, false).await;
+        }
     }
 
     /// Performs the part of a fault that happens once.
     async fn start_fault(
         &self,
+        index: usize,
         kind: &FaultKind,
         &Fault { start, duration, .. }: &Fault,
         mut images: BTreeMap<Node, NodeImage>,
@@ -131,7 +140,21 @@ impl Injector<'_> {
             }
             FaultKind::ConfirmedHostLoss(number) => {
                 cluster.cut_power(Node::Host(number));
-                future::select(world.sleep(duration), pin!(confirm_loss(cluster, number))).await;
+                future::select(world.sleep(duration), pin!(cluster.confirm_loss(number))).await;
+            }
+            FaultKind::Drain(number) => {
+                future::select(world.sleep(duration), pin!(cluster.set_draining(number, true)))
+                    .await;
+            }
+            FaultKind::Verification => {
+                future::select(world.sleep(duration), pin!(cluster.verify_snapshots())).await;
+            }
+            FaultKind::DamagedObjects(class, probability) => {
+                let rng = &mut world.create_rng(&format!("fault at {start:?}"));
+                let keys = cluster.damage_objects(class, probability, rng);
+                if class != ObjectClass::UnrepairedPacks {
+                    self.damaged_keys.borrow_mut().insert(index, keys);
+                }
             }
             FaultKind::Shutdown(node) => {
                 cluster.shut_down_replica(node, SHUTDOWN_TIMEOUT.min(duration)).await;
@@ -247,6 +270,12 @@ impl Injector<'_> {
                     store_faults.corrupt_probability = share;
                     store_faults.truncate_probability = share;
                 }
+                FaultKind::CorruptHostReads(number) => {
+                    update_node(Node::Host(number), &|it| it.has_corrupt_reads = true);
+                }
+                FaultKind::Latency(node, latency) => {
+                    update_node(node, &|it| it.extra_latency = it.extra_latency.max(latency));
+                }
                 FaultKind::StoreThrottling(rate) => {
                     (profile.prefix_get_rate, profile.prefix_put_rate) = (Some(rate), Some(rate));
                 }
@@ -265,11 +294,16 @@ impl Injector<'_> {
         network.set_filter(move |message| select_action(&message_faults, message));
         store.model().set_profile(profile).expect("a store fault has a value out of range");
         store.configure_faults(|faults| *faults = store_faults);
-        for (node, NodeConditions { is_paused, are_vms_paused, lacks_store, faults }) in nodes {
-            cluster.set_paused(node, is_paused, are_vms_paused);
-            cluster.set_local_faults(node, faults);
-            store.set_blocked(cluster.get_machine(node), lacks_store);
+        for (node, conditions) in nodes {
+            let machine = cluster.get_machine(node);
+            cluster.set_paused(node, conditions.is_paused, conditions.are_vms_paused);
+            cluster.set_local_faults(node, conditions.faults);
+            store.set_blocked(machine, conditions.lacks_store);
+            store.set_reads_corrupt(machine, conditions.has_corrupt_reads);
+            network.set_extra_latency(machine, conditions.extra_latency);
         }
+        let obstacles = self.active.borrow().values().flat_map(list_network_obstacles).collect();
+        cluster.monitor().leases.lock().network.set_obstacles(obstacles, cluster.world().now());
     }
 
     fn block_messages(&self, sources: &[Node], destinations: &[Node]) {
@@ -287,6 +321,8 @@ struct NodeConditions {
     is_paused: bool,
     are_vms_paused: bool,
     lacks_store: bool,
+    has_corrupt_reads: bool,
+    extra_latency: Duration,
     faults: Faults,
 }
 
@@ -305,15 +341,4 @@ fn select_action(
         (MessageFault::DuplicateRequest(delay), false) => Some(MessageAction::Duplicate(delay)),
         _ => None,
     })
-}
-
-/// Attests that host `number` is off. The incarnation is read while that is true.
-async fn confirm_loss(cluster: &Cluster, number: usize) {
-    let (client, id) =
-        (cluster.create_client(cluster.operator_runtime()), cluster.get_host_id(number));
-    let Ok(host) = client.get_host(&id).await else { return };
-    while client.confirm_host_lost(&id, host.incarnation).await.is_err() {
-        cluster.world().sleep(CONFIRMATION_INTERVAL).await;
-    }
-    record_coverage("host_confirmed_lost");
 }

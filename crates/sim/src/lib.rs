@@ -8,6 +8,7 @@
 
 mod cluster;
 mod config;
+mod damage;
 mod fault;
 pub mod fleet;
 mod foreign;
@@ -17,6 +18,8 @@ mod injector;
 mod metrics;
 mod monitor;
 mod node;
+mod obstacles;
+mod operator;
 mod planted_bugs;
 mod report;
 mod settling;
@@ -24,12 +27,13 @@ mod shrink;
 mod simulation;
 pub mod swarm;
 mod sweep;
+mod template;
 mod testpoints;
 mod timeline;
 
 pub use cluster::Cluster;
 pub use config::{ClusterConfig, RunOptions};
-pub use fault::{DiskFault, Fault, FaultKind, MessageFault, Node, Trigger};
+pub use fault::{DiskFault, Fault, FaultKind, MessageFault, Node, ObjectClass, Trigger};
 pub use html::render_report;
 pub use injector::inject_faults;
 pub use metrics::{Annotation, Metrics, Sample, Span};

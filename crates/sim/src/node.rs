@@ -16,6 +16,7 @@ use sandplane_testpoint::record_coverage;
 use sandplane_vm_sim::Faults;
 
 use crate::cluster::create_token;
+use crate::monitor::Obstacle;
 use crate::{Cluster, Invariant, Node};
 
 /// Delay after which a node that exited by itself is started again, as a service manager would.
@@ -64,6 +65,11 @@ impl Cluster {
         self.get_server(node).state.lock().is_enabled
     }
 
+    /// Returns whether the process of `node` exists and is not paused.
+    pub(crate) fn is_running(&self, node: Node) -> bool {
+        self.get_server(node).state.lock().process.as_ref().is_some_and(|it| !it.is_paused())
+    }
+
     /// Starts a replica or host agent unless it is running, and boots its machine if it is off.
     pub fn start_node(&self, node: Node) {
         let node = self.resolve_node(node);
@@ -82,13 +88,31 @@ impl Cluster {
         state.may_exit = state.faults.is_disk_full;
         let process = state.process.insert(server.machine.start_process()).clone();
         process.runtime().spawn_detached(self.clone().supervise_node(node, process.clone()));
+        drop(state);
+        self.observe_replicas();
     }
 
     /// Kills a replica or host agent until [`Self::start_node`]. A host's VMs keep running.
     pub fn kill_node(&self, node: Node) {
-        let server = self.get_server(node);
-        server.state.lock().is_enabled = false;
-        kill_process(server);
+        let node = self.resolve_node(node);
+        self.get_server(node).state.lock().is_enabled = false;
+        self.kill_process(node);
+    }
+
+    fn kill_process(&self, node: Node) {
+        let (process, _coordinator) = {
+            let state = &mut *self.get_server(node).state.lock();
+            (mem::take(&mut state.process), mem::take(&mut state.coordinator))
+        };
+        if let Some(process) = process {
+            process.kill();
+        }
+        match node {
+            Node::Host(number) => {
+                self.monitor().leases.lock().observe_agent_end(number, self.world().now());
+            }
+            _ => self.observe_replicas(),
+        }
     }
 
     /// Like [`Self::kill_node`], but also kills the VMs and damages unsynced writes.
@@ -113,6 +137,7 @@ impl Cluster {
 
     /// Pauses or resumes a replica or host agent, and separately a host's VMs.
     pub fn set_paused(&self, node: Node, is_paused: bool, are_vms_paused: bool) {
+        let node = self.resolve_node(node);
         let state = self.get_server(node).state.lock();
         for (process, is_paused) in
             [(&state.process, is_paused), (&state.vm_process, are_vms_paused)]
@@ -123,6 +148,10 @@ impl Cluster {
                 None => {}
             }
         }
+        drop(state);
+        let Node::Host(number) = node else { return self.observe_replicas() };
+        let agents = &mut self.monitor().leases.lock().agents;
+        agents.set_obstacle(Obstacle::HostCutOff(number), is_paused, self.world().now());
     }
 
     /// Replaces the faults of a host's VM driver. Only `is_disk_full` applies to a replica.
@@ -172,7 +201,7 @@ impl Cluster {
             let message = format!("{node} exited although no fault explains it: {cause}");
             self.report_violation(Invariant::Process, "unexpected_exit", None, message);
         }
-        kill_process(self.get_server(node));
+        self.kill_process(node);
         self.operator_runtime().spawn_detached(async move {
             self.world().sleep(RESTART_DELAY).await;
             if self.is_enabled(node) {
@@ -226,9 +255,7 @@ impl Cluster {
             snapshot: settings.engine.clone(),
             restore_mode: settings.restore_mode,
             cache_bytes: settings.cache_bytes,
-            cache_purge_interval: settings
-                .sweep_interval
-                .min(sandplane_host::DEFAULT_CACHE_PURGE_INTERVAL),
+            cache_purge_interval: settings.get_cache_purge_interval(),
             max_requests: sandplane_host::DEFAULT_MAX_REQUESTS,
         };
         let driver = self.get_vms(number).create_driver(process.runtime());
@@ -244,15 +271,5 @@ impl Cluster {
             _ => matches!(error, AgentError::ListVms(_)),
         };
         Exit { is_expected, cause: error.to_string() }
-    }
-}
-
-fn kill_process(server: &Server) {
-    let (process, _coordinator) = {
-        let state = &mut *server.state.lock();
-        (mem::take(&mut state.process), mem::take(&mut state.coordinator))
-    };
-    if let Some(process) = process {
-        process.kill();
     }
 }

@@ -71,6 +71,21 @@ impl Cluster {
         }
     }
 
+    /// Reports a violation unless `requests`, which `name` describes, complete within `timeout`.
+    pub(crate) async fn require_completion(
+        &self,
+        name: &str,
+        timeout: Duration,
+        requests: impl Future,
+    ) {
+        let is_complete = self.operator_runtime().timeout(timeout, requests).await.is_ok();
+        let check = || {
+            require!(is_complete, P4, "not_settled", "{name} has not succeeded after {timeout:?}");
+            Ok(())
+        };
+        self.require_by(Duration::ZERO, || check().map_err(|finding| (None, finding))).await;
+    }
+
     fn check_nodes_ready(&self) -> Result<(), Finding> {
         let committed = self.monitor().get_committed_state();
         for node in self.list_servers().filter(|&node| self.is_enabled(node)) {
@@ -120,6 +135,13 @@ impl Cluster {
             "not_settled",
             "the session is {state} at the settling bound, and its VM {}",
             if vm.is_some_and(|vm| vm.can_run()) { "can run" } else { "cannot run" }
+        );
+        require!(
+            record.dead_reason() != Some(DeadReason::Deleted) || record.spec().metadata.is_empty(),
+            P4,
+            "metadata_leaked",
+            "the session is deleted, but its record has the metadata {:?}",
+            record.spec().metadata
         );
         let is_given_up =
             record.is_rollback_required() || record.dead_reason() == Some(DeadReason::HostLost);

@@ -19,6 +19,8 @@ pub struct MachineConfig {
     pub latencies: Latencies,
     /// Time for which a guest request is busy for each MiB that it reads, writes or hashes.
     pub guest_time_per_mib: Duration,
+    /// `false`: `count_dirty_pages` returns `None`, as it does for an eager QEMU guest.
+    pub counts_dirty_pages: bool,
 }
 
 impl Default for MachineConfig {
@@ -27,6 +29,7 @@ impl Default for MachineConfig {
             page_bytes: PAGE_BYTES,
             latencies: Latencies::default(),
             guest_time_per_mib: Duration::from_micros(700),
+            counts_dirty_pages: true,
         }
     }
 }

@@ -137,5 +137,8 @@ impl VmDriver for SimDriver {
 
     fn set_lease(&self, period: LeasePeriod, deadline: Instant) {
         *self.lease.0.lock() = Some((period, deadline));
+        if let Some(observer) = self.machine.environment.lease_observer.get() {
+            observer(deadline - self.agent_runtime.now());
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! Ground truth for invariants.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use sandplane_guest::AppliedWrite;
 use sandplane_lifecycle::{LeasePeriod, SnapshotId};
@@ -11,6 +12,9 @@ use crate::SimVm;
 /// Receives each event at the instant at which it happens. No lock is held, so it may query any VM
 /// or machine.
 pub type Observer = Arc<dyn Fn(&SimVm, VmEvent<'_>) + Send + Sync>;
+
+/// Receives the remaining time of a lease whenever an agent sets it.
+pub type LeaseObserver = Arc<dyn Fn(Duration) + Send + Sync>;
 
 /// Something that happened to a VM.
 #[derive(Clone, Copy, Debug)]

@@ -195,7 +195,8 @@ impl Vm for VmHandle {
 
     async fn count_dirty_pages(&self, parent: Option<SnapshotId>) -> Result<Option<u64>, VmError> {
         self.submit(move |it| {
-            Ok(Some(it.vm.guest.lock_control(it.instance)?.count_dirty_pages(parent)))
+            let count = it.vm.guest.lock_control(it.instance)?.count_dirty_pages(parent);
+            Ok(it.vm.guest.platform().environment.config.counts_dirty_pages.then_some(count))
         })
         .await
     }

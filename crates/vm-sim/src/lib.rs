@@ -13,6 +13,6 @@ mod storage;
 mod vm;
 
 pub use config::{ChargeDisk, Faults, Latencies, MachineConfig};
-pub use event::{Observer, VmEvent};
+pub use event::{LeaseObserver, Observer, VmEvent};
 pub use machine::{DiskImage, DiskLoss, VmMachine};
 pub use vm::SimVm;

@@ -14,7 +14,7 @@ use sandplane_testpoint::record_coverage;
 use sandplane_vm::{VmDriver, VmError};
 
 use crate::driver::SimDriver;
-use crate::{ChargeDisk, Faults, MachineConfig, Observer, SimVm, VmEvent};
+use crate::{ChargeDisk, Faults, LeaseObserver, MachineConfig, Observer, SimVm, VmEvent};
 
 /// The VMs of one machine. Clones share them.
 #[derive(Clone)]
@@ -27,6 +27,7 @@ pub struct VmMachine {
 pub(crate) struct Environment {
     pub(crate) config: MachineConfig,
     pub(crate) observer: Observer,
+    pub(crate) lease_observer: OnceLock<LeaseObserver>,
     disk_model: OnceLock<ChargeDisk>,
     pub(crate) faults: Arc<Mutex<Faults>>,
 }
@@ -69,8 +70,8 @@ impl VmMachine {
             files: BTreeSet::new(),
             hidden: BTreeSet::new(),
         };
-        let environment =
-            Environment { config, observer, disk_model: OnceLock::new(), faults: Arc::default() };
+        let (lease_observer, disk_model, faults) = Default::default();
+        let environment = Environment { config, observer, lease_observer, disk_model, faults };
         Self { environment: Arc::new(environment), state: Arc::new(Mutex::new(state)) }
     }
 
@@ -100,6 +101,11 @@ impl VmMachine {
     /// Only the first model is kept.
     pub fn set_disk_model(&self, model: ChargeDisk) {
         self.environment.disk_model.get_or_init(|| model);
+    }
+
+    /// Reports later lease extensions to `observer`. Only the first observer is kept.
+    pub fn set_lease_observer(&self, observer: LeaseObserver) {
+        self.environment.lease_observer.get_or_init(|| observer);
     }
 
     /// Replaces the lasting faults.

@@ -143,6 +143,12 @@ impl SimVm {
         })
     }
 
+    /// Makes the guest's background writes that are due, as the timer of a VM process does. Without
+    /// this call they are made before the next request or control operation.
+    pub fn make_background_writes(&self) {
+        self.guest.make_background_writes();
+    }
+
     /// Sets another VM, fully restored from this VM's base, from which [`Self::hash_contents`]
     /// takes the missing pages.
     pub fn set_reference(&self, reference: Arc<Self>) {

@@ -6,12 +6,13 @@ use std::time::Duration;
 use sandplane_coordinator::AppliedCommand;
 use sandplane_lifecycle::{
     ClusterId, Command, DeadReason, Epoch, Intent, RecoveryPhase, SavedSnapshot, Session,
-    SessionId, SessionState, VmId,
+    SessionId, SessionState, SnapshotBasis, VmEvent, VmId,
 };
 use sandplane_protocol::rpc::encode_message;
 use sandplane_testpoint::record_coverage;
 use sandplane_vm::Geometry;
 
+use super::hosts::HostCommand;
 use super::restore::restore_snapshot;
 use super::truth::{SessionTruth, VerifiedSnapshot, VmTruth};
 use super::undisturbed::check_binding;
@@ -23,9 +24,8 @@ impl Monitor {
     /// Applies a command when the first replica does, before any node can act on it.
     pub(crate) fn observe_command(&self, applied: AppliedCommand) {
         let AppliedCommand { term, index, command } = applied;
-        let MonitorState {
-            committed, sessions, preloaded, undisturbed, log, expiry_deadline, ..
-        } = &mut *self.state.lock();
+        let state = &mut *self.state.lock();
+        let MonitorState { committed, log, .. } = state;
         let checksum = crc32fast::hash(&encode_message(&(term, &command)));
         if log.last_key_value().is_some_and(|(last_index, _)| index <= *last_index) {
             if log.get(&index) != Some(&checksum) {
@@ -43,12 +43,35 @@ impl Monitor {
             Command::Resume(_, options) if options.allow_rollback => options.epoch,
             _ => None,
         };
+        let examined_index = match &command {
+            Command::RecordVerification { examined_index, .. } => Some(*examined_index),
+            _ => None,
+        };
+        let is_lease_command =
+            matches!(command, Command::DegradeLease { .. } | Command::ConfirmLost(..));
+        let (host_command, rewrites) = (HostCommand::new(&command), list_rewrites(&command));
         let (outcome, effect) = committed.apply(term, index, command);
         for (session, text) in described.into_iter().flatten() {
             let refusal = outcome.as_ref().err().map(|it| format!("; refused: {it}"));
             let text = format_args!("commits {index}: {text}{}", refusal.unwrap_or_default());
             self.timeline.record(session.as_ref(), text);
         }
+        if let Some(command) = &host_command {
+            let result = self.check_host_command(state, &previous_state, command, &outcome);
+            self.report_result(None, result);
+        }
+        for id in effect.sessions.iter().filter(|_| host_command.is_none()) {
+            self.report_result(Some(id), self.check_session_hosts(state, &previous_state, id));
+        }
+        let MonitorState {
+            committed,
+            sessions,
+            preloaded,
+            undisturbed,
+            expiry_deadline,
+            damage,
+            ..
+        } = state;
         if let Some(RecoveryPhase::Restored | RecoveryPhase::Reconciling { .. }) =
             previous_state.recovery_phase()
         {
@@ -79,14 +102,17 @@ impl Monitor {
                 );
                 continue;
             }
+            let records = (change.previous, record);
             for result in [
                 check_binding(undisturbed, record),
                 change.check_epoch(),
                 change.check_rollback_request(rollback_epoch),
                 self.check_saved_snapshot(cluster, truth, record),
+                self.check_verdict((cluster, damage), truth, records, examined_index),
+                self.check_rewrite((cluster, damage), truth, records, rewrites.contains(id)),
                 change.check_activation(truth),
                 change.check_idle_eviction(truth, self.world.now(), self.idle_timeout),
-                change.check_loss(truth, self.world.now() < *expiry_deadline),
+                change.check_loss(truth, is_lease_command && self.world.now() < *expiry_deadline),
                 check_clean_idle(truth, record),
                 check_running_vms(truth, Some(record)),
             ] {
@@ -164,13 +190,22 @@ impl Monitor {
     }
 }
 
+/// Returns the sessions for which `command` reports a snapshot that does not build on its parent.
+fn list_rewrites(command: &Command) -> Vec<SessionId> {
+    let Command::Report { reports, .. } = command else { return Vec::new() };
+    let rewrites = reports.iter().filter(|report| {
+        matches!(&report.event, VmEvent::SnapshotStored(it) if it.basis != SnapshotBasis::Incremental)
+    });
+    rewrites.map(|report| report.session.clone()).collect()
+}
+
 /// Returns a line for each session that `command` names, or one for the cluster.
 fn describe_command(command: &Command) -> Vec<(Option<SessionId>, String)> {
     let session = match command {
         Command::Report { host, incarnation, reports, .. } => {
             let describe = |report: &sandplane_lifecycle::VmReport| {
                 let event = match &report.event {
-                    sandplane_lifecycle::VmEvent::SnapshotStored(it) => {
+                    VmEvent::SnapshotStored(it) => {
                         format!("SnapshotStored({}, {:?})", it.id, it.purpose)
                     }
                     event => format!("{event:?}"),
@@ -282,18 +317,24 @@ impl Change<'_> {
         &self,
         truth: &mut SessionTruth,
         now: Duration,
-        idle_timeout: Duration,
+        default_idle_timeout: Duration,
     ) -> Result<(), Finding> {
         let Some(vm) = truth.activated_id.and_then(|id| truth.vms.get_mut(&id)) else {
             return Ok(());
         };
-        let id = vm.key.vm;
+        let is_active = self.record.state() == SessionState::Active;
+        // A change of the timeout does not cancel an eviction that the host has accepted.
+        let limit = if is_active { Duration::MAX } else { vm.min_idle_timeout };
+        vm.min_idle_timeout = self.record.idle_timeout().unwrap_or(default_idle_timeout).min(limit);
+        let (id, idle_timeout) = (vm.key.vm, vm.min_idle_timeout);
         let (Some(before), Some(after)) =
             (find_assignment(self.previous, id), find_assignment(Some(self.record), id))
         else {
             return Ok(());
         };
-        if after.resume_index > before.resume_index {
+        let is_timeout_update = self.previous.map(Session::idle_timeout_generation)
+            != Some(self.record.idle_timeout_generation());
+        if after.resume_index > before.resume_index && (is_active || !is_timeout_update) {
             vm.last_use = Some((now, after.incarnation));
         }
         let is_evicted = matches!(before.intent, Intent::Evict { is_forced: false, .. })
@@ -318,15 +359,9 @@ impl Change<'_> {
     /// Checks that the session is given up only as far as the truth requires.
     fn check_loss(&self, truth: &SessionTruth, may_leases_expire: bool) -> Result<(), Finding> {
         let record = self.record;
-        require!(
-            record.saved().is_none_or(|saved| !saved.is_corrupt()),
-            P4,
-            "needless_corruption",
-            "snapshot {:?} was declared corrupt, but it is intact",
-            record.saved_id()
-        );
+        // `check_verdict` examines the cause of `snapshot_corrupt`.
         let is_given_up = record.is_rollback_required()
-            || record.dead_reason().is_some_and(|reason| reason != DeadReason::Deleted);
+            || matches!(record.dead_reason(), Some(DeadReason::VmExited | DeadReason::HostLost));
         if !is_given_up || !record.exists() {
             return Ok(());
         }
@@ -346,7 +381,7 @@ impl Change<'_> {
                 may_leases_expire || truth.get_activated_vm().is_some_and(VmTruth::is_lost),
                 P4,
                 "needless_expiry",
-                "the session became {} although there is no fault",
+                "the session became {} although no fault has ended its lease",
                 record.state()
             );
         }

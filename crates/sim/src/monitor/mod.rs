@@ -6,6 +6,9 @@
 //! session, so its cost does not depend on the size of the cluster.
 
 mod commands;
+mod hosts;
+mod integrity;
+mod leases;
 mod objects;
 mod paging;
 mod preloaded;
@@ -24,14 +27,16 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use sandplane_lifecycle::{BASE_SETTLING_TIME, ClusterState, LogIndex, SessionId};
+use sandplane_lifecycle::{BASE_SETTLING_TIME, ClusterState, HostId, LogIndex, SessionId};
 use sandplane_runtime_sim::{Process, SimStore, World};
 use sandplane_vm_sim::{DiskImage, DiskLoss, MachineConfig, SimVm, VmEvent, VmMachine};
 
 pub(crate) use self::commands::find_activated_vm;
+use self::leases::LeaseMonitor;
+pub(crate) use self::leases::Obstacle;
 pub(crate) use self::objects::parse_session_key;
 pub(crate) use self::restore::create_inline_runtime;
-pub(crate) use self::truth::{SessionTruth, VmTruth};
+pub(crate) use self::truth::{Contents, SessionTruth, VmTruth};
 pub(crate) use self::vms::find_intent;
 use crate::metrics::{Annotation, Metrics, MetricsRecorder};
 use crate::timeline::Timeline;
@@ -62,6 +67,8 @@ pub(crate) use require;
 pub(crate) struct Monitor {
     pub(crate) timeline: Timeline,
     pub(crate) state: Mutex<MonitorState>,
+    /// Lock order: `state`, then this.
+    pub(crate) leases: Mutex<LeaseMonitor>,
     world: World,
     store: SimStore,
     vm_machines: Vec<VmMachine>,
@@ -88,6 +95,9 @@ pub(crate) struct MonitorState {
     /// The time until which a fault can explain that an intact VM becomes unreachable.
     expiry_deadline: Duration,
     pub(crate) settling_time: Option<Duration>,
+    damage: integrity::DamageLog,
+    /// The drain or undrain that each host has applied last.
+    drain_requests: BTreeMap<HostId, hosts::DrainRequest>,
     /// Checksum of each applied command.
     log: BTreeMap<LogIndex, u32>,
 }
@@ -113,6 +123,7 @@ impl Monitor {
             page_bytes: config.page_bytes,
             latencies: config.vm_latencies.clone(),
             guest_time_per_mib: config.guest_time_per_mib,
+            counts_dirty_pages: config.counts_dirty_pages,
         };
         Arc::new_cyclic(|weak: &Weak<Self>| {
             let listener = weak.clone();
@@ -122,17 +133,26 @@ impl Monitor {
                 }
             });
             let create_vm_machine = |(host, process): (usize, &Process)| {
-                let weak = weak.clone();
+                let (weak, lease_listener) = (weak.clone(), weak.clone());
                 let observer = move |vm: &SimVm, event: VmEvent<'_>| {
                     if let Some(monitor) = weak.upgrade() {
                         monitor.observe_vm_event(host, vm, event);
                     }
                 };
-                VmMachine::new(process.runtime(), vm_config.clone(), Arc::new(observer))
+                let machine =
+                    VmMachine::new(process.runtime(), vm_config.clone(), Arc::new(observer));
+                machine.set_lease_observer(Arc::new(move |remaining_time| {
+                    if let Some(monitor) = lease_listener.upgrade() {
+                        let now = monitor.world.now();
+                        monitor.leases.lock().observe_grant(host, remaining_time, now);
+                    }
+                }));
+                machine
             };
             Self {
                 timeline,
                 state: Mutex::default(),
+                leases: Mutex::new(LeaseMonitor::new(config)),
                 world: world.clone(),
                 store: store.clone(),
                 vm_machines: (1..).zip(vm_processes).map(create_vm_machine).collect(),

@@ -24,6 +24,9 @@ impl Monitor {
             self.timeline.record_at("store", session, text);
         }
         let mut state = self.state.lock();
+        if !matches!(event, StoreEvent::PutStarted | StoreEvent::PutEnded) {
+            state.damage.set_damage(key, None, self.world.now());
+        }
         let mut truth = session.and_then(|id| state.sessions.get_mut(id));
         let writer =
             truth.as_mut().zip(owner.as_ref()).and_then(|(it, (_, id))| it.vms.get_mut(id));

@@ -1,6 +1,6 @@
 //! Restores a snapshot on an empty host outside the simulated world, without taking time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,9 +16,9 @@ use sandplane_runtime::{
     CpuWork, Instant, ObjectPage, ObjectStore, Request, Response, Runtime, Scheduler, StoreError,
     Transport, TransportError,
 };
-use sandplane_runtime_sim::SimStore;
-use sandplane_snapshot::{EngineConfig, SnapshotEngine};
-use sandplane_vm::Geometry;
+use sandplane_runtime_sim::{ObjectDamage, SimStore};
+use sandplane_snapshot::{EngineConfig, RestoreError, SnapshotEngine};
+use sandplane_vm::{Device, Geometry, MissingPages, PageFault, PageSets, Vm};
 use sandplane_vm_sim::{MachineConfig, SimVm, VmMachine};
 
 use super::truth::Contents;
@@ -42,24 +42,84 @@ pub(super) fn restore_reference_vm(
     snapshot: &SnapshotRef,
     geometry: Geometry,
 ) -> Result<(Arc<SimVm>, BTreeSet<String>), Box<dyn Error>> {
-    let runtime = create_inline_runtime();
-    let store = Arc::new(RecordingStore { store: store.clone(), keys: Mutex::default() });
-    let config = MachineConfig { page_bytes: geometry.page_bytes, ..MachineConfig::default() };
-    let machine = VmMachine::new(runtime.clone(), config, Arc::new(|_, _| {}));
-    let key = VmKey { cluster: cluster.clone(), session: "check".parse()?, vm: VmId(1) };
-    let driver = machine.create_driver(runtime.clone());
-    let engine =
-        SnapshotEngine::new(runtime, store.clone(), cluster.clone(), EngineConfig::default());
-    let mut restore = Box::pin(async {
-        let vm = driver.create_vm(&key, geometry.size).await?;
-        let device_state = engine.restore(snapshot, geometry, vm.clone()).await?;
-        vm.finish_restore(device_state, None).await?;
-        Ok::<_, Box<dyn Error>>(machine.get_vm(&key).ok_or("the restored VM has exited")?)
-    });
-    // Nothing waits for time or I/O, but stream combinators yield after a number of items.
-    let vm = suspend_testpoints(|| futures::executor::block_on(&mut restore))?;
-    let keys = std::mem::take(&mut *store.keys.lock());
-    Ok((vm, keys))
+    StoreView { store, cluster, damage: &BTreeMap::new() }.restore_vm(snapshot, geometry)
+}
+
+/// A cluster's objects, of which only those in `damage` are damaged.
+#[derive(Clone, Copy)]
+pub(super) struct StoreView<'a> {
+    pub(super) store: &'a SimStore,
+    pub(super) cluster: &'a ClusterId,
+    pub(super) damage: &'a BTreeMap<String, ObjectDamage>,
+}
+
+impl StoreView<'_> {
+    /// Like [`restore_reference_vm`], but from this view.
+    pub(super) fn restore_vm(
+        self,
+        snapshot: &SnapshotRef,
+        geometry: Geometry,
+    ) -> Result<(Arc<SimVm>, BTreeSet<String>), Box<dyn Error>> {
+        self.run_on_empty_host(geometry, async |engine, vm| {
+            let device_state = engine.restore(snapshot, geometry, vm.clone()).await?;
+            Ok(vm.finish_restore(device_state, None).await?)
+        })
+    }
+
+    /// Runs `body` with a new VM, and returns that VM and the keys of the objects that were read.
+    fn run_on_empty_host(
+        self,
+        geometry: Geometry,
+        body: impl AsyncFnOnce(SnapshotEngine, Arc<dyn Vm>) -> Result<(), Box<dyn Error>>,
+    ) -> Result<(Arc<SimVm>, BTreeSet<String>), Box<dyn Error>> {
+        let (runtime, cluster) = (create_inline_runtime(), self.cluster);
+        let (store, damage) = (self.store.clone(), self.damage.clone());
+        let store = Arc::new(RecordingStore { store, damage, keys: Mutex::default() });
+        let config = MachineConfig { page_bytes: geometry.page_bytes, ..MachineConfig::default() };
+        let machine = VmMachine::new(runtime.clone(), config, Arc::new(|_, _| {}));
+        let key = VmKey { cluster: cluster.clone(), session: "check".parse()?, vm: VmId(1) };
+        let driver = machine.create_driver(runtime.clone());
+        let engine =
+            SnapshotEngine::new(runtime, store.clone(), cluster.clone(), EngineConfig::default());
+        let mut run = Box::pin(async {
+            body(engine, driver.create_vm(&key, geometry.size).await?).await?;
+            Ok::<_, Box<dyn Error>>(machine.get_vm(&key).ok_or("the restored VM has exited")?)
+        });
+        // Nothing waits for time or I/O, but stream combinators yield after a number of items.
+        let vm = suspend_testpoints(|| futures::executor::block_on(&mut run))?;
+        let keys = std::mem::take(&mut *store.keys.lock());
+        Ok((vm, keys))
+    }
+}
+
+/// Returns a page of `snapshot` that is not in `skipped_pages` and cannot be loaded from `view`.
+pub(super) fn find_unreadable_page(
+    view: StoreView<'_>,
+    snapshot: &SnapshotRef,
+    geometry: Geometry,
+    skipped_pages: &PageSets,
+) -> Option<PageFault> {
+    let is_unreadable = |&fault: &PageFault| {
+        let result = view.run_on_empty_host(geometry, async |engine, vm| {
+            let pager = vm.get_pager().expect("a simulated VM has a pager");
+            let mut missing = MissingPages::default();
+            missing.pages[fault.device as usize].insert(fault.page);
+            pager.mark_missing(missing).await?;
+            match engine.create_loader(snapshot, pager, geometry).await {
+                // A snapshot does not contain a page of zeros.
+                Err(RestoreError::Incompatible(_)) => Ok(()),
+                loader => Ok(loader?.serve_fault(fault).await?),
+            }
+        });
+        result.is_err()
+    };
+    let sizes = [geometry.size.memory_bytes, geometry.size.disk_bytes];
+    let list_pages = |(device, byte_count): (Device, u64)| {
+        let pages = 0..byte_count.div_ceil(geometry.page_bytes.into()) as u32;
+        let held_pages = pages.filter(move |&page| !skipped_pages[device as usize].contains(page));
+        held_pages.map(move |page| PageFault { device, page })
+    };
+    Device::ALL.into_iter().zip(sizes).flat_map(list_pages).find(is_unreadable)
 }
 
 /// Returns a runtime outside the simulated world, whose futures `block_on` completes at once.
@@ -111,6 +171,7 @@ impl Transport for InlineScheduler {
 /// A read-only store that records which objects were read.
 struct RecordingStore {
     store: SimStore,
+    damage: BTreeMap<String, ObjectDamage>,
     keys: Mutex<BTreeSet<String>>,
 }
 
@@ -122,7 +183,7 @@ impl ObjectStore for RecordingStore {
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
         self.keys.lock().insert(key.to_owned());
-        self.store.get(key, range).await
+        self.store.read_with_damage(key, range, self.damage.get(key).copied())
     }
 
     async fn list(&self, prefix: &str, token: Option<String>) -> Result<ObjectPage, StoreError> {

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use sandplane_lifecycle::{Incarnation, SnapshotId, VmId, VmKey};
+use sandplane_lifecycle::{Incarnation, LogIndex, SnapshotId, VmId, VmKey};
+use sandplane_vm::PageSets;
 use sandplane_vm_sim::SimVm;
 
 use super::recovery::LostRecord;
@@ -29,6 +30,14 @@ pub(crate) struct VerifiedSnapshot {
     pub(crate) contents: Contents,
     /// The objects that the restore read.
     pub(crate) keys: Arc<BTreeSet<String>>,
+}
+
+/// The circumstances of a capture.
+pub(crate) struct CaptureTruth {
+    pub(crate) time: Duration,
+    pub(crate) missing_pages: PageSets,
+    /// The objects that the saved snapshot needed.
+    pub(crate) parent_keys: Arc<BTreeSet<String>>,
 }
 
 pub(crate) struct VmTruth {
@@ -56,6 +65,10 @@ pub(crate) struct VmTruth {
     pub(crate) put_count: u64,
     /// Number of pages in its latest capture.
     pub(crate) captured_page_count: u64,
+    /// Its captures that were not older than the saved snapshot at the latest one.
+    pub(crate) captures: BTreeMap<SnapshotId, CaptureTruth>,
+    /// The shortest idle timeout since its session was last `active`.
+    pub(crate) min_idle_timeout: Duration,
 }
 
 impl VmTruth {
@@ -82,6 +95,10 @@ pub(crate) struct SessionTruth {
     pub(crate) base: Option<VerifiedSnapshot>,
     /// Set from the restore of a backup until a client has accepted the rollback.
     pub(crate) lost_record: Option<LostRecord>,
+    /// Number of pages in all captures of its VMs so far.
+    pub(crate) captured_page_total: u64,
+    /// True time of each request for a verification.
+    pub(crate) verification_times: BTreeMap<LogIndex, Duration>,
 }
 
 impl SessionTruth {

@@ -1,5 +1,7 @@
 //! Checks at each event of a VM.
 
+use std::time::Duration;
+
 use sandplane_lifecycle::{
     Assignment, DeadReason, Intent, Session, SessionState, SnapshotId, VmId,
 };
@@ -8,7 +10,7 @@ use sandplane_vm_sim::{SimVm, VmEvent};
 
 use super::paging::has_missing_pages;
 use super::preloaded::PreloadedSnapshots;
-use super::truth::{Contents, SessionTruth, VmTruth};
+use super::truth::{CaptureTruth, Contents, SessionTruth, VmTruth};
 use super::{Finding, Monitor, MonitorState, require};
 use crate::foreign::{check_foreign_vm_event, is_foreign};
 use crate::{Node, Trigger};
@@ -77,6 +79,8 @@ impl Monitor {
             last_use: None,
             put_count: 0,
             captured_page_count: 0,
+            captures: Default::default(),
+            min_idle_timeout: Duration::MAX,
         };
         let replaced = truth.vms.insert(key.vm, added);
         require!(
@@ -131,9 +135,18 @@ impl Monitor {
             }
             VmEvent::Captured { id, info, .. } => {
                 vm.captured_page_count = info.pages.iter().map(|pages| pages.len()).sum();
+                truth.captured_page_total += vm.captured_page_count;
                 if has_missing_pages(process) {
                     record_coverage("partly_loaded_vm_captured");
                 }
+                let saved = truth.saved.as_ref();
+                let capture = CaptureTruth {
+                    time: self.world.now(),
+                    missing_pages: process.get_missing_pages(),
+                    parent_keys: saved.map(|saved| saved.keys.clone()).unwrap_or_default(),
+                };
+                vm.captures.retain(|id, _| saved.is_none_or(|saved| *id >= saved.id));
+                vm.captures.insert(id, capture);
                 truth.captures.insert(id, Contents::read(process));
                 self.fire_trigger(Trigger::Capture, vm.host);
             }

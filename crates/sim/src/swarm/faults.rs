@@ -10,13 +10,16 @@ use sandplane_protocol::rpc::Rpc;
 use sandplane_vm_sim::DiskLoss;
 
 use super::settings::Draw;
-use crate::{ClusterConfig, DiskFault, Fault, FaultKind, MessageFault, Node, Trigger};
+use crate::{ClusterConfig, DiskFault, Fault, FaultKind, MessageFault, Node, ObjectClass, Trigger};
 
 /// Separates the faults' random stream from that of the settings.
 const FAULT_STREAM: u64 = 1;
 
 const RAFT_APPEND_PATH: &str = "/raft/v1/append";
-const PATHS: [&str; 12] = [
+const IDLE_TIMEOUT_PATH: &str = "/idle-timeout";
+/// Matches drains and undrains.
+const DRAIN_PATH: &str = "drain";
+const PATHS: [&str; 14] = [
     Heartbeat::PATH,
     Report::PATH,
     Report::PATH,
@@ -29,7 +32,21 @@ const PATHS: [&str; 12] = [
     "/resume",
     "/evict",
     "/guest/",
+    IDLE_TIMEOUT_PATH,
+    DRAIN_PATH,
 ];
+
+const OBJECT_CLASSES: [ObjectClass; 6] = [
+    ObjectClass::Packs,
+    ObjectClass::UnrepairedPacks,
+    ObjectClass::UnrepairedPacks,
+    ObjectClass::Manifests,
+    ObjectClass::Templates,
+    ObjectClass::NewestCaptures,
+];
+
+/// A host repeats a call after one heartbeat interval, but not sooner than this.
+const MIN_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 const TRIGGERS: [Trigger; 5] =
     [Trigger::Restore, Trigger::Write, Trigger::Capture, Trigger::Manifest, Trigger::Record];
@@ -42,7 +59,7 @@ struct Generator<'a> {
 type GenerateKind = fn(&mut Generator<'_>) -> FaultKind;
 
 /// A run uses a random subset of these, because some faults mask others.
-const FAULT_FAMILIES: [GenerateKind; 28] = [
+const FAULT_FAMILIES: [GenerateKind; 32] = [
     |it| FaultKind::MessageLoss(it.draw_probability()),
     |it| FaultKind::MessageDuplication(it.draw_probability()),
     |it| FaultKind::LateMessages(it.draw_probability()),
@@ -74,12 +91,16 @@ const FAULT_FAMILIES: [GenerateKind; 28] = [
     },
     |_| FaultKind::StoreOutage,
     |it| FaultKind::StorePartition(vec![it.draw_server()]),
+    |it| FaultKind::CorruptHostReads(it.draw_host_number()),
+    |it| it.draw_object_damage(),
+    |it| FaultKind::Latency(it.draw_server(), it.rng.draw_millis(20..=2000)),
+    |it| FaultKind::Drain(it.draw_host_number()),
 ];
 
 type GenerateSequence = fn(&mut Generator<'_>, Duration) -> Vec<Fault>;
 
 /// Orders of faults that are dangerous, and that independent draws would hardly ever produce.
-const FAULT_SEQUENCES: [GenerateSequence; 8] = [
+const FAULT_SEQUENCES: [GenerateSequence; 14] = [
     |it, start| it.draw_election_after_disk_loss(start),
     |it, start| it.draw_leader_change_near_expiry(start),
     |it, start| it.draw_total_power_loss(start),
@@ -88,11 +109,21 @@ const FAULT_SEQUENCES: [GenerateSequence; 8] = [
     |it, start| it.draw_late_registration(start),
     |it, start| it.draw_replayed_node_messages(start),
     |it, start| it.draw_outage_during_transfers(start),
+    |it, start| it.draw_replayed_settings(start),
+    |it, start| it.draw_quorum_loss_in_one_term(start),
+    |it, start| it.draw_latency_above_call_timeout(start),
+    |it, start| it.draw_persistent_corrupt_reads(start),
+    |it, start| it.draw_verified_damage(start),
+    |it, start| it.draw_drain_of_silent_host(start),
 ];
 const SEQUENCE_PROBABILITY: f64 = 0.12;
 
 fn create_fault(start: Duration, duration: Duration, kind: FaultKind) -> Fault {
     Fault { start, trigger: None, duration, kind }
+}
+
+fn create_process_crash(node: Node) -> FaultKind {
+    FaultKind::Crash { node, is_power_loss: false, disk: None, vm_loss: DiskLoss::Nothing }
 }
 
 /// Returns the faults of `seed` in ascending order of start.
@@ -285,8 +316,7 @@ impl Generator<'_> {
     /// An agent restarts twice, and a copy of the first registration arrives after the second.
     fn draw_late_registration(&mut self, start: Duration) -> Vec<Fault> {
         let (node, interval) = (self.draw_host(), self.rng.draw_millis(100..=2000));
-        let crash =
-            FaultKind::Crash { node, is_power_loss: false, disk: None, vm_loss: DiskLoss::Nothing };
+        let crash = create_process_crash(node);
         let duplication = MessageFault::DuplicateRequest(2 * interval);
         vec![
             create_fault(
@@ -301,9 +331,18 @@ impl Generator<'_> {
 
     /// Reports and assignments arrive again, late enough for their session to have changed.
     fn draw_replayed_node_messages(&mut self, start: Duration) -> Vec<Fault> {
+        self.draw_replays(start, [Report::PATH, PushAssignments::PATH])
+    }
+
+    /// Idle timeouts, drains and undrains arrive again, late enough for a later one to be applied.
+    fn draw_replayed_settings(&mut self, start: Duration) -> Vec<Fault> {
+        self.draw_replays(start, [IDLE_TIMEOUT_PATH, DRAIN_PATH])
+    }
+
+    fn draw_replays(&mut self, start: Duration, paths: [&str; 2]) -> Vec<Fault> {
         let replay = MessageFault::DuplicateRequest(self.rng.draw_millis(1000..=8000));
         let duration = self.rng.draw_millis(8000..=32_000);
-        [Report::PATH, PushAssignments::PATH]
+        paths
             .map(|path| create_fault(start, duration, FaultKind::Messages(path.to_owned(), replay)))
             .into()
     }
@@ -331,6 +370,67 @@ impl Generator<'_> {
             Fault { start, trigger, duration: self.rng.draw_millis(50..=4000), kind }
         };
         (1..=self.config.replica_count).map(Node::Replica).map(draw_fault).collect()
+    }
+
+    /// Both followers stop for longer than a lease or `host_lost_timeout`, and their leader stays.
+    fn draw_quorum_loss_in_one_term(&mut self, start: Duration) -> Vec<Fault> {
+        let timeouts = self.config.timeouts;
+        let timeout = self.rng.draw_one(&[timeouts.lease_duration, timeouts.host_lost_timeout]);
+        let draw_fault = |node| {
+            let kind = match self.rng.random_bool(0.7) {
+                true => create_process_crash(node),
+                false => FaultKind::Pause(node),
+            };
+            create_fault(start, timeout + self.rng.draw_millis(500..=4000), kind)
+        };
+        (1..self.config.replica_count).map(Node::Follower).map(draw_fault).collect()
+    }
+
+    /// For longer than its lease, a host's round trips take slightly longer than it waits before it
+    /// repeats a call. No message is lost.
+    fn draw_latency_above_call_timeout(&mut self, start: Duration) -> Vec<Fault> {
+        let timeouts = self.config.timeouts;
+        let call_timeout = timeouts.heartbeat_interval().max(MIN_CALL_TIMEOUT);
+        let round_trip_time = call_timeout.mul_f64(self.rng.draw_one(&[1.04, 1.04, 1.5]));
+        let duration = timeouts.lease_duration + self.rng.draw_millis(2000..=16_000);
+        vec![create_fault(
+            start,
+            duration,
+            FaultKind::Latency(self.draw_host(), round_trip_time / 2),
+        )]
+    }
+
+    /// A host's reads are corrupt for long enough that it gets several restores.
+    fn draw_persistent_corrupt_reads(&mut self, start: Duration) -> Vec<Fault> {
+        let kind = FaultKind::CorruptHostReads(self.draw_host_number());
+        vec![create_fault(start, self.rng.draw_millis(4000..=16_000), kind)]
+    }
+
+    /// Objects are damaged, often just after a restore, and an operator looks for the damage.
+    fn draw_verified_damage(&mut self, start: Duration) -> Vec<Fault> {
+        let duration = self.rng.draw_millis(4000..=32_000);
+        let trigger = self.rng.draw_one(&[None, Some(Trigger::Restore)]);
+        let delay = self.rng.draw_millis(100..=8000);
+        vec![
+            Fault { start, trigger, duration, kind: self.draw_object_damage() },
+            create_fault(start + delay, duration, FaultKind::Verification),
+        ]
+    }
+
+    /// The agent of a draining host is down until its lease is lost, while its VMs survive.
+    fn draw_drain_of_silent_host(&mut self, start: Duration) -> Vec<Fault> {
+        let number = self.draw_host_number();
+        let downtime = self.config.timeouts.host_lost_timeout + self.rng.draw_millis(1000..=4000);
+        let drain_duration = downtime + self.rng.draw_millis(1000..=4000);
+        vec![
+            create_fault(start, downtime, create_process_crash(Node::Host(number))),
+            create_fault(start, drain_duration, FaultKind::Drain(number)),
+        ]
+    }
+
+    fn draw_object_damage(&mut self) -> FaultKind {
+        let class = self.rng.draw_one(&OBJECT_CLASSES);
+        FaultKind::DamagedObjects(class, self.rng.draw_one(&[0.2, 0.6, 1.0]))
     }
 
     fn draw_crash(&mut self, draw_node: fn(&mut Self) -> Node, loses_disk: bool) -> FaultKind {

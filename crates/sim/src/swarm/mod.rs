@@ -1,26 +1,24 @@
 //! The `swarm` scenario: a small cluster whose sizes, timeouts, load and faults the seed picks.
 //!
-//! A run has four phases: startup; load with faults; settling, in some runs with nodes left dead;
-//! and an audit of every session, followed by the check for leaks.
+//! A run has these phases: startup; load with faults; settling, in some runs with nodes left dead;
+//! the end of all drains; an audit of every session; a guest that writes without requests; and the
+//! check for leaks.
 
+mod caches;
 mod coverage;
+mod drains;
 mod faults;
 mod restore;
 mod settings;
+mod unattended;
 
-use std::error::Error;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use sandplane_client::{Client, ClientConfig};
-use sandplane_lifecycle::{SnapshotOrigin, TemplateName};
-use sandplane_protocol::api::Template;
 use sandplane_runtime::Task;
-use sandplane_snapshot::{SnapshotEngine, UploadRequest};
 use sandplane_testpoint::record_coverage;
-use sandplane_vm::Geometry;
-use sandplane_workload::{Extent, GeneratedCapture, RandomLoad, RandomLoadConfig};
+use sandplane_workload::{RandomLoad, RandomLoadConfig};
 
 pub use self::coverage::{EXPECTED_COVERAGE, MIN_SEEDS_FOR_COVERAGE};
 use crate::{
@@ -47,6 +45,8 @@ pub struct Plan {
     pub duration: Duration,
     /// Whether host 1 has a VM of another cluster.
     pub has_foreign_vm: bool,
+    /// Whether an operator drains all hosts once the sessions have settled.
+    pub drains_all_hosts: bool,
     /// The faults.
     pub faults: Vec<Fault>,
     /// Hosts that lose power at the end of the fault phase and never return.
@@ -62,7 +62,9 @@ impl Plan {
         simulation.expect("a generated store profile is valid").run(async |cluster| {
             cluster
                 .check_history(async |recorder| {
-                    let load = RandomLoad::new(self.load.clone(), recorder.clone());
+                    let allows_damage = self.damages_objects();
+                    let config = RandomLoadConfig { allows_damage, ..self.load.clone() };
+                    let load = RandomLoad::new(config, recorder.clone());
                     self.run_phases(cluster, &load).await;
                 })
                 .await;
@@ -80,7 +82,7 @@ impl Plan {
     }
 
     async fn run_phases(&self, cluster: &Cluster, load: &RandomLoad) {
-        let (world, runtime) = (cluster.world(), cluster.client_runtime());
+        let world = cluster.world();
         if self.has_foreign_vm {
             let session =
                 format!("{}-0", self.load.id_prefix).parse().expect("the load uses this id");
@@ -97,15 +99,32 @@ impl Plan {
             healed_at
         };
         let (_, healed_at) = join(clients, settle).await;
+        join(self.check_recovery(cluster, load, healed_at), caches::wait_until_purged(cluster))
+            .await;
+    }
 
+    /// Runs the phases that follow the settling of all sessions.
+    async fn check_recovery(&self, cluster: &Cluster, load: &RandomLoad, healed_at: Duration) {
+        let (world, runtime) = (cluster.world(), cluster.client_runtime());
         let bound = self.compute_settling_bound();
+        self.finish_drains(cluster, healed_at).await;
+        cluster.repair_objects();
         self.wait_for_idle_guests(cluster).await;
         load.audit(&runtime, &cluster.create_client(runtime.clone()), bound).await;
+        if self.damages_objects() {
+            // The snapshot of an active session stays corrupt until it is replaced or verified.
+            cluster.require_completion("a verification", bound, cluster.verify_snapshots()).await;
+        }
+        self.watch_unattended_guest(cluster).await;
         // Every late PUT has arrived by then, and the next full sweep must remove it.
         world
             .sleep((healed_at + self.cluster.network.max_late_delay).saturating_sub(world.now()))
             .await;
         cluster.wait_until_collected(world.now() + self.cluster.sweep_interval + bound).await;
+    }
+
+    fn damages_objects(&self) -> bool {
+        self.faults.iter().any(|fault| matches!(fault.kind, FaultKind::DamagedObjects(..)))
     }
 
     fn spawn_clients(&self, cluster: &Cluster, load: &RandomLoad) -> Vec<Task<()>> {
@@ -129,37 +148,8 @@ impl Plan {
     async fn prepare_cluster(&self, cluster: &Cluster) {
         cluster.wait_until_ready(STARTUP_TIMEOUT).await;
         if let Some((name, extents)) = &self.load.template {
-            self.add_template(cluster, name, extents).await.expect("no fault is active");
+            cluster.add_template(name, self.load.size, extents).await.expect("no fault is active");
         }
-    }
-
-    async fn add_template(
-        &self,
-        cluster: &Cluster,
-        name: &TemplateName,
-        extents: &[Extent],
-    ) -> Result<(), Box<dyn Error>> {
-        let runtime = cluster.client_runtime();
-        let client = cluster.create_client(runtime.clone());
-        let geometry = Geometry { size: self.load.size, page_bytes: self.cluster.page_bytes };
-        let request = UploadRequest {
-            origin: SnapshotOrigin::Template {
-                name: name.clone(),
-                upload_id: self.seed,
-                platform: None,
-            },
-            capture: Arc::new(GeneratedCapture::new(runtime.clone(), geometry, extents)),
-            parent: None,
-            template: None,
-            reuse_stored_packs: false,
-        };
-        let store = cluster.store().connect(cluster.get_machine(Node::Clients));
-        let cluster_id = client.get_cluster().await?.id;
-        let engine = SnapshotEngine::new(runtime, store, cluster_id, self.cluster.engine.clone());
-        let template = Template::from_snapshot(&engine.upload(request).await?, geometry.size);
-        client.register_template(&template.ok_or("the upload is not a template")?).await?;
-        record_coverage("template_registered");
-        Ok(())
     }
 
     async fn stop_dead_nodes(&self, cluster: &Cluster) {
@@ -202,14 +192,16 @@ impl Plan {
     }
 
     /// Counts one upload and one restore of every session in use as pending.
-    fn compute_settling_bound(&self) -> Duration {
+    fn count_pending_bytes(&self) -> u64 {
         let size = self.load.size;
-        let pending_bytes =
-            2 * self.load.session_count as u64 * (size.memory_bytes + size.disk_bytes);
+        2 * self.load.session_count as u64 * (size.memory_bytes + size.disk_bytes)
+    }
+
+    fn compute_settling_bound(&self) -> Duration {
         let loses_host_disk = |fault: &Fault| {
             matches!(fault.kind, FaultKind::Crash { node: Node::Host(_), disk: Some(_), .. })
         };
         let has_lost_host = !self.dead_hosts.is_empty() || self.faults.iter().any(loses_host_disk);
-        compute_settling_bound(&self.cluster, pending_bytes, has_lost_host)
+        compute_settling_bound(&self.cluster, self.count_pending_bytes(), has_lost_host)
     }
 }

@@ -40,6 +40,8 @@ impl Plan {
             let faults = inject_faults(cluster, &self.faults, self.duration);
             let (backup, ..) = join3(export_backup, clients, faults).await;
 
+            cluster.repair_objects();
+
             // This host's VMs run until the end of a lease that the backup knows nothing about.
             let silent_host = Node::Host(rng.random_range(1..=self.cluster.host_count));
             cluster.kill_node(silent_host);

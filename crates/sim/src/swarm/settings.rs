@@ -65,6 +65,7 @@ impl Plan {
             dead_hosts: (1..=dead_host_count).collect(),
             dead_replica: rng.random_bool(0.15).then_some(dead_replica),
             has_foreign_vm: rng.random_bool(0.2),
+            drains_all_hosts: rng.random_bool(0.4),
             faults: generate_faults(seed, &cluster, FAULT_PHASE_DURATION),
             cluster,
         }
@@ -96,6 +97,7 @@ fn generate_cluster(rng: &mut ChaCha8Rng, host_count: usize) -> ClusterConfig {
     config.restore_mode = rng.draw_one(&[RestoreMode::Lazy, RestoreMode::Lazy, RestoreMode::Eager]);
     config.cache_bytes = rng.draw_one(&[0, 0, 20_000, config.cache_bytes]);
     config.guest_time_per_mib = rng.draw_one(&[1, 1000, 50_000]) * Duration::from_millis(1);
+    config.counts_dirty_pages = rng.random_bool(0.75);
     config.vm_latencies.control = Duration::from_micros(50)..=rng.draw_millis(1..=32);
     config.vm_latencies.request = Duration::from_micros(100)..=rng.draw_millis(1..=128);
     config.machine.disk.sync_latency = Duration::from_micros(rng.draw_magnitude(250..=16_000));
@@ -199,8 +201,9 @@ fn generate_template(rng: &mut ChaCha8Rng, size: VmSize) -> (TemplateName, Vec<E
 }
 
 fn generate_load(rng: &mut ChaCha8Rng, seed: u64, idle_timeout: Duration) -> RandomLoadConfig {
+    let background_bytes = VmSize::ALIGNMENT_BYTES * rng.draw_one(&[0, 0, 1, 2]);
     let mut draw_size = || VmSize::ALIGNMENT_BYTES * rng.random_range(1..=8);
-    let size = VmSize { memory_bytes: draw_size(), disk_bytes: draw_size() };
+    let size = VmSize { memory_bytes: draw_size() + background_bytes, disk_bytes: draw_size() };
     RandomLoadConfig {
         session_count: rng.random_range(1..=6),
         popularity_skew: rng.draw_one(&[0.0, 1.0, 2.0]),
@@ -210,6 +213,8 @@ fn generate_load(rng: &mut ChaCha8Rng, seed: u64, idle_timeout: Duration) -> Ran
         max_think_time: rng.draw_millis(125..=2000),
         rollback_probability: rng.draw_one(&[0.0, 0.3, 1.0]),
         drains_hosts: rng.random(),
+        max_idle_timeout_seconds: rng.draw_one(&[0, 0, 3, 16]),
+        background_bytes,
         ..RandomLoadConfig::new(seed, idle_timeout)
     }
 }

@@ -97,6 +97,7 @@ fn a_delete_that_does_not_reach_the_host_keeps_the_record_of_the_vm() {
             })
         };
         let network = cluster.world().network();
+        cluster.allow_lease_expiry();
         for replica in cluster.list_replicas() {
             network.partition(cluster.get_machine(FIRST_HOST), cluster.get_machine(replica));
         }

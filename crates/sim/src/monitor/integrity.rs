@@ -1,0 +1,161 @@
+//! Checks what the committed state says about damaged objects (rules R20 and R22).
+//!
+//! All other checks read the store as it is after every repair, so damage excuses nothing there.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use sandplane_lifecycle::{ClusterId, Integrity, LogIndex, Session};
+use sandplane_runtime_sim::ObjectDamage;
+use sandplane_testpoint::record_coverage;
+use sandplane_vm::Geometry;
+
+use super::restore::{StoreView, find_unreadable_page};
+use super::truth::SessionTruth;
+use super::{Finding, Monitor, parse_session_key, require};
+
+/// Each damage of an object, with its period of true time.
+#[derive(Default)]
+pub(super) struct DamageLog(BTreeMap<String, Vec<(ObjectDamage, Range<Duration>)>>);
+
+impl DamageLog {
+    /// Replaces the present damage of the object `key`.
+    pub(super) fn set_damage(&mut self, key: &str, damage: Option<ObjectDamage>, now: Duration) {
+        if let Some((_, period)) = self.0.get_mut(key).and_then(|entries| entries.last_mut()) {
+            period.end = period.end.min(now);
+        }
+        if let Some(damage) = damage {
+            self.0.entry(key.to_owned()).or_default().push((damage, now..Duration::MAX));
+        }
+    }
+
+    /// Returns the damage of `keys` whose period satisfies `is_selected`.
+    fn select_damage(
+        &self,
+        keys: &BTreeSet<String>,
+        is_selected: impl Fn(&Range<Duration>) -> bool,
+    ) -> BTreeMap<String, ObjectDamage> {
+        let objects = self.0.iter().filter(|(key, _)| keys.contains(*key));
+        let select = |(key, entries): (&String, &Vec<(ObjectDamage, Range<Duration>)>)| {
+            let (damage, _) = entries.iter().find(|(_, period)| is_selected(period))?;
+            Some((key.clone(), *damage))
+        };
+        objects.filter_map(select).collect()
+    }
+
+    /// Returns the damage of `keys` that has existed without interruption since `time`.
+    fn select_lasting_damage(
+        &self,
+        keys: &BTreeSet<String>,
+        time: Duration,
+    ) -> BTreeMap<String, ObjectDamage> {
+        self.select_damage(keys, |period| period.start < time && period.end == Duration::MAX)
+    }
+}
+
+fn get_integrity(record: Option<&Session>) -> Integrity {
+    record.and_then(Session::saved).map_or(Integrity::Intact, |saved| saved.integrity)
+}
+
+impl Monitor {
+    /// Notes that the object `key` was damaged, or with `None` repaired.
+    pub(crate) fn observe_damage(&self, key: &str, damage: Option<ObjectDamage>) {
+        let session = parse_session_key(key).map(|(session, _)| session);
+        let change = damage.map_or("Repaired".to_owned(), |damage| format!("{damage:?}"));
+        self.timeline.record_at("store", session.as_ref(), format_args!("{change}: {key}"));
+        self.state.lock().damage.set_damage(key, damage, self.world.now());
+    }
+
+    /// Checks the integrity in `record`. `examined_index` is that of the request for a verification
+    /// whose result the command recorded.
+    pub(super) fn check_verdict(
+        &self,
+        (cluster, log): (&ClusterId, &DamageLog),
+        truth: &mut SessionTruth,
+        (previous, record): (Option<&Session>, &Session),
+        examined_index: Option<LogIndex>,
+    ) -> Result<(), Finding> {
+        let now = self.world.now();
+        if let Some(index) = record.pending_verification() {
+            truth.verification_times.entry(index).or_insert(now);
+        }
+        let Some((saved, verified)) = record.saved().zip(truth.saved.as_ref()) else {
+            return Ok(());
+        };
+        let request_time = examined_index.and_then(|it| truth.verification_times.get(&it).copied());
+        if saved.is_corrupt() {
+            let is_new = request_time.is_some() || get_integrity(previous) != Integrity::Corrupt;
+            let since = request_time.unwrap_or(now);
+            require!(
+                !is_new || !log.select_damage(&verified.keys, |it| it.end >= since).is_empty(),
+                P4,
+                "needless_corruption",
+                "snapshot {} was declared corrupt, but its objects are intact since {since:?}",
+                saved.id
+            );
+        } else if let Some(request_time) = request_time {
+            let damage = log.select_lasting_damage(&verified.keys, request_time);
+            let geometry = Geometry { size: record.spec().size, page_bytes: self.page_bytes };
+            let view = StoreView { store: &self.store, cluster, damage: &damage };
+            require!(
+                damage.is_empty() || view.restore_vm(&saved.snapshot, geometry).is_ok(),
+                P1,
+                "damage_overlooked",
+                "snapshot {} is {:?} after its verification, but cannot be restored: {damage:?}",
+                saved.id,
+                saved.integrity
+            );
+        }
+        Ok(())
+    }
+
+    /// Checks a newly recorded snapshot whose VM was told to rewrite its pages, or claims to have
+    /// done so. Its VM may be destroyed next, so no page that the VM held may depend on a pack that
+    /// was damaged before the capture.
+    pub(super) fn check_rewrite(
+        &self,
+        (cluster, log): (&ClusterId, &DamageLog),
+        truth: &SessionTruth,
+        (previous, record): (Option<&Session>, &Session),
+        is_rewrite_claimed: bool,
+    ) -> Result<(), Finding> {
+        let Some((saved, verified)) = record.saved().zip(truth.saved.as_ref()) else {
+            return Ok(());
+        };
+        let is_rewrite = previous.and_then(Session::saved_id) != Some(saved.id)
+            && (is_rewrite_claimed || get_integrity(previous) != Integrity::Intact);
+        let vm = truth.vms.get(&saved.id.vm).filter(|_| is_rewrite);
+        let Some((vm, capture)) = vm.and_then(|vm| Some((vm, vm.captures.get(&saved.id)?))) else {
+            return Ok(());
+        };
+        let mut damage = log.select_lasting_damage(&capture.parent_keys, capture.time);
+        if !damage.is_empty() {
+            record_coverage("damaged_snapshot_rewritten");
+        }
+        damage.retain(|key, _| verified.keys.contains(key));
+        if damage.is_empty() {
+            return Ok(());
+        }
+        let geometry = Geometry { size: record.spec().size, page_bytes: self.page_bytes };
+        let view = StoreView { store: &self.store, cluster, damage: &damage };
+        let page = find_unreadable_page(view, &saved.snapshot, geometry, &capture.missing_pages);
+        require!(
+            page.is_none() || vm.has_crashed,
+            P2,
+            "good_copy_not_saved",
+            "VM {} held {page:?}, but snapshot {} takes it from a damaged pack: {damage:?}",
+            saved.id.vm,
+            saved.id
+        );
+        require!(
+            saved.integrity != Integrity::Intact
+                || view.restore_vm(&saved.snapshot, geometry).is_ok(),
+            P1,
+            "damage_not_reported",
+            "snapshot {} was recorded as intact, but inherits damaged pages: {damage:?}",
+            saved.id
+        );
+        Ok(())
+    }
+}

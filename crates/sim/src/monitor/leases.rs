@@ -1,0 +1,225 @@
+//! Checks that a lease expires only if its host could not obtain a grant while a leader could have
+//! given one (rule R21).
+//!
+//! The monitor keeps the periods in which something stood between hosts and a grant. At an expiry
+//! they must account for the whole silence that the new state of the lease requires.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use sandplane_lifecycle::{Incarnation, LeaseState, Timeouts};
+
+use super::{Finding, require};
+use crate::{ClusterConfig, Node};
+
+/// A heartbeat travels to a follower and on to the leader, which confirms its quorum. After a
+/// silence the leader also commits a renewal and confirms again.
+const ROUND_TRIPS_PER_GRANT: u32 = 5;
+/// The first heartbeat that is answered after a silence gets no grant.
+const HEARTBEATS_PER_GRANT: u32 = 2;
+
+/// A condition of the simulated world that can delay or prevent a grant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Obstacle {
+    /// The heartbeats of this host, or their replies, may not arrive.
+    HostCutOff(usize),
+    /// The same for every host.
+    AllHostsCutOff,
+    /// Each round trip of this host takes this much longer.
+    SlowHost(usize, Duration),
+    /// Each round trip to a replica may take this much longer.
+    SlowReplicas(Duration),
+    /// This replica may not answer, or may not reach its peers.
+    ReplicaFault(Node),
+    /// No replica reaches a majority.
+    NoQuorum,
+}
+
+/// The periods of true time in which obstacles existed.
+#[derive(Default)]
+pub(crate) struct ObstacleLog {
+    start_times: BTreeMap<Obstacle, Duration>,
+    ended: Vec<(Obstacle, Range<Duration>)>,
+}
+
+impl ObstacleLog {
+    /// Replaces the obstacles that exist `now`.
+    pub(crate) fn set_obstacles(&mut self, obstacles: BTreeSet<Obstacle>, now: Duration) {
+        let ended = self.start_times.extract_if(.., |obstacle, _| !obstacles.contains(obstacle));
+        self.ended.extend(ended.map(|(obstacle, start)| (obstacle, start..now)));
+        for obstacle in obstacles {
+            self.start_times.entry(obstacle).or_insert(now);
+        }
+    }
+
+    pub(crate) fn set_obstacle(&mut self, obstacle: Obstacle, exists: bool, now: Duration) {
+        if exists {
+            self.start_times.entry(obstacle).or_insert(now);
+        } else if let Some(start) = self.start_times.remove(&obstacle) {
+            self.ended.push((obstacle, start..now));
+        }
+    }
+
+    fn list_periods(&self, now: Duration) -> impl Iterator<Item = (Obstacle, Range<Duration>)> {
+        let present =
+            self.start_times.iter().map(move |(&obstacle, &start)| (obstacle, start..now));
+        self.ended.iter().cloned().chain(present)
+    }
+}
+
+struct LeaseTruth {
+    /// True time of the registration, or before the sending of the latest granted heartbeat.
+    renewed_at: Duration,
+    /// True time since which the agent may be dead. A dead agent's registration can be committed.
+    agent_ended_at: Option<Duration>,
+}
+
+pub(crate) struct LeaseMonitor {
+    pub(crate) network: ObstacleLog,
+    pub(crate) replicas: ObstacleLog,
+    pub(crate) agents: ObstacleLog,
+    leases: BTreeMap<usize, BTreeMap<Incarnation, LeaseTruth>>,
+    timeouts: Timeouts,
+    replica_count: u32,
+    /// The longest round trip without faults.
+    round_trip_time: Duration,
+    /// The rates of the slowest and of the fastest clock.
+    clock_rates: (f64, f64),
+}
+
+impl LeaseMonitor {
+    pub(super) fn new(config: &ClusterConfig) -> Self {
+        let (network, replicas, agents, leases) = Default::default();
+        Self {
+            network,
+            replicas,
+            agents,
+            leases,
+            timeouts: config.timeouts,
+            replica_count: config.replica_count as u32,
+            round_trip_time: 2 * (config.network.max_latency + config.max_task_delay),
+            clock_rates: config.get_clock_rate_range(),
+        }
+    }
+
+    pub(super) fn observe_registration(
+        &mut self,
+        host: usize,
+        incarnation: Incarnation,
+        now: Duration,
+    ) {
+        let lease = LeaseTruth { renewed_at: now, agent_ended_at: Some(now) };
+        self.leases.entry(host).or_default().entry(incarnation).or_insert(lease);
+    }
+
+    /// Notes a grant that has `remaining_time` left on the clock of `host`.
+    pub(super) fn observe_grant(&mut self, host: usize, remaining_time: Duration, now: Duration) {
+        let age = self.timeouts.lease_duration.saturating_sub(remaining_time);
+        let renewed_at = now.saturating_sub(age.div_f64(self.clock_rates.0));
+        if let Some(lease) = self.get_current_lease(host) {
+            *lease = LeaseTruth { renewed_at, agent_ended_at: None };
+        }
+    }
+
+    pub(crate) fn observe_agent_end(&mut self, host: usize, now: Duration) {
+        if let Some(lease) = self.get_current_lease(host) {
+            lease.agent_ended_at.get_or_insert(now);
+        }
+    }
+
+    fn get_current_lease(&mut self, host: usize) -> Option<&mut LeaseTruth> {
+        self.leases.get_mut(&host)?.values_mut().next_back()
+    }
+
+    /// Checks the commit, at `now`, that moves a lease to `state`.
+    pub(super) fn check_expiry(
+        &self,
+        (host, incarnation): (usize, Incarnation),
+        state: LeaseState,
+        now: Duration,
+    ) -> Result<(), Finding> {
+        let lease = self.leases.get(&host).and_then(|leases| leases.get(&incarnation));
+        // The lease of a preloaded state has no agent.
+        let Some(lease) = lease else { return Ok(()) };
+        let explained_time = self.compute_explained_silence(host, lease, now);
+        let required_time = self.timeouts.silence_before(state).div_f64(self.clock_rates.1);
+        require!(
+            explained_time >= required_time,
+            P4,
+            "unexplained_expiry",
+            "the lease of host-{host}/{incarnation} became {state:?}, which needs {required_time:?} \
+             of silence while a leader can grant, but faults explain only {explained_time:?} since \
+             the grant at {:?}",
+            lease.renewed_at
+        );
+        Ok(())
+    }
+
+    /// Returns an upper bound of the time since the last grant in which a quorum existed and `host`
+    /// was unable to obtain a grant.
+    fn compute_explained_silence(
+        &self,
+        host: usize,
+        lease: &LeaseTruth,
+        now: Duration,
+    ) -> Duration {
+        // A host sends a heartbeat in each interval, to the next replica if the last has no reply.
+        let interval = self.timeouts.heartbeat_interval().div_f64(self.clock_rates.0);
+        let lease_duration = self.timeouts.lease_duration.div_f64(self.clock_rates.1);
+        let logs = [&self.network, &self.replicas, &self.agents];
+        let periods: Vec<_> = (logs.iter().flat_map(|log| log.list_periods(now)))
+            .filter(|(obstacle, period)| {
+                period.end >= lease.renewed_at
+                    && !matches!(obstacle, Obstacle::HostCutOff(other) | Obstacle::SlowHost(other, _) if *other != host)
+            })
+            .collect();
+
+        // The time from one grant, or from the end of an obstacle, to the next grant.
+        let (mut attempt_count, mut reply_time) = (1, ROUND_TRIPS_PER_GRANT * self.round_trip_time);
+        for (obstacle, _) in &periods {
+            match *obstacle {
+                Obstacle::SlowHost(_, delay) => reply_time += delay,
+                Obstacle::SlowReplicas(delay) => {
+                    reply_time += ROUND_TRIPS_PER_GRANT * delay;
+                    attempt_count = self.replica_count;
+                }
+                Obstacle::ReplicaFault(_) => attempt_count = self.replica_count,
+                _ => {}
+            }
+        }
+        let renewal_time = attempt_count * interval + HEARTBEATS_PER_GRANT * reply_time;
+
+        let mut explained: Vec<_> =
+            lease.agent_ended_at.map(|time| time..now).into_iter().collect();
+        let mut uncountable = Vec::new();
+        for (obstacle, Range { start, end }) in periods {
+            match obstacle {
+                Obstacle::SlowHost(..) | Obstacle::SlowReplicas(_)
+                    if renewal_time < lease_duration => {}
+                Obstacle::ReplicaFault(_) => {
+                    explained.extend([start, end].map(|time| time..time + renewal_time));
+                }
+                // The leader may count one interval of an outage.
+                Obstacle::NoQuorum => {
+                    explained.push(start..end + renewal_time);
+                    uncountable.push(start + interval..end);
+                }
+                _ => explained.push(start..end + renewal_time),
+            }
+        }
+        uncountable.extend([Duration::ZERO..lease.renewed_at, now..Duration::MAX]);
+        renewal_time + measure_difference(&explained, &uncountable)
+    }
+}
+
+/// Returns the total length of the instants that are in some of `included` and none of `excluded`.
+fn measure_difference(included: &[Range<Duration>], excluded: &[Range<Duration>]) -> Duration {
+    let bounds = included.iter().chain(excluded).flat_map(|period| [period.start, period.end]);
+    let bounds = Vec::from_iter(bounds.collect::<BTreeSet<_>>());
+    let contains = |periods: &[Range<Duration>], time| periods.iter().any(|it| it.contains(time));
+    (bounds.windows(2))
+        .filter(|pair| contains(included, &pair[0]) && !contains(excluded, &pair[0]))
+        .map(|pair| pair[1] - pair[0])
+        .sum()
+}

@@ -1,0 +1,47 @@
+//! The phase that checks that every drain ends.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use sandplane_lifecycle::HostState;
+
+use super::Plan;
+use crate::monitor::{Finding, require};
+use crate::{Cluster, FaultKind};
+
+impl Plan {
+    /// Waits for the drains that the load left, in some runs drains all hosts, and then undrains the
+    /// hosts that an operator drained. No client has accepted the pending rollbacks yet.
+    pub(super) async fn finish_drains(&self, cluster: &Cluster, healed_at: Duration) {
+        let bound = self.compute_settling_bound();
+        let check = || check_drains_ended(cluster).map_err(|finding| (None, finding));
+        let set_all_draining = async |is_draining| {
+            let hosts = 1..=self.cluster.host_count;
+            let requests = join_all(hosts.map(|number| cluster.set_draining(number, is_draining)));
+            cluster.require_completion("a drain or undrain request", bound, requests).await;
+        };
+        cluster.require_by(healed_at + bound, check).await;
+        if self.drains_all_hosts {
+            set_all_draining(true).await;
+            cluster.require_by(cluster.world().now() + bound, check).await;
+        }
+        let has_drain = self.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Drain(_)));
+        if self.drains_all_hosts || has_drain {
+            set_all_draining(false).await;
+        }
+    }
+}
+
+fn check_drains_ended(cluster: &Cluster) -> Result<(), Finding> {
+    cluster.monitor().get_committed_state().hosts().try_for_each(|host| {
+        require!(
+            host.state() != HostState::Draining,
+            P4,
+            "drain_not_ended",
+            "{} is draining with {} VMs at the settling bound",
+            host.id(),
+            host.vm_count()
+        );
+        Ok(())
+    })
+}
