@@ -74,12 +74,6 @@ impl SupervisedAgent {
         assert_eq!(reply["code"], Value::Null, "{method}: {reply}");
         reply
     }
-
-    async fn wait_until_no_command_runs(&self) {
-        while self.call_method("List", json!({})).await["processes"] != json!([]) {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-    }
 }
 
 impl Drop for SupervisedAgent {
@@ -87,6 +81,12 @@ impl Drop for SupervisedAgent {
         if let Some((pid, _)) = self.run {
             process::kill_process(pid, Signal::KILL).ok();
         }
+    }
+}
+
+async fn wait_until(condition: impl Fn() -> bool) {
+    while !condition() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
     }
 }
 
@@ -121,9 +121,7 @@ async fn command_keeps_its_streams_and_exit_code_through_restarts() {
         // The command writes to stdout while no agent runs.
         agent.kill_agent().await;
         std::fs::write(trigger, "").unwrap();
-        while !agent.client.home.join("written").exists() {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
+        wait_until(|| agent.client.home.join("written").exists()).await;
         agent.start_agent().await;
         agent.restart_agent().await;
 
@@ -178,10 +176,11 @@ async fn signal_reaches_an_adopted_command_and_the_children_of_one_that_exited()
 async fn timeout_of_a_command_survives_a_restart() {
     run_supervised(async |mut agent| {
         let request = Request::post("/process.Process/Start").header("connect-timeout-ms", "1000");
-        let frames = encode_frames(&[json!({ "process": { "cmd": "cat" } })]);
-        agent.client.open_stream(request, frames).await.read_selector().await;
+        let frames = encode_frames(&[json!({ "process": { "cmd": "sleep", "args": ["1000"] } })]);
+        let selector = agent.client.open_stream(request, frames).await.read_selector().await;
+        let pid = Pid::from_raw(selector["pid"].as_i64().unwrap() as i32).unwrap();
         agent.restart_agent().await;
-        agent.wait_until_no_command_runs().await;
+        wait_until(|| process::test_kill_process(pid).is_err()).await;
     })
     .await;
 }
