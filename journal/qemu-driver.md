@@ -15,7 +15,7 @@ page log to another process, and no lazy restore from files.
 | Without FUSE: QEMU on the supervisor's own files | Not built: its writes would bypass copy-on-write captures |
 | Without FUSE: QEMU on copies, compared at each capture | Chosen. It doubles the storage and the pause grows with allocated data, but nothing after the comparison differs. |
 
-Only `template build` boots. Hosts need no kernel file, and a create is a resume of the template.
+Hosts need no kernel file, and a create is a resume of the template. [Reboots](qemu-reboots-and-restores.md) came later.
 
 The platform is a field of the template's origin, and not of the template's record. Manifests carry the
 origin, so a session that is recovered from the store alone is still placed correctly.

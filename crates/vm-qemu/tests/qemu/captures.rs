@@ -14,6 +14,7 @@ test_both_modes!(
     dirty_page_count_is_exact_or_unknown => check_dirty_page_count(Mode::default()),
     guest_executes_between_consecutive_captures => check_consecutive_captures(Mode::default()),
     guest_continues_after_a_full_host_disk => check_full_disk(Mode::default()),
+    capture_keeps_a_disk_request_that_failed => check_failed_request(Mode::default()),
 );
 
 /// Sends WRITE_ZEROES for each block of `/data`.
@@ -84,6 +85,34 @@ async fn check_full_disk<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
     assert!(timeout(Duration::from_secs(3), &mut blocked_write).await.is_err());
     set_limits(None);
     assert_eq!(wait_for_guest(blocked_write).await, "written");
+}
+
+async fn check_failed_request<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
+    let driver = machine.open_qemu_driver().await;
+    let mut snapshot = get_template().await.clone();
+    let vm = snapshot.start_vm(&*driver, &create_key(1)).await;
+    let write = |text| format!("echo {text} | dd of=/data oflag=direct conv=sync,notrunc bs=4096");
+    run_shell(&*vm, &format!("{}; sync", write("old"))).await;
+    set_file_size_limit(machine.find_pids().await[1], Some(0));
+    let capture_stopped_guest = async {
+        let check_health = || {
+            timeout(Duration::from_secs(3), async {
+                for _ in 0..10 {
+                    call(&*vm, "GET", "/health", ()).await.unwrap();
+                }
+            })
+        };
+        wait_until(async || check_health().await.is_err()).await;
+        capture(&*vm, 1, None).await
+    };
+    let command = write("new");
+    tokio::select! {
+        _ = run_shell(&*vm, &command) => panic!("the write has succeeded"),
+        captured = capture_stopped_guest => snapshot.apply_capture(&*captured).await,
+    }
+    let restored = snapshot.start_vm(&*driver, &create_key(2)).await;
+    let read = "dd if=/data iflag=direct bs=4096 | head -n 1";
+    wait_until(async || run_shell(&*restored, read).await == "new").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

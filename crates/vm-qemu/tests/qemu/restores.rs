@@ -1,9 +1,10 @@
 //! What a restore loads before it completes, and on which hosts.
 
-use sandplane_vm::VmError;
+use bytes::Bytes;
+use sandplane_vm::{MissingPages, VmError};
 use sandplane_vm_qemu::QemuSettings;
 
-use crate::guests::run_shell;
+use crate::guests::{run_shell, wait_for_guest};
 use crate::machines::{QemuMachine, set_file_size_limit};
 use crate::support::*;
 use crate::template::{GUEST_SIZE, Snapshot, build_snapshot, get_settings, get_template};
@@ -62,4 +63,22 @@ async fn full_host_disk_fails_an_eager_restore() {
     template.write_pages(&*vm).await.unwrap();
     set_file_size_limit(machine.find_pids().await[0], Some(0));
     assert_failed(vm.finish_restore(template.device_state.clone(), None).await, "File too large");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU and FUSE; .ci/qemu runs it"]
+async fn lazy_restore_that_waits_for_a_page_can_start_over() {
+    let (machine, key) = (QemuMachine::<true>::default(), create_key(1));
+    let template = get_template().await;
+    let vm = machine.open_qemu_driver().await.create_vm(&key, GUEST_SIZE).await.unwrap();
+    let (pager, pages) = (vm.get_pager().unwrap(), template.get_page_sets());
+    pager.mark_missing(MissingPages { pages, source: Bytes::new() }).await.unwrap();
+    let start_over = wait_for_guest(async {
+        pager.wait_for_fault(None).await.unwrap();
+        template.start_vm(&*machine.open_qemu_driver().await, &key).await
+    });
+    let (result, vm) =
+        tokio::join!(vm.finish_restore(template.device_state.clone(), None), start_over);
+    assert_failed(result, "the restore started over");
+    assert_eq!(run_shell(&*vm, "echo restored").await, "restored");
 }
