@@ -86,6 +86,11 @@ fn read_process_file(pid: i32, name: &str) -> io::Result<Option<String>> {
 
 /// Returns the name of `pid` if it is a VM process of this user.
 fn read_vm_name(pid: Pid) -> io::Result<Option<VmName>> {
+    // Reading `cmdline` can block on the memory of an unrelated process, or have to free all of it.
+    // Every VM runs in `/`.
+    if fs::read_link(format!("/proc/{pid}/cwd")).is_ok_and(|path| path.as_os_str() != "/") {
+        return Ok(None);
+    }
     let command_line = read_process_file(pid.as_raw_pid(), "cmdline")?.unwrap_or_default();
     let Some(name) = command_line.split_terminator('\0').next_back().and_then(VmName::parse) else {
         return Ok(None);
