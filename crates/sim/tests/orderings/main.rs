@@ -5,6 +5,7 @@
 
 mod activity;
 mod cleanup;
+mod damage;
 mod node_loss;
 mod saving;
 mod script;

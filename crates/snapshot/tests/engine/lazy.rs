@@ -27,6 +27,7 @@ const WORKING_SET: std::ops::Range<u32> = 40..100;
 struct ModelPager {
     contents: Mutex<Contents>,
     missing: Mutex<MissingPages>,
+    install_error: Mutex<Option<VmError>>,
 }
 
 #[async_trait]
@@ -43,6 +44,7 @@ impl Pager for ModelPager {
         data: Bytes,
     ) -> Result<(), VmError> {
         assert_eq!(data.len(), pages.len() as usize * PAGE_BYTES);
+        self.install_error.lock().clone().map_or(Ok(()), Err)?;
         for (page, data) in pages.iter().zip(data.chunks(PAGE_BYTES)) {
             if self.missing.lock().pages[device as usize].remove(page) {
                 self.contents.lock().insert((device, page), data.to_vec());
@@ -252,6 +254,26 @@ fn corrupt_frame_stays_missing_and_its_neighbours_load() {
         assert!(matches!(loader.load_pages(LoadScope::All).await, Err(RestoreError::Corrupt(_))));
         let [memory, disk] = pager.check_contents(&host.session);
         assert!(memory.is_empty() && disk.contains(&31) && !disk.contains(&27));
+    });
+}
+
+#[test]
+fn nothing_is_downloaded_again_while_installs_fail() {
+    run_lazy_test(async |host| {
+        let engine = host.start_engine(0, 0).await;
+        let (pager, loader) = host.restore_lazily(&engine).await;
+        *pager.install_error.lock() = Some(VmError::Failed("the disk is full".into()));
+        let count_requests = async || {
+            assert!(matches!(
+                loader.load_pages(LoadScope::All).await,
+                Err(RestoreError::Writer(_))
+            ));
+            engine.stats().requests
+        };
+        assert_eq!(count_requests().await, count_requests().await);
+        *pager.install_error.lock() = None;
+        loader.load_pages(LoadScope::All).await.unwrap();
+        assert!(pager.check_contents(&host.session).iter().all(Vec::is_empty));
     });
 }
 

@@ -120,7 +120,7 @@ async fn blocked_vm_can_be_frozen_and_captured<M: Machine>() {
 
     let incremental = capture(&*vm, 3, Some(1)).await;
     let error = vm.capture(create_snapshot_id(4), untracked, false).await.err().unwrap();
-    assert_eq!(error.to_string(), "a full capture needs 2 missing pages");
+    assert_eq!(error, VmError::MissingPages { page_count: 2 });
     install(&*pager, [1, 2, 3]).await.unwrap();
     assert!(read_captured(&*incremental, Device::Memory).await.unwrap() == create_pages([20]));
     assert_eq!(summarize(&*capture(&*vm, 4, Some(3)).await), (true, vec![]));

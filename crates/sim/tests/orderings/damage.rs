@@ -1,0 +1,58 @@
+//! A host loses cached data that a running VM needs.
+
+use std::num::NonZeroU16;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sandplane_lifecycle::{SnapshotOrigin, VmSize};
+use sandplane_protocol::api::{CreateSession, Template};
+use sandplane_protocol::guest::{ByteRange, Device};
+use sandplane_sim::Node;
+use sandplane_snapshot::{SnapshotEngine, UploadRequest};
+use sandplane_vm::Geometry;
+use sandplane_workload::{Entropy, Extent, Fill, GeneratedCapture};
+
+use crate::script::{FIRST_HOST, Script, create_config, run_script};
+
+const TEMPLATE_BYTES: u64 = 16 * 4096;
+
+async fn register_template(script: &Script) -> Template {
+    let (cluster, runtime) = (&script.cluster, script.cluster.client_runtime());
+    let size = VmSize { memory_bytes: TEMPLATE_BYTES, disk_bytes: 4096 };
+    let range = ByteRange { device: Device::Memory, offset: 0, length: TEMPLATE_BYTES };
+    let entropy = Entropy { page_words: NonZeroU16::MAX, random_pages: 255, random_words: 255 };
+    let extents = [Extent { range, fill: Fill { key: 1, entropy } }];
+    let geometry = Geometry { size, page_bytes: 4096 };
+    let name = "base".parse().unwrap();
+    let request = UploadRequest {
+        origin: SnapshotOrigin::Template { name, upload_id: 1, platform: None },
+        capture: Arc::new(GeneratedCapture::new(runtime.clone(), geometry, &extents)),
+        parent: None,
+        template: None,
+        reuse_stored_packs: false,
+    };
+    let store = cluster.store().connect(cluster.get_machine(Node::Clients));
+    let cluster_id = script.client.get_cluster().await.unwrap().id;
+    let engine = SnapshotEngine::new(runtime, store, cluster_id, cluster.config().engine.clone());
+    let template = Template::from_snapshot(&engine.upload(request).await.unwrap(), size);
+    script.client.register_template(&template.unwrap()).await.unwrap()
+}
+
+#[test]
+fn a_vm_loads_its_template_once_the_cache_evicts_it() {
+    let mut config = create_config();
+    (config.host_count, config.timeouts.idle_timeout) = (1, Duration::from_secs(300));
+    run_script(&config, &[], async |script| {
+        let template = Some(register_template(script).await.name);
+        let request = CreateSession { template, ..CreateSession::new("lazy".parse().unwrap()) };
+        let id = script.client.create_session(&request).await.unwrap().id;
+        let vms = script.cluster.get_vms(1).get_vms();
+        let vm = vms.iter().find(|vm| vm.key().session == id).unwrap();
+        let is_loaded = || vm.get_missing_pages().iter().all(|pages| pages.is_empty());
+        script.sleep(Duration::from_secs(10)).await;
+        assert!(!is_loaded());
+
+        script.cluster.get_machine(FIRST_HOST).disk().set_full(true);
+        script.wait_until("the template's pages", is_loaded).await;
+    });
+}
