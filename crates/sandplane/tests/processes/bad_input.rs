@@ -7,10 +7,23 @@ use sandplane_lifecycle::{DeadReason, SessionState};
 use sandplane_protocol::api::ResumeSession;
 use sandplane_protocol::{ApiError, ErrorCode};
 
-use crate::support::{MIB, Sandbox, TestCluster, send_request};
+use crate::support::{MIB, Sandbox, TestCluster, send_request, wait_until};
 
 /// Changes the contents of an object.
 type Damage = fn(Vec<u8>) -> Vec<u8>;
+
+/// The session's id, the extension of its damaged object, and the damage.
+const DAMAGE_CASES: [(&str, &str, Damage); 3] = [
+    ("flipped", "pack", flip_bit),
+    ("truncated", "pack", |data| data[..data.len() / 2].to_vec()),
+    ("unindexed", "manifest", flip_bit),
+];
+
+fn flip_bit(mut data: Vec<u8>) -> Vec<u8> {
+    let index = data.len() / 2;
+    data[index] ^= 1;
+    data
+}
 
 #[track_caller]
 fn assert_error(
@@ -129,17 +142,6 @@ async fn damaged_snapshot_is_reported_and_its_objects_are_kept() {
     .await;
     let intact = Sandbox::create(&cluster.client, "intact").await;
     intact.evict().await;
-    let flip_bit = |mut data: Vec<u8>| {
-        let index = data.len() / 2;
-        data[index] ^= 1;
-        data
-    };
-    let truncate = |data: Vec<u8>| data[..data.len() / 2].to_vec();
-    let cases: [(&str, &str, Damage); 3] = [
-        ("flipped", "pack", flip_bit),
-        ("truncated", "pack", truncate),
-        ("unindexed", "manifest", flip_bit),
-    ];
     let check_case = async |(id, extension, damage): (&str, &str, Damage)| {
         let sandbox = Sandbox::create(&cluster.client, id).await;
         sandbox.evict().await;
@@ -162,6 +164,48 @@ async fn damaged_snapshot_is_reported_and_its_objects_are_kept() {
         );
         assert!(objects.iter().all(|(path, _)| path.exists()), "{id}");
     };
-    futures::future::join_all(cases.map(check_case)).await;
+    futures::future::join_all(DAMAGE_CASES.map(check_case)).await;
     intact.verify().await;
+}
+
+#[tokio::test]
+async fn damaged_snapshot_is_reported_and_can_be_repaired_in_the_default_restore_mode() {
+    let cluster = TestCluster::start().await;
+    let check_case = async |(id, extension, damage): (&str, &str, Damage)| {
+        let sandbox = Sandbox::create(&cluster.client, id).await;
+        sandbox.evict().await;
+        let objects = cluster.list_objects(&format!("/{id}/")).await;
+        let (path, _) =
+            objects.iter().find(|(path, _)| path.extension().unwrap() == extension).unwrap();
+        let object_name = path.to_str().unwrap().rsplit("%2F").next().unwrap();
+        let original = fs::read(path).unwrap();
+        fs::write(path, damage(original.clone())).unwrap();
+
+        // The cache of the session's last host has an intact copy.
+        let host = cluster.get_other_host(&sandbox.get_host());
+        let request = ResumeSession { host: Some(host.clone()), ..ResumeSession::default() };
+        let mut result = cluster.client.resume_session(&sandbox.id, &request).await;
+        if result.is_ok() {
+            assert_eq!(extension, "pack", "{id}: only a pack is read after the activation");
+            let is_logged = async || cluster.read_log(host.as_str()).contains(object_name);
+            tokio::select! {
+                () = sandbox.verify() => panic!("{id}: a damaged page was read"),
+                () = wait_until("the host's log names the object", is_logged) => {}
+            }
+            sandbox.start_eviction().await;
+            sandbox.wait_for_state(SessionState::Dead).await;
+            result = cluster.client.resume_session(&sandbox.id, &request).await;
+        } else {
+            assert!(objects.iter().all(|(path, _)| path.exists()), "{id}");
+        }
+        let error = result.unwrap_err();
+        assert_eq!(error.code(), Some(ErrorCode::SessionDead), "{id}: {error}");
+        assert!(error.to_string().contains(object_name), "{id}: {error}");
+        assert_eq!(sandbox.fetch_session().await.dead_reason, Some(DeadReason::SnapshotCorrupt));
+
+        assert!(path.exists(), "{id}");
+        fs::write(path, original).unwrap();
+        sandbox.verify().await;
+    };
+    futures::future::join_all(DAMAGE_CASES.map(check_case)).await;
 }
