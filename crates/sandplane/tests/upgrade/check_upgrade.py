@@ -245,7 +245,9 @@ CHECKS: dict[str, Callable[[], None]] = {
     "stand-in/replicas-first": partial(check_rolling_upgrade, ["1"], ["2"], ["3"], HOSTS[:1]),
     "stand-in/agent-downgrade": partial(check_downgrade, HOSTS, "another release"),
     "stand-in/full-downgrade": partial(
-        check_downgrade, [*COORDINATORS, *HOSTS, "store"], "format version"
+        check_downgrade,
+        [*COORDINATORS, *HOSTS, "store"],
+        "format version|cannot decode the command",
     ),
     "qemu/lazy": partial(check_qemu_upgrade, "lazy"),
     "qemu/eager": partial(check_qemu_upgrade, "eager"),

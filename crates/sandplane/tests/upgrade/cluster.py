@@ -104,11 +104,11 @@ class Cluster:
         self.signal_nodes(nodes, signal.SIGCONT)
 
     def list_vm_pids(self, host: str) -> list[int]:
-        arguments = [b"vm", bytes(self.get_data_directory(host))]
+        arguments = b"\0%b\0sandplane-vm-" % bytes(self.get_data_directory(host))
         pids = []
         for name in filter(str.isdigit, os.listdir("/proc")):
             with contextlib.suppress(OSError):  # The process has exited.
-                if Path("/proc", name, "cmdline").read_bytes().split(b"\0")[1:3] == arguments:
+                if arguments in Path("/proc", name, "cmdline").read_bytes():
                     pids.append(int(name))
         return sorted(pids)
 
