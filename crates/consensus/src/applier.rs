@@ -73,7 +73,10 @@ impl<M: StateMachine> Node<M> {
             let position @ Position { term, index } = entry.log_id.into();
             if let EntryPayload::Normal(Operation::Apply { id, command }) = &entry.payload {
                 let command = postcard::from_bytes_exact(command).map_err(|error| {
-                    io::Error::other(format!("cannot decode the command at index {index}: {error}"))
+                    io::Error::other(format!(
+                        "cannot decode the command at index {index}: {error}; a newer release may \
+                         have written it"
+                    ))
                 })?;
                 results.push((*id, state.machine.apply(Term(term), LogIndex(index), command)));
             }

@@ -63,7 +63,9 @@ pub(crate) fn append_encoded(bytes: &mut Vec<u8>, value: &impl Serialize) {
 }
 
 pub(crate) fn describe_decoding_error(error: impl std::fmt::Display) -> FormatError {
-    FormatError::Malformed(format!("the payload cannot be deserialized: {error}"))
+    FormatError::Malformed(format!(
+        "the payload cannot be deserialized: {error}; a newer release may have written it"
+    ))
 }
 
 /// The state after the entry at `position`.

@@ -21,6 +21,8 @@ use crate::support::{REPLICA_IDS, SECOND, Sandbox, TestCluster};
 #[derive(Debug, Default)]
 struct SlowNetwork {
     delay: Arc<Mutex<Duration>>,
+    /// Whether the requests between coordinators are delayed as well.
+    delays_replicas: bool,
 }
 
 impl ProxyFactory for SlowNetwork {
@@ -30,7 +32,8 @@ impl ProxyFactory for SlowNetwork {
         target: &str,
         address: SocketAddr,
     ) -> Result<SocketAddr, ClusterError> {
-        if !REPLICA_IDS.contains(&target) || source.is_none_or(|id| REPLICA_IDS.contains(&id)) {
+        let is_from_replica = source.is_some_and(|id| REPLICA_IDS.contains(&id));
+        if !REPLICA_IDS.contains(&target) || (is_from_replica && !self.delays_replicas) {
             return Ok(address);
         }
         let listener = bind_listener(([127, 0, 0, 1], 0).into())?;
@@ -76,7 +79,7 @@ fn create_timeouts(lease_duration: Duration) -> Timeouts {
     Timeouts { suspect_timeout: SECOND, lease_duration, host_lost_timeout, ..Timeouts::default() }
 }
 
-/// Returns a sandbox with a write that a rollback would lose.
+/// Returns a sandbox with a write that a rollback would lose, unless a background checkpoint runs.
 async fn create_unsaved_sandbox(cluster: &TestCluster) -> Sandbox {
     let mut sandbox = Sandbox::create(&cluster.client, "unsaved").await;
     sandbox.checkpoint().await;
@@ -132,7 +135,6 @@ const LATENCY: Duration = Duration::from_millis(2200);
 const SLOW_LEASE_DURATION: Duration = Duration::from_secs(12);
 
 async fn start_cluster_behind(network: &Arc<SlowNetwork>) -> TestCluster {
-    // A background checkpoint would save the write that shows a rollback.
     TestCluster::start_without_checkpoints(|options| {
         options.timeouts = create_timeouts(SLOW_LEASE_DURATION);
         options.proxy_factory = Some(network.clone());
@@ -168,4 +170,17 @@ async fn late_replies_complete_a_registration_and_reports() {
     tokio::join!(cluster.restart_and_wait(other_host.as_str()), sandbox.evict());
     *network.delay.lock() = Duration::ZERO;
     sandbox.verify().await;
+}
+
+#[tokio::test]
+async fn replicas_work_at_a_latency_above_the_election_timeout() {
+    let network = Arc::new(SlowNetwork { delays_replicas: true, ..SlowNetwork::default() });
+    let cluster = start_cluster_behind(&network).await;
+    let mut sandbox = create_unsaved_sandbox(&cluster).await;
+    *network.delay.lock() = Duration::from_millis(600);
+    // By then nothing remains of the quorum's earlier acknowledgements.
+    sleep(2 * SECOND).await;
+    sandbox.checkpoint().await;
+    sandbox.write(Device::Disk, 0, 100).await;
+    assert_no_lease_expired(&cluster, &mut sandbox).await;
 }
