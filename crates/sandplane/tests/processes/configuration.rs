@@ -74,6 +74,8 @@ fn bad_flags_and_variables_are_named_before_anything_starts() {
         ("dev --port 0 --hosts 0", None, 2, &["--hosts"]),
         ("dev --port 0 --idle-timeout soon", None, 2, &["--idle-timeout", "soon"]),
         ("dev --port 0 --lease-duration 0s", None, 1, &["lease_duration"]),
+        ("coordinator --client-timeout 366d", None, 2, &["--client-timeout", "365 days"]),
+        (host, Some(("SANDPLANE_CLIENT_TIMEOUT", "366d")), 2, &["CLIENT_TIMEOUT", "365 days"]),
         ("dev --port 0 --store-upload-bandwidth 0", None, 2, &["--store-upload-bandwidth"]),
         ("dev --port 0 --store-latency 5MB", None, 2, &["--store-latency", "5MB"]),
         ("dev --port 0", Some(("SANDPLANE_HOSTS", "many")), 2, &["SANDPLANE_HOSTS", "many"]),
