@@ -124,3 +124,13 @@ fn failed_uploads_back_off_and_only_missing_pages_cause_a_rewrite() {
     agent.observe(Observation::CaptureLacksPages);
     assert!(retry_upload(&mut agent).is_rewrite);
 }
+
+#[test]
+fn expired_lease_freezes_a_vm_during_its_capture() {
+    let mut agent = Agent::with_running_vm();
+    agent.commit(Command::Checkpoint(get_session_id(), Epoch(1)));
+    agent.start_upload();
+    agent.advance_time(LEASE_DURATION);
+    assert_eq!(agent.admit_request(1), Err(AdmissionError::NotServing));
+    assert_eq!(agent.next_action(), Action::Freeze);
+}
