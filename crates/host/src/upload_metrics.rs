@@ -27,7 +27,7 @@ pub(crate) fn register_upload_metrics(registry: &mut Registry, host: &Host, stat
     );
     registry.register(
         "unsaved_age_seconds",
-        "Age of the oldest guest request that no saved snapshot covers",
+        "Upper bound on the age of the oldest known write that no saved snapshot holds",
         ConstGauge::new((now - oldest_unsaved).as_secs_f64()),
     );
     registry.register(
