@@ -34,6 +34,7 @@ fn errors_name_the_field_and_the_cause() {
         ("\"1s\"\n\n[store]", "\"1ms\"\n[store]", "idle_timeout", "between"),
         ("\"5s\"", "5", "`duration`", "expected a duration"),
         ("\"5s\"", "\"9000years\"", "`duration`", "at most 365 days"),
+        ("\"5s\"", "\"18446744073709551615s 1000ms\"", "`duration`", "at most 365 days"),
         ("cold_share = 1.0", "cold_share = nan", "class[0].activity.cold_share", "0 to 1"),
         ("\"200ms\"\nwait", "\"0s\"\nwait", "activity.request_interval", "above 0"),
         ("min = 1, max = 16", "min = 17, max = 16", "writes.run_pages", "`min`"),

@@ -8,12 +8,10 @@ use bytesize::ByteSize;
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 use rand_distr::StandardNormal;
+use sandplane_lifecycle::{MAX_TIMEOUT, parse_duration};
 use serde::Deserialize;
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{self, DeserializeOwned, Deserializer, IntoDeserializer};
-
-/// Upper limit of every duration, drawn or written, so that sums of them cannot overflow.
-const MAX_DURATION: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// A number from 0 to 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
@@ -63,15 +61,14 @@ impl TryFrom<f64> for Number {
 }
 
 /// A duration such as `"26ms"` or `"6m 24s"`, of at most 365 days.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
-#[serde(try_from = "humantime_serde::Serde<Duration>")]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Time(pub Duration);
 
-impl TryFrom<humantime_serde::Serde<Duration>> for Time {
-    type Error = &'static str;
-
-    fn try_from(value: humantime_serde::Serde<Duration>) -> Result<Self, Self::Error> {
-        (*value <= MAX_DURATION).then_some(Self(*value)).ok_or("expected at most 365 days")
+impl<'de> Deserialize<'de> for Time {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let text = String::deserialize(deserializer)
+            .map_err(|_| de::Error::custom("expected a duration such as \"26ms\" or \"5m\""))?;
+        parse_duration(&text).map(Self).map_err(de::Error::custom)
     }
 }
 
@@ -191,7 +188,7 @@ impl<T: Quantity> Distribution<T> {
 
 impl Distribution<Time> {
     pub(crate) fn draw_duration(&self, rng: &mut impl Rng) -> Duration {
-        Duration::from_secs_f64(self.draw(rng).min(MAX_DURATION.as_secs_f64()))
+        Duration::from_secs_f64(self.draw(rng).min(MAX_TIMEOUT.as_secs_f64()))
     }
 }
 
