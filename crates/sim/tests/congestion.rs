@@ -71,6 +71,20 @@ fn audit_waits_for_uploads_that_are_within_the_settling_bound() {
     assert!(report.measurements["upload_max_seconds"] > 300.0, "{:?}", report.measurements);
 }
 
+/// No VM reaches its idle timeout.
+#[test]
+fn drain_settles_within_the_bound_beside_the_checkpoints_of_other_hosts() {
+    let text = SATURATED_SCENARIO
+        .replace(r#"idle_timeout = "1m""#, r#"idle_timeout = "20m""#)
+        .replace(r#"checkpoint_idle_delay = "0s""#, r#"checkpoint_idle_delay = "10s""#)
+        .replace("precopy_rounds = 0", "precopy_rounds = 2")
+        .replace(r#"at = "20s""#, r#"at = "19s""#);
+    let report = run_scenario(&text);
+    assert_eq!(report.violations, []);
+    // Alone, the uploads of the drained host take about 300 s.
+    assert!(report.settling_seconds.unwrap() > 400.0, "{:?}", report.settling_seconds);
+}
+
 #[test]
 fn audit_reports_an_upload_that_exceeds_the_settling_bound() {
     let permanent_fault = r#"

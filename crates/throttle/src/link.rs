@@ -76,6 +76,12 @@ impl Link {
         u64::try_from(service / UNITS_PER_BYTE).unwrap_or(u64::MAX)
     }
 
+    /// Like [`Self::get_total_bytes`], but up to the current time. This is an event of the link.
+    pub fn measure_total_bytes(&self) -> u64 {
+        self.update_state(|_| {});
+        self.get_total_bytes()
+    }
+
     /// Completes once `length` bytes have passed. Dropping the future frees its share.
     pub async fn transfer(&self, length: u64) {
         self.start_transfer(length).wait_for_bytes(length).await;

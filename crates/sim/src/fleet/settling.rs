@@ -12,7 +12,7 @@ use sandplane_workload::file::{FaultKind, FaultTarget};
 use super::Scenario;
 use super::scale::Scale;
 use crate::Cluster;
-use crate::monitor::{MonitorState, VmTruth};
+use crate::monitor::{MonitorState, SessionTruth, VmTruth};
 use crate::settling::CheckResult;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -38,27 +38,40 @@ pub(super) async fn wait_until_settled(
     is_awaited: impl Fn(&SessionId) -> bool,
 ) -> Duration {
     let start = cluster.world().now();
-    let ids: Vec<_> = cluster.monitor().state.lock().sessions.keys().cloned().collect();
-    let (settled_ids, mut ids): (Vec<_>, _) =
-        ids.into_iter().partition(|id| cluster.check_session_settled(id).is_ok());
+    let mut ids: Vec<_> = cluster.monitor().state.lock().sessions.keys().cloned().collect();
+    ids.retain(|id| cluster.check_session_settled(id).is_err());
     let mut pending = PendingPages::default();
     ids.iter().for_each(|id| pending.add_session(cluster, id));
-    let serving_ids: Vec<_> = {
-        let sessions = &cluster.monitor().state.lock().sessions;
-        let is_serving = |id: &_| sessions[id].get_activated_vm().is_some_and(VmTruth::can_run);
-        settled_ids.into_iter().filter(is_serving).collect()
-    };
-    // The unsaved pages of a VM that reaches its idle timeout meanwhile are pending too. They are
-    // known once it is captured, and each VM counts once.
-    let compute_deadline = || {
-        let sessions = &cluster.monitor().state.lock().sessions;
-        let vms = serving_ids.iter().filter_map(|id| sessions[id].get_activated_vm());
-        let page_count = vms.filter(|vm| !vm.can_run()).map(|vm| vm.captured_page_count).sum();
-        start + pending.compute_bound(scenario, cluster, page_count)
-    };
+    let count_uploaded_bytes = create_upload_counter(scenario, cluster);
+    let compute_deadline =
+        || start + pending.compute_bound(scenario, cluster, count_uploaded_bytes());
     ids.retain(is_awaited);
     wait_until_each(cluster, &compute_deadline, ids, |id| cluster.check_session_settled(id)).await;
     compute_deadline()
+}
+
+/// Returns a function that counts the bytes which the store receives from now on. Uploads that
+/// begin later share its bandwidth with the pending ones. The count is limited to the size of the
+/// captures, so that repeated PUTs cannot extend a bound without end.
+fn create_upload_counter(scenario: &Scenario, cluster: &Cluster) -> impl Fn() -> u64 {
+    let bytes_per_page = Scale::new(scenario).get_data_scale().bytes_per_page;
+    let sum_pages = |count_pages: fn(&SessionTruth) -> u64| -> u64 {
+        cluster.monitor().state.lock().sessions.values().map(count_pages).sum()
+    };
+    let link = cluster.store().model().upload_link();
+    let earlier_bytes = link.measure_total_bytes();
+    let earlier_page_count = sum_pages(|it| it.captured_page_total - count_uploading_pages(it));
+    move || {
+        let page_count = sum_pages(|it| it.captured_page_total) - earlier_page_count;
+        (link.measure_total_bytes() - earlier_bytes).min(page_count * bytes_per_page)
+    }
+}
+
+/// Returns the number of pages in the open capture of a session's VM.
+fn count_uploading_pages(truth: &SessionTruth) -> u64 {
+    let is_uploading =
+        |vm: &&VmTruth| vm.process.as_ref().is_some_and(|it| it.get_open_capture().is_some());
+    truth.get_activated_vm().filter(is_uploading).map_or(0, |vm| vm.captured_page_count)
 }
 
 /// The uncompressed pages that the unsettled sessions have to transfer.
@@ -73,10 +86,7 @@ impl PendingPages {
     fn add_session(&mut self, cluster: &Cluster, id: &SessionId) {
         let MonitorState { committed, sessions, .. } = &*cluster.monitor().state.lock();
         let (Some(record), truth) = (committed.get_record(id), &sessions[id]) else { return };
-        let is_uploading =
-            |vm: &&VmTruth| vm.process.as_ref().is_some_and(|it| it.get_open_capture().is_some());
-        let upload_count =
-            truth.get_activated_vm().filter(is_uploading).map_or(0, |vm| vm.captured_page_count);
+        let upload_count = count_uploading_pages(truth);
         let restored = truth.saved.iter().filter(|_| record.state() == SessionState::Resuming);
         let objects = restored.flat_map(|saved| saved.keys.iter());
         let download_count: u64 =
@@ -87,22 +97,20 @@ impl PendingPages {
             upload_count + download_count;
     }
 
-    /// Returns the settling bound: these pages pass the store and their hosts, and
-    /// `later_upload_count` more pass the store.
+    /// Returns the settling bound: these pages pass the store and their hosts, and the store has
+    /// received `uploaded_bytes` of all uploads.
     fn compute_bound(
         &self,
         scenario: &Scenario,
         cluster: &Cluster,
-        later_upload_count: u64,
+        uploaded_bytes: u64,
     ) -> Duration {
         let bytes_per_page = Scale::new(scenario).get_data_scale().bytes_per_page;
         let compute_time = |page_count: u64, limits: &[Option<ByteSize>]| {
-            let bandwidth = limits.iter().flatten().min().map_or(f64::INFINITY, |it| it.0 as f64);
-            Duration::from_secs_f64((page_count * bytes_per_page) as f64 / bandwidth)
+            compute_transfer_time(page_count * bytes_per_page, limits)
         };
         let (store, host) = (cluster.get_store_profile(), &scenario.workload.host);
-        let upload_time =
-            compute_time(self.upload_count + later_upload_count, &[store.upload_bandwidth]);
+        let upload_time = compute_time(self.upload_count, &[store.upload_bandwidth]);
         let download_time = compute_time(self.download_count, &[store.download_bandwidth]);
         let host_time = compute_time(
             self.counts_by_host.values().copied().max().unwrap_or(0),
@@ -112,9 +120,17 @@ impl PendingPages {
             fault.target == FaultTarget::Host
                 && (fault.duration.is_none() || fault.kind == FaultKind::EraseDisk)
         });
-        let transfer_time = upload_time.max(download_time).max(host_time);
+        // At any instant, either the store or the host limits a host's uploads.
+        let shared_time =
+            compute_transfer_time(uploaded_bytes, &[store.upload_bandwidth]) + host_time;
+        let transfer_time = upload_time.max(download_time).max(shared_time);
         cluster.config().timeouts.compute_settling_bound(transfer_time, has_lost_host)
     }
+}
+
+fn compute_transfer_time(byte_count: u64, limits: &[Option<ByteSize>]) -> Duration {
+    let bandwidth = limits.iter().flatten().min().map_or(f64::INFINITY, |it| it.0 as f64);
+    Duration::from_secs_f64(byte_count as f64 / bandwidth)
 }
 
 /// Waits until every VM and object that nothing needs now has been removed.
