@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use http::Method;
-use sandplane_lifecycle::{HostId, SessionId};
+use sandplane_lifecycle::{HostId, SessionId, TemplateName};
 use sandplane_protocol::api::{Session, VmComparison};
 
 use crate::exchange::{Request, decode_json};
@@ -24,6 +24,12 @@ impl Client {
     pub async fn verify_session(&self, id: &SessionId) -> Result<Session, ClientError> {
         let request = Request::new(Method::POST, format!("/v1/sessions/{id}/verify"));
         decode_json(self.send_with_failover(&request, Latency::Transfer).await?)
+    }
+
+    /// Makes the VMs of a damaged template store its pages with their next snapshot.
+    pub async fn report_template_damage(&self, name: &TemplateName) -> Result<(), ClientError> {
+        let request = Request::new(Method::POST, format!("/v1/templates/{name}/report-damage"));
+        self.send_with_failover(&request, Latency::Consensus).await.map(drop)
     }
 
     /// Compares the VMs that a host's driver lists with the coordinators' table.

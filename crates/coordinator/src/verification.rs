@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use sandplane_lifecycle::{ClusterId, Command, LogIndex, SessionId, SnapshotRef, truncate_message};
+use sandplane_lifecycle::{
+    ClusterId, ClusterState, Command, LogIndex, SessionId, SnapshotRef, Template, truncate_message,
+};
 use sandplane_protocol::ApiError;
 use sandplane_runtime::ObjectStore;
 use sandplane_snapshot::{EngineConfig, RestoreError, SnapshotEngine};
@@ -20,6 +22,8 @@ const MAX_STORE_REQUESTS: u32 = 4;
 const READ_BUFFER_BYTES: u32 = 128 << 20;
 /// Minimum time between two reads of one session's snapshot.
 const MIN_VERIFICATION_INTERVAL: Duration = Duration::from_millis(500);
+/// Delay between two reads of a template that is reported as damaged.
+const TEMPLATE_RECHECK_INTERVAL: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, thiserror::Error)]
@@ -79,6 +83,27 @@ impl<'a> Verifier<'a> {
         }
     }
 
+    /// Reads the templates that are reported as damaged, and clears the reports of intact ones.
+    pub(crate) async fn clear_repaired_templates(&self) {
+        loop {
+            self.node.runtime.sleep(TEMPLATE_RECHECK_INTERVAL).await;
+            if self.node.replica.leader_term().is_none() {
+                continue;
+            }
+            let reports: Vec<_> = self.node.read(|state| {
+                let reports = state.list_damaged_templates();
+                reports.map(|(template, index)| (template.clone(), index)).collect()
+            });
+            for (template, report_index) in reports {
+                if self.read_template(&template, report_index).await.is_ok() {
+                    // After a failure the report is still there in the next round.
+                    let command = Command::ClearTemplateDamage(template.name, report_index);
+                    self.node.propose(command).await.ok();
+                }
+            }
+        }
+    }
+
     async fn verify_session(&self, id: &SessionId) -> Result<(), VerificationError> {
         let request = self.node.read(|state| {
             let session = state.get_session(id)?;
@@ -86,7 +111,7 @@ impl<'a> Verifier<'a> {
             Some((session.pending_verification()?, session.saved()?.clone(), template))
         });
         let Some((examined_index, saved, template)) = request else { return Ok(()) };
-        let template = template.as_ref().map(|template| &template.snapshot);
+        let template = template.as_deref();
         let damage = match self.read_snapshot(&saved.snapshot, template, examined_index).await {
             Ok(()) | Err(RestoreError::Incompatible(_)) => None,
             Err(error @ RestoreError::Corrupt(_)) => Some(truncate_message(error.to_string())),
@@ -109,7 +134,7 @@ impl<'a> Verifier<'a> {
     async fn read_snapshot(
         &self,
         snapshot: &SnapshotRef,
-        template: Option<&SnapshotRef>,
+        template: Option<&Template>,
         request_index: LogIndex,
     ) -> Result<(), RestoreError> {
         let read_whole_objects = async {
@@ -124,17 +149,29 @@ impl<'a> Verifier<'a> {
         }
     }
 
+    /// Checks every byte of `template`, and reports damage that is not reported yet.
     async fn read_template(
         &self,
-        template: &SnapshotRef,
+        template: &Template,
         request_index: LogIndex,
     ) -> Result<(), RestoreError> {
         let mut intact_templates = self.intact_templates.lock().await;
-        if intact_templates.get(template).is_none_or(|&index| index < request_index) {
-            let applied_index = self.node.replica.get_status().applied_index;
-            self.engine.verify_objects(template).await?;
-            intact_templates.insert(template.clone(), applied_index);
+        if intact_templates.get(&template.snapshot).is_some_and(|&index| index >= request_index) {
+            return Ok(());
         }
-        Ok(())
+        let applied_index = self.node.replica.get_status().applied_index;
+        let result = self.engine.verify_objects(&template.snapshot).await;
+        let is_reported = |state: &ClusterState| {
+            state.list_damaged_templates().any(|(damaged, _)| damaged.name == template.name)
+        };
+        match result {
+            Ok(_) => _ = intact_templates.insert(template.snapshot.clone(), applied_index),
+            Err(RestoreError::Corrupt(_)) if !self.node.read(is_reported) => {
+                // The next verification repeats a report that fails.
+                self.node.propose(Command::ReportTemplateDamage(template.name.clone())).await.ok();
+            }
+            Err(_) => {}
+        }
+        result.map(drop)
     }
 }

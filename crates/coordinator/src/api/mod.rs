@@ -39,6 +39,7 @@ const MAX_CONCURRENT_BACKUPS: usize = 2;
         sessions::create_session, sessions::list_sessions, sessions::get_session,
         sessions::delete_session, resume::resume_session, sessions::evict_session,
         sessions::checkpoint_session, sessions::set_idle_timeout, verification::verify_session,
+        verification::report_template_damage,
         hosts::list_hosts, hosts::drain_host, hosts::undrain_host,
         hosts::confirm_host_lost, cluster::list_templates, cluster::add_template,
         cluster::get_cluster, fleet::export_backup, fleet::compare_vms,
@@ -73,6 +74,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
     let operator_routes = Router::new()
         .route("/v1/overview", get(inspection::get_overview))
         .route("/v1/sessions/{id}/verify", post(verification::verify_session))
+        .route("/v1/templates/{name}/report-damage", post(verification::report_template_damage))
         .route("/v1/uploads", get(uploads::list_uploads))
         .route("/v1/hosts", get(hosts::list_hosts))
         .route("/v1/hosts/{id}/drain", post(hosts::drain_host))

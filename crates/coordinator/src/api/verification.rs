@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use sandplane_lifecycle::{Command, LogIndex, SessionId};
+use http::StatusCode;
+use sandplane_lifecycle::{Command, LogIndex, SessionId, TemplateName};
 use sandplane_protocol::json::Checked;
 use sandplane_protocol::{ApiError, api};
 
@@ -25,6 +26,20 @@ pub(super) async fn verify_session(
 ) -> Result<Json<api::Session>, ApiError> {
     verify_saved_snapshot(&node, &id).await?;
     node.read(|state| read_session(&node, state, &id)).map(Json)
+}
+
+/// Report a damaged object of a template. Until a coordinator finds the template intact, each of its
+/// VMs stores all of its pages with its next snapshot.
+#[utoipa::path(
+    post, path = "/v1/templates/{name}/report-damage", params(("name" = String, Path)),
+    responses((status = 204, description = "The report is recorded"), (status = "default", description = "Error", body = ApiError))
+)]
+pub(super) async fn report_template_damage(
+    State(node): State<Arc<Node>>,
+    Checked(Path(name)): Checked<Path<TemplateName>>,
+) -> Result<StatusCode, ApiError> {
+    commit(&node, Command::ReportTemplateDamage(name)).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Returns once the state holds the result of a read that began after this call, or a snapshot that

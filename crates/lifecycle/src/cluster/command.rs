@@ -101,6 +101,10 @@ pub enum Command {
         /// The error that names a damaged object, or `None` if the snapshot can be restored.
         damage: Option<String>,
     },
+    /// Makes the VMs of a template store its pages with their next snapshot.
+    ReportTemplateDamage(TemplateName),
+    /// Records that a coordinator found the template intact after the report at the given index.
+    ClearTemplateDamage(TemplateName, LogIndex),
 }
 
 impl Command {

@@ -22,7 +22,7 @@ use crate::{ClusterId, HostId, LogIndex, SnapshotOrigin, TemplateName};
 enum Preamble {
     Version2Uninitialized,
     Version2(ClusterId),
-    Version3(Option<ClusterId>, RulesVersion),
+    Version3(Option<ClusterId>, RulesVersion, OrdMap<TemplateName, LogIndex>),
 }
 
 /// A session in format version 3.
@@ -69,6 +69,7 @@ impl ClusterState {
         let Self {
             id,
             rules_version,
+            damaged_templates,
             hosts,
             templates,
             available_hosts,
@@ -81,7 +82,7 @@ impl ClusterState {
             shared_specs: _,
             epoch_alarm_count: _,
         } = self.clone();
-        let preamble = Preamble::Version3(id, rules_version);
+        let preamble = Preamble::Version3(id, rules_version, damaged_templates);
         Header {
             preamble,
             hosts,
@@ -96,14 +97,15 @@ impl ClusterState {
     fn from_header(header: Header) -> Self {
         let Header { preamble, hosts, templates, available_hosts, lease_order, .. } = header;
         let Header { recovery_phase, counter_floor, .. } = header;
-        let (id, rules_version) = match preamble {
-            Preamble::Version2Uninitialized => (None, RulesVersion::Version2),
-            Preamble::Version2(id) => (Some(id), RulesVersion::Version2),
-            Preamble::Version3(id, rules_version) => (id, rules_version),
+        let (id, rules_version, damaged_templates) = match preamble {
+            Preamble::Version2Uninitialized => (None, RulesVersion::Version2, OrdMap::new()),
+            Preamble::Version2(id) => (Some(id), RulesVersion::Version2, OrdMap::new()),
+            Preamble::Version3(id, version, templates) => (id, version, templates),
         };
         Self {
             id,
             rules_version,
+            damaged_templates,
             hosts,
             templates,
             available_hosts,

@@ -28,6 +28,8 @@ pub(super) struct VmStatus {
     pub(super) reboot_count: u64,
     /// The latest incarnation that searched for the VM and did not find it.
     pub(super) absent_in: Option<Incarnation>,
+    /// Whether the VM must rewrite its pages because the template may be damaged.
+    pub(super) is_template_suspect: bool,
     pub(super) exit_reason: Option<ExitReason>,
 }
 

@@ -64,6 +64,12 @@ impl Session {
         self.saved().filter(|saved| saved.is_corrupt()).and(self.extension().damage.as_deref())
     }
 
+    /// Returns whether an incremental snapshot of the activated VM could refer to damaged objects.
+    pub(super) fn has_suspect_parent(&self) -> bool {
+        self.saved().is_some_and(|saved| saved.integrity != Integrity::Intact)
+            || self.extension().last_vm.is_template_suspect
+    }
+
     pub(super) fn get_verification_key(&self) -> Option<VerificationKey> {
         let request_index = self.pending_verification()?;
         let priority = match self.saved()?.integrity {
@@ -75,7 +81,9 @@ impl Session {
 
     /// Requests a verification. Until it finds the snapshot intact, no snapshot may build on it.
     pub(super) fn request_verification(&mut self, index: LogIndex) {
-        let Some(saved) = self.saved() else { return };
+        let Some(saved) = self.saved() else {
+            return self.set_template_suspect(self.spec.template.is_some());
+        };
         if saved.integrity == Integrity::Intact {
             self.set_integrity(Integrity::Suspect);
         }

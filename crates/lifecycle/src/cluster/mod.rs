@@ -17,6 +17,7 @@ mod rules;
 mod session;
 mod session_commands;
 mod shared_specs;
+mod template_damage;
 mod transaction;
 
 use std::ops::Bound;
@@ -49,6 +50,8 @@ pub struct ClusterState {
     sessions: OrdMap<SessionId, Arc<Session>>,
     hosts: OrdMap<HostId, Arc<Host>>,
     templates: OrdMap<TemplateName, Arc<Template>>,
+    /// The log index of each template's latest report of damage, until a coordinator clears it.
+    damaged_templates: OrdMap<TemplateName, LogIndex>,
     /// The existing sessions, indexed by `SessionState as usize`.
     sessions_by_state: [OrdSet<SessionId>; SessionState::ALL.len()],
     pending_verifications: OrdSet<VerificationKey>,
@@ -84,6 +87,10 @@ impl ClusterState {
                 Ok(())
             }
             Command::AddTemplate(template) => transaction.add_template(template),
+            Command::ReportTemplateDamage(name) => transaction.report_template_damage(name),
+            Command::ClearTemplateDamage(name, report_index) => {
+                transaction.clear_template_damage(&name, report_index)
+            }
             Command::CreateSession(request) => transaction.create_session(request),
             Command::Resume(id, options) => transaction.resume(&id, options),
             Command::Evict(id, epoch) => transaction.evict(&id, epoch),

@@ -165,6 +165,7 @@ impl Transaction<'_> {
             session.rollback_count += 1;
         }
         session.set_activated_vm(starting.placement, self.index(), starting.rollback_epoch);
+        session.set_template_suspect(self.state.has_damaged_template(session));
         session.was_activated = true;
         session.has_lost_vm = false;
         session.is_unverified = false;
@@ -221,6 +222,7 @@ impl Transaction<'_> {
 
     /// Records a snapshot on top of the saved one. A final snapshot retires its VM.
     fn record_snapshot(&self, session: &mut Session, stored: StoredSnapshot, unix_millis: i64) {
+        let has_suspect_parent = session.has_suspect_parent();
         let Some(vm) = &mut session.activated else { return };
         let saved = session.saved.as_deref();
         let saved_id = saved.map(|saved| saved.id);
@@ -237,8 +239,7 @@ impl Transaction<'_> {
             }
             SnapshotPurpose::Exit => true,
         };
-        let inherits_damage = stored.basis == SnapshotBasis::Incremental
-            && saved.is_some_and(|saved| saved.integrity != Integrity::Intact);
+        let inherits_damage = stored.basis == SnapshotBasis::Incremental && has_suspect_parent;
         // A VM that has exited cannot rewrite the snapshot.
         let builds_on_saved = stored.parent == saved_id
             && (!inherits_damage || stored.purpose == SnapshotPurpose::Exit);
@@ -259,6 +260,7 @@ impl Transaction<'_> {
                 .unwrap_or_default(),
             integrity: Integrity::Intact,
         }));
+        session.set_template_suspect(false);
         if inherits_damage || stored.basis == SnapshotBasis::Partial {
             record_coverage("partial_snapshot_recorded");
             session.set_integrity(Integrity::Incomplete);

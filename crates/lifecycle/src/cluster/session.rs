@@ -368,9 +368,8 @@ impl Session {
                 saved: self.saved().map(|saved| saved.snapshot.clone()),
                 template: self.spec.template.as_ref().map(|template| template.snapshot.clone()),
                 // The template of a session that was recovered from its VM alone is unknown.
-                is_rewrite_required: self
-                    .saved()
-                    .map_or(self.is_unverified, |saved| saved.integrity != Integrity::Intact),
+                is_rewrite_required: self.has_suspect_parent()
+                    || (self.is_unverified && self.saved.is_none()),
                 pending_checkpoint: activated.and_then(|vm| vm.pending_checkpoint),
                 idle_timeout: self.idle_timeout,
                 resume_index: activated.map(|vm| vm.resume_index).unwrap_or_default(),

@@ -138,3 +138,33 @@ fn last_snapshot_of_an_exited_vm_is_recorded_and_verified() {
     fixture.commit(fixture.create_verdict(Intact));
     fixture.resume().unwrap();
 }
+
+#[test]
+fn damaged_template_requires_a_rewrite_from_its_present_and_later_vms() {
+    let name: TemplateName = parse_name("base");
+    let origin = SnapshotOrigin::Template { name: name.clone(), upload_id: 0, platform: None };
+    let snapshot = SnapshotRef { origin, manifest: ManifestDigest::new(1, [0; 32]) };
+    let mut fixture = Fixture::new();
+    let template = Template { name: name.clone(), size: VmSize::DEFAULT, snapshot };
+    fixture.commit(Command::AddTemplate(template));
+    let request = NewSession { template: Some(name.clone()), ..create_request("s") };
+    fixture.commit(Command::CreateSession(request));
+    fixture.report("a", VmEvent::Restored);
+
+    let incremental = fixture.create_stored_event("a", SnapshotPurpose::Checkpoint);
+    let report_indexes =
+        [(); 2].map(|()| fixture.commit(Command::ReportTemplateDamage(name.clone())).index);
+    fixture.assert_no_effect(fixture.create_report("a", incremental)).unwrap();
+    fixture.report("a", fixture.create_stored_event("a", SnapshotPurpose::Checkpoint));
+    assert_eq!(get_integrity(&fixture), Intact);
+    assert!(!fixture.get_assignment("a").is_rewrite_required);
+
+    fixture.evict_completely("a");
+    fixture.resume().unwrap();
+    fixture.report("a", VmEvent::Restored);
+    for (report_index, is_latest) in report_indexes.into_iter().zip([false, true]) {
+        let outcome = fixture.apply(Command::ClearTemplateDamage(name.clone(), report_index));
+        assert_eq!(outcome.is_ok(), is_latest);
+        assert_eq!(fixture.get_assignment("a").is_rewrite_required, !is_latest);
+    }
+}

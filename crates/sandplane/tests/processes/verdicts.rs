@@ -29,6 +29,14 @@ impl RemovedObjects {
     }
 }
 
+async fn damage_all_packs(cluster: &TestCluster) {
+    for (path, length) in cluster.list_objects(".pack").await {
+        let mut data = fs::read(&path).unwrap();
+        data[length as usize / 2] ^= 1;
+        fs::write(path, data).unwrap();
+    }
+}
+
 async fn start_cluster_without_cache() -> TestCluster {
     TestCluster::start_with(|options| {
         options.host_settings.insert("cache_size".to_owned(), "0".into());
@@ -61,9 +69,7 @@ async fn resume_and_fleet_verify_revive_a_session_once_the_bucket_has_its_object
     }
 }
 
-#[tokio::test]
-async fn repaired_template_revives_its_sessions() {
-    let cluster = start_cluster_without_cache().await;
+async fn create_sandbox_from_template(cluster: &TestCluster) -> Sandbox {
     let image = generate_bytes(1, MIB);
     fs::write(cluster.get_directory().join("image"), &image).unwrap();
     cluster
@@ -76,6 +82,30 @@ async fn repaired_template_revives_its_sessions() {
     let mut sandbox = Sandbox::create_empty(&cluster.client, &request).await;
     sandbox.contents[Device::Disk as usize] = image;
     sandbox.write(Device::Disk, 5000, 100).await;
+    sandbox
+}
+
+#[tokio::test]
+async fn first_snapshot_does_not_depend_on_a_template_that_fleet_verify_reports() {
+    // A checkpoint would make this the case of a saved session.
+    let cluster = TestCluster::start_without_checkpoints(|options| {
+        options.host_settings.insert("cache_size".to_owned(), "0".into());
+    })
+    .await;
+    let sandbox = create_sandbox_from_template(&cluster).await;
+    sandbox.verify().await;
+    damage_all_packs(&cluster).await;
+    cluster.run_cli("fleet verify").expect_failure(1, &["findings: 1"]);
+    sandbox.evict().await;
+    let session = cluster.client.verify_session(&sandbox.id).await.unwrap();
+    assert_eq!(session.saved_snapshot.unwrap().integrity, Integrity::Intact);
+    sandbox.verify().await;
+}
+
+#[tokio::test]
+async fn repaired_template_revives_its_sessions() {
+    let cluster = start_cluster_without_cache().await;
+    let sandbox = create_sandbox_from_template(&cluster).await;
     sandbox.evict().await;
 
     let removed = RemovedObjects::remove_matching(&cluster, "/templates/").await;
@@ -94,11 +124,7 @@ async fn running_vm_rewrites_the_pack_that_fleet_verify_reports() {
     let cluster = start_cluster_without_cache().await;
     let mut sandbox = Sandbox::create(&cluster.client, "running").await;
     sandbox.checkpoint().await;
-    for (path, length) in cluster.list_objects(".pack").await {
-        let mut data = fs::read(&path).unwrap();
-        data[length as usize / 2] ^= 1;
-        fs::write(path, data).unwrap();
-    }
+    damage_all_packs(&cluster).await;
     cluster.run_cli("fleet verify").expect_failure(1, &["findings: 1"]);
     let session = cluster.run_cli("session evict running --wait --json").expect_json();
     assert_eq!(session["saved_snapshot"]["integrity"], "intact");

@@ -186,6 +186,9 @@ impl Report {
     async fn record_results(&mut self, client: &Client) -> anyhow::Result<()> {
         let state = fetch_state(client).await?;
         let corrupt_snapshots = std::mem::take(&mut self.corrupt_snapshots);
+        for template in state.templates().filter(|it| corrupt_snapshots.contains(&it.snapshot)) {
+            client.report_template_damage(&template.name).await?;
+        }
         // A later snapshot of the same session can inherit the damage.
         let damaged_ids: BTreeSet<_> = corrupt_snapshots.iter().filter_map(get_owner).collect();
         let is_outdated = |session: &&Session| {
