@@ -13,6 +13,7 @@ The archive has one cluster directory for each stage, with what the release repo
 import contextlib
 import hashlib
 import http.client
+import itertools
 import json
 import random
 import shutil
@@ -176,16 +177,24 @@ class Generator:
             cluster.change_host("host-1", action)
             cluster.call_api(f"POST hosts/host-1/{action}", duplicate, 409)
 
-    def run_idle_evictions(self) -> None:
-        cluster, session = self.cluster, self.create_session("idle-timeout")
+    def race_idle_report(self, session: str) -> bool:
+        """Writes while an idle report awaits its commit. Returns whether the host refused."""
+        cluster = self.cluster
+        binding = cluster.call_api(f"POST sessions/{session}/resume", {})["binding"]
         for seconds in [1000, None, 2]:
-            reply = cluster.call_api(f"POST sessions/{session}/idle-timeout", {"seconds": seconds})
-        time.sleep(1)
-        # A write between the host's report and its commit makes the host refuse the eviction.
+            cluster.call_api(f"POST sessions/{session}/idle-timeout", {"seconds": seconds})
+        time.sleep(1.7)
         with cluster.pause_nodes(*COORDINATORS):
-            time.sleep(1.5)
-            self.write_session(session, reply["binding"])
+            time.sleep(0.6)
+            self.write_session(session, binding)
         cluster.wait_for_session(session, "idle")
+        events = cluster.call_api(f"GET sessions/{session}/history")["events"]
+        states = [event["state"] for event in events if not event["rejection"]]
+        return ("evicting", "active") in itertools.pairwise(states)
+
+    def run_idle_evictions(self) -> None:
+        cluster, idle = self.cluster, self.create_session("idle-timeout")
+        wait_until("an idle eviction is refused", lambda: self.race_idle_report(idle))
         session = self.create_session("returned")
         with cluster.pause_nodes("store"):
             cluster.change_session(session, "evict")
