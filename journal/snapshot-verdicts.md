@@ -41,7 +41,8 @@ None of the rejected options was built; they fail on the cases in the second col
 At first damage was recorded only for a session's saved snapshot. A running session that had never been
 saved had nowhere to record a damaged template, so its eviction inherited the damage and destroyed the
 only good copy (9 sessions in one run). A template now has a damage report of its own, which also
-covers VMs that start later. It needs no confirmation, because it causes only rewrites.
+covers VMs that start later. An operator's report takes effect at once, because it causes only
+rewrites. A host's waits for the leader's read, or one faulty host could make the whole fleet rewrite.
 
 A coordinator whose own reads are corrupt can still give a wrong verdict. It is not permanent: each
 resume verifies again, and no object of a corrupt snapshot is collected.

@@ -158,7 +158,7 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         initialization::maintain_store_marker(&node, &engine),
         recovery::run_recovery(&node, &engine),
         verifier.verify_pending_snapshots(),
-        verifier.clear_repaired_templates(),
+        verifier.verify_reported_templates(),
         collector::run_collector(&node, &engine),
     );
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use sandplane_lifecycle::{
-    ClusterId, ClusterState, Command, LogIndex, SessionId, SnapshotRef, Template, truncate_message,
+    ClusterId, Command, LogIndex, SessionId, SnapshotRef, Template, truncate_message,
 };
 use sandplane_protocol::ApiError;
 use sandplane_runtime::ObjectStore;
@@ -22,7 +22,9 @@ const MAX_STORE_REQUESTS: u32 = 4;
 const READ_BUFFER_BYTES: u32 = 128 << 20;
 /// Minimum time between two reads of one session's snapshot.
 const MIN_VERIFICATION_INTERVAL: Duration = Duration::from_millis(500);
-/// Delay between two reads of a template that is reported as damaged.
+/// Maximum delay before a template that a host has reported is read.
+const TEMPLATE_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// Delay between two reads of a template whose damage is confirmed.
 const TEMPLATE_RECHECK_INTERVAL: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -83,16 +85,22 @@ impl<'a> Verifier<'a> {
         }
     }
 
-    /// Reads the templates that are reported as damaged, and clears the reports of intact ones.
-    pub(crate) async fn clear_repaired_templates(&self) {
+    /// Reads the templates that are reported as damaged, and confirms or clears each report.
+    pub(crate) async fn verify_reported_templates(&self) {
+        let runtime = &self.node.runtime;
+        let mut recheck_time = runtime.now();
         loop {
-            self.node.runtime.sleep(TEMPLATE_RECHECK_INTERVAL).await;
+            runtime.sleep(TEMPLATE_POLL_INTERVAL).await;
             if self.node.replica.leader_term().is_none() {
                 continue;
             }
+            let is_recheck_due = recheck_time <= runtime.now();
             let reports: Vec<_> = self.node.read(|state| {
                 let reports = state.list_damaged_templates();
-                reports.map(|(template, index)| (template.clone(), index)).collect()
+                reports
+                    .filter(|(_, damage)| is_recheck_due || !damage.is_confirmed)
+                    .map(|(template, damage)| (template.clone(), damage.report_index))
+                    .collect()
             });
             for (template, report_index) in reports {
                 if self.read_template(&template, report_index).await.is_ok() {
@@ -100,6 +108,9 @@ impl<'a> Verifier<'a> {
                     let command = Command::ClearTemplateDamage(template.name, report_index);
                     self.node.propose(command).await.ok();
                 }
+            }
+            if is_recheck_due {
+                recheck_time = runtime.now() + TEMPLATE_RECHECK_INTERVAL;
             }
         }
     }
@@ -161,12 +172,10 @@ impl<'a> Verifier<'a> {
         }
         let applied_index = self.node.replica.get_status().applied_index;
         let result = self.engine.verify_objects(&template.snapshot).await;
-        let is_reported = |state: &ClusterState| {
-            state.list_damaged_templates().any(|(damaged, _)| damaged.name == template.name)
-        };
+        let is_reported = self.node.read(|state| state.is_template_damaged(&template.name));
         match result {
             Ok(_) => _ = intact_templates.insert(template.snapshot.clone(), applied_index),
-            Err(RestoreError::Corrupt(_)) if !self.node.read(is_reported) => {
+            Err(RestoreError::Corrupt(_)) if !is_reported => {
                 // The next verification repeats a report that fails.
                 self.node.propose(Command::ReportTemplateDamage(template.name.clone())).await.ok();
             }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::extension::SessionExtension;
 use super::placement::AvailableHosts;
-use super::{ClusterState, Host, RecoveryPhase, RulesVersion, Session, Template};
+use super::{ClusterState, Host, RecoveryPhase, RulesVersion, Session, Template, TemplateDamage};
 use crate::{ClusterId, HostId, LogIndex, SnapshotOrigin, TemplateName};
 
 /// The first field of the state, which selects the encoding of the sessions. Format version 2 has
@@ -22,7 +22,7 @@ use crate::{ClusterId, HostId, LogIndex, SnapshotOrigin, TemplateName};
 enum Preamble {
     Version2Uninitialized,
     Version2(ClusterId),
-    Version3(Option<ClusterId>, RulesVersion, OrdMap<TemplateName, LogIndex>),
+    Version3(Option<ClusterId>, RulesVersion, OrdMap<TemplateName, TemplateDamage>),
 }
 
 /// A session in format version 3.

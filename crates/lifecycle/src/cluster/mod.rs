@@ -39,6 +39,7 @@ pub use self::retention::Retention;
 pub use self::rules::RulesVersion;
 pub use self::session::{SavedSnapshot, Session, SessionSpec, StartFailure, Template};
 use self::shared_specs::SharedSpecs;
+pub use self::template_damage::TemplateDamage;
 use self::transaction::Transaction;
 use crate::{ClusterId, HostId, LogIndex, SessionId, SessionState, TemplateName, Term};
 
@@ -50,8 +51,7 @@ pub struct ClusterState {
     sessions: OrdMap<SessionId, Arc<Session>>,
     hosts: OrdMap<HostId, Arc<Host>>,
     templates: OrdMap<TemplateName, Arc<Template>>,
-    /// The log index of each template's latest report of damage, until a coordinator clears it.
-    damaged_templates: OrdMap<TemplateName, LogIndex>,
+    damaged_templates: OrdMap<TemplateName, TemplateDamage>,
     /// The existing sessions, indexed by `SessionState as usize`.
     sessions_by_state: [OrdSet<SessionId>; SessionState::ALL.len()],
     pending_verifications: OrdSet<VerificationKey>,

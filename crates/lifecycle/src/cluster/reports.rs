@@ -34,6 +34,7 @@ impl Transaction<'_> {
             if report.epoch > session.epoch {
                 self.raise_epoch_alarm(&mut session, report.epoch);
             } else {
+                self.record_template_suspicion(&session, &report.event);
                 self.apply_event(&mut session, reporter, report, unix_millis);
             }
             self.store_session(session);

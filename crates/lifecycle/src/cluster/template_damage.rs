@@ -5,20 +5,35 @@
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
+
 use super::transaction::Transaction;
 use super::{ClusterState, Refusal, Session, Template};
-use crate::{LogIndex, TemplateName};
+use crate::{LogIndex, RestoreFailureKind, TemplateName, VmEvent};
+
+/// A report that a template is damaged, until a coordinator finds it intact.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TemplateDamage {
+    /// The log index of the report.
+    pub report_index: LogIndex,
+    /// `false`: only a host has reported it. One faulty host must not make all VMs rewrite.
+    pub is_confirmed: bool,
+}
 
 impl ClusterState {
-    /// Returns each template that is reported as damaged, with the log index of its latest report.
-    pub fn list_damaged_templates(&self) -> impl Iterator<Item = (&Template, LogIndex)> {
+    /// Returns each template that is reported as damaged.
+    pub fn list_damaged_templates(&self) -> impl Iterator<Item = (&Template, TemplateDamage)> {
         let reports = self.damaged_templates.iter();
-        reports.filter_map(|(name, index)| Some((self.templates.get(name)?.as_ref(), *index)))
+        reports.filter_map(|(name, damage)| Some((self.templates.get(name)?.as_ref(), *damage)))
     }
 
-    /// Returns whether the template of `session` is reported as damaged.
+    /// Returns whether a coordinator or an operator has found the template `name` damaged.
+    pub fn is_template_damaged(&self, name: &TemplateName) -> bool {
+        self.damaged_templates.get(name).is_some_and(|damage| damage.is_confirmed)
+    }
+
     pub(super) fn has_damaged_template(&self, session: &Session) -> bool {
-        session.get_template_name().is_some_and(|name| self.damaged_templates.contains_key(name))
+        session.get_template_name().is_some_and(|name| self.is_template_damaged(name))
     }
 }
 
@@ -36,12 +51,29 @@ impl Session {
 }
 
 impl Transaction<'_> {
+    /// Makes the leader read the template if `event` is a damaged read of a session without a saved
+    /// snapshot. The verification of a snapshot includes its template.
+    pub(super) fn record_template_suspicion(&mut self, session: &Session, event: &VmEvent) {
+        let is_damaged_read = match event {
+            VmEvent::RestoreFailed(failure) => failure.kind == RestoreFailureKind::DamagedRead,
+            event => *event == VmEvent::DamageFound,
+        };
+        if is_damaged_read
+            && session.saved.is_none()
+            && let Some(name) = session.get_template_name()
+        {
+            let damage = TemplateDamage { report_index: self.index(), is_confirmed: false };
+            self.state.damaged_templates.entry(name.clone()).or_insert(damage);
+        }
+    }
+
     pub(super) fn report_template_damage(&mut self, name: TemplateName) -> Result<(), Refusal> {
         if !self.state.templates.contains_key(&name) {
             return Err(Refusal::UnknownTemplate(name));
         }
         self.update_template_vms(&name, true);
-        self.state.damaged_templates.insert(name, self.index());
+        let damage = TemplateDamage { report_index: self.index(), is_confirmed: true };
+        self.state.damaged_templates.insert(name, damage);
         Ok(())
     }
 
@@ -50,7 +82,12 @@ impl Transaction<'_> {
         name: &TemplateName,
         report_index: LogIndex,
     ) -> Result<(), Refusal> {
-        if self.state.damaged_templates.get(name) != Some(&report_index) {
+        if self
+            .state
+            .damaged_templates
+            .get(name)
+            .is_none_or(|damage| damage.report_index != report_index)
+        {
             return Err(Refusal::StaleObservation);
         }
         self.state.damaged_templates.remove(name);

@@ -139,8 +139,8 @@ fn last_snapshot_of_an_exited_vm_is_recorded_and_verified() {
     fixture.resume().unwrap();
 }
 
-#[test]
-fn damaged_template_requires_a_rewrite_from_its_present_and_later_vms() {
+/// Returns a cluster in which session `s` is active on host `a`, and the name of its template.
+fn create_session_from_template() -> (Fixture, TemplateName) {
     let name: TemplateName = parse_name("base");
     let origin = SnapshotOrigin::Template { name: name.clone(), upload_id: 0, platform: None };
     let snapshot = SnapshotRef { origin, manifest: ManifestDigest::new(1, [0; 32]) };
@@ -150,7 +150,24 @@ fn damaged_template_requires_a_rewrite_from_its_present_and_later_vms() {
     let request = NewSession { template: Some(name.clone()), ..create_request("s") };
     fixture.commit(Command::CreateSession(request));
     fixture.report("a", VmEvent::Restored);
+    (fixture, name)
+}
 
+#[test]
+fn failed_create_reports_its_template_without_affecting_other_vms() {
+    let (mut fixture, name) = create_session_from_template();
+    let request = NewSession { template: Some(name), ..create_request("t") };
+    fixture.commit(Command::CreateSession(request));
+    fixture.report("b", create_restore_failure(RestoreFailureKind::DamagedRead));
+    let reports: Vec<_> =
+        fixture.state.list_damaged_templates().map(|(_, damage)| damage).collect();
+    assert_eq!(reports, [TemplateDamage { report_index: fixture.index, is_confirmed: false }]);
+    assert!(fixture.get_session().assignments().all(|(_, it)| !it.is_rewrite_required));
+}
+
+#[test]
+fn damaged_template_requires_a_rewrite_from_its_present_and_later_vms() {
+    let (mut fixture, name) = create_session_from_template();
     let incremental = fixture.create_stored_event("a", SnapshotPurpose::Checkpoint);
     let report_indexes =
         [(); 2].map(|()| fixture.commit(Command::ReportTemplateDamage(name.clone())).index);
