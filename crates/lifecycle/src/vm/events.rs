@@ -55,7 +55,7 @@ impl VmMachine {
             _ if self.reboot_count > assignment.vm_reboot_count => {
                 Some(VmEvent::Rebooted { count: self.reboot_count })
             }
-            _ if self.damage == Damage::Unreported && assignment.saved.is_some() => {
+            _ if self.damage == Damage::Unreported && assignment.parent().is_some() => {
                 Some(VmEvent::DamageFound)
             }
             (_, Process::Absent) => {

@@ -60,10 +60,14 @@ fn damage_is_reported_once_and_withholds_a_stored_incremental_snapshot() {
 }
 
 #[test]
-fn damage_of_a_template_requires_a_rewrite_until_a_full_snapshot_is_recorded() {
+fn known_damage_requires_a_rewrite_until_a_full_snapshot_is_recorded() {
     let mut agent = Agent::with_running_vm();
     agent.observe(Observation::DamageFound);
-    assert_eq!(agent.get_pending_event(), None, "no saved snapshot can be verified");
+    assert_eq!(
+        agent.get_pending_event(),
+        None,
+        "the session has no snapshot or template to verify"
+    );
     for expected in [SnapshotBasis::Full, SnapshotBasis::Incremental] {
         agent.commit(Command::Checkpoint(get_session_id(), Epoch(1)));
         let is_incremental = !agent.start_upload().is_rewrite;
