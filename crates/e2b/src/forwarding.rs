@@ -15,7 +15,9 @@ use sandplane_runtime::{Backoff, Request, Response};
 
 use crate::Adapter;
 use crate::error::E2bError;
-use crate::sandbox::{SandboxState, get_state, has_auto_resume, reject_rollback};
+use crate::sandbox::{
+    SandboxState, get_state, has_auto_resume, is_revivable, reject_rollback, require_live,
+};
 
 /// How often a request without a response checks that its sandbox still runs.
 const STATE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -83,7 +85,10 @@ impl Adapter {
         id: &SessionId,
         is_resume_required: bool,
     ) -> Result<Binding, E2bError> {
-        let mut session = self.find_live_session(id).await?;
+        let mut session = self.find_session(id).await?;
+        if !(has_auto_resume(&session) && is_revivable(&session)) {
+            session = require_live(session)?;
+        }
         if has_auto_resume(&session) && (is_resume_required || session.binding.is_none()) {
             session = self.resume_session(id).await?;
         } else if session.binding.is_none() {
@@ -94,7 +99,7 @@ impl Adapter {
         if session.rollback_required {
             return Err(reject_rollback(&session));
         }
-        session.binding.ok_or_else(|| E2bError::Paused(id.clone()))
+        require_live(session)?.binding.ok_or_else(|| E2bError::Paused(id.clone()))
     }
 
     async fn send_request(

@@ -18,7 +18,7 @@ use crate::error::E2bError;
 use crate::options::{ConnectOptions, CreateOptions, PauseOptions, Timeout, TimeoutOptions};
 use crate::sandbox::{
     MANUAL_RESUME_KEY, OPTIONS_HASH_KEY, PUBLIC_PORTS_KEY, STARTED_AT_KEY, SandboxState, get_state,
-    reject_rollback, require_live,
+    is_revivable, reject_rollback, require_live,
 };
 
 const MAX_TIMEOUT_UPDATE_ATTEMPTS: usize = 8;
@@ -79,9 +79,14 @@ pub(crate) async fn connect_sandbox(
     let is_running = |session: &Session| get_state(session) == Some(SandboxState::Running);
     let was_running = is_running(&session);
     if let Some(timeout) = options.timeout {
+        // A dead session refuses the update of its timeout.
+        let was_dead = is_revivable(&session);
+        if was_dead {
+            adapter.resume_session(&id).await?;
+        }
         // As in E2B, the timeout of a running sandbox is never shortened.
         let is_required =
-            |it: &Session| !is_running(it) || it.idle_timeout_seconds < Some(timeout.0);
+            |it: &Session| was_dead || !is_running(it) || it.idle_timeout_seconds < Some(timeout.0);
         adapter.update_timeout(&id, timeout, is_required).await?;
     }
     let session = adapter.resume_session(&id).await?;

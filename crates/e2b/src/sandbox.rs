@@ -52,6 +52,11 @@ pub(crate) fn has_auto_resume(session: &Session) -> bool {
     !session.metadata.contains_key(MANUAL_RESUME_KEY)
 }
 
+/// Returns whether `session` is dead, but a resume succeeds once a stored object is put back.
+pub(crate) fn is_revivable(session: &Session) -> bool {
+    session.dead_reason == Some(DeadReason::SnapshotCorrupt)
+}
+
 /// Returns the error for a session whose latest writes are not saved and not reachable.
 pub(crate) fn reject_rollback(session: &Session) -> E2bError {
     let (cause, advice) = match &session.exit_reason {

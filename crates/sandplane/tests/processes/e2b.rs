@@ -161,6 +161,33 @@ async fn timeout_pauses_a_sandbox_and_only_kill_ends_it() {
 }
 
 #[tokio::test]
+async fn connect_and_automatic_resume_revive_a_sandbox_whose_object_was_put_back() {
+    let adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let (id, cluster) = (get_id(&sandbox), &adapter.cluster);
+    let request_line = format!("POST /sandboxes/{id}/connect");
+    for is_connect in [true, false] {
+        let resume_sandbox = async || match is_connect {
+            true => adapter.call_api(&request_line, json!({ "timeout": 3600 })).await,
+            false => adapter.call_agent("GET /files?path=a", &sandbox).await,
+        };
+        adapter.call_sandbox("POST", &sandbox, "/pause").await.expect_status(204);
+        let saved = cluster.client.get_session(&id).await.unwrap().saved_snapshot.unwrap();
+        let (object_path, _) = cluster.list_objects(&saved.id).await.into_iter().next().unwrap();
+        let object_data = std::fs::read(&object_path).unwrap();
+        std::fs::remove_file(&object_path).unwrap();
+        assert_eq!(cluster.client.verify_session(&id).await.unwrap().state, SessionState::Dead);
+        resume_sandbox().await.expect_error(410, "snapshot_corrupt");
+
+        std::fs::write(object_path, object_data).unwrap();
+        let reply = resume_sandbox().await;
+        let session = cluster.client.get_session(&id).await.unwrap();
+        let expected = (SessionState::Active, Some(3600));
+        assert_eq!((session.state, session.idle_timeout_seconds), expected, "{reply:?}");
+    }
+}
+
+#[tokio::test]
 async fn required_rollback_is_an_error_of_every_call_that_needs_the_latest_state() {
     let adapter = Adapter::start().await;
     let sandbox = adapter.create_sandbox(json!({})).await;
