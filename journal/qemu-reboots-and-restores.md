@@ -62,3 +62,5 @@ now installs. NumPy 2.4.6 then imports and multiplies matrices.
 | Consecutive captures starved the guest: it executed 0.13 to 0.16 s in all, across 21 captures and a request | A capture waits until a running guest has executed for 100 ms | A request before each capture, which hid it in the tests |
 | The dirty page count omitted what QEMU had not flushed | Unknown unless the guest has not executed since a capture | A lower bound, on which a drain would skip its pre-copy |
 | Running VMs of the first release | Adopted; the control protocol only gains variants | Refusing to start, which was built first. It strands unsaved work, because the old release cannot read the upgraded log and so cannot drain. |
+| QEMU's `stop` waits for a disk request on an unreadable page, so no freeze or capture ended | The request fails after 1 s. With `rerror=stop` and `werror=stop` QEMU saves it and retries it, and the guest sees no error. | Failing it without a stop, which would pause the whole guest for one blocked process |
+| The same wait for a memory page | It remains, and the VM is kept | A failed read kills QEMU, and zeros are wrong data. Saving only the disk discards memory that is intact once the object is put back. |

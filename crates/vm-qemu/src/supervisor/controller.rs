@@ -20,6 +20,7 @@ use tokio::net::UnixStream;
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
+use super::devices::Devices;
 use super::launcher::Launcher;
 use super::proxy;
 use super::reboots::Reboots;
@@ -198,7 +199,7 @@ impl Controller {
             && (!self.is_run_allowed(*number) || channel.opener.is_closed())
         {
             (state.run, state.resumed_at) = (None, None);
-            machine.stop().await?;
+            self.launcher.devices.stop_machine(machine).await?;
             machine.ports.iter().for_each(|port| port.discard_input());
             self.current_run.send_replace(None);
         }
@@ -230,7 +231,7 @@ impl Controller {
     }
 
     async fn save_guest(&self, state: &mut MachineState) -> io::Result<Bytes> {
-        let result = state.stop_and_save().await;
+        let result = state.stop_and_save(&self.launcher.devices).await;
         if !self.handle_shutdown(state).await {
             result?;
         }
@@ -247,10 +248,10 @@ impl Controller {
 impl MachineState {
     /// A booting guest is saved without a stream, and boots again after a restore. It has received
     /// no request, and its firmware may still need boot files that only this QEMU has.
-    async fn stop_and_save(&mut self) -> io::Result<()> {
+    async fn stop_and_save(&mut self, devices: &Devices) -> io::Result<()> {
         let Some(machine) = &mut self.machine else { return Ok(()) };
         if self.resumed_at.take().is_some() {
-            machine.stop().await?;
+            devices.stop_machine(machine).await?;
         }
         if self.saved_stream.is_none() && !machine.is_booting() {
             self.saved_stream = Some(machine.save_state().await?);

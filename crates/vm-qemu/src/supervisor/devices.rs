@@ -2,13 +2,19 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use sandplane_vm_process::MonitoredVm;
 
 use super::copies::DeviceCopies;
 use super::fuse::FuseDevices;
 use crate::RestoreMode;
+use crate::machine::Machine;
+
+/// How long stopping a lazy guest waits for its disk requests.
+const DISK_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(super) enum Devices {
@@ -45,6 +51,21 @@ impl Devices {
         match self.clone() {
             Self::Fuse(devices) => devices.flush_memory().await,
             Self::Copies(copies) => copies.store_changed_pages().await,
+        }
+    }
+
+    /// Stops `machine`, also if a disk request waits for a page that cannot be loaded.
+    ///
+    /// QEMU's `stop` waits for every disk request, so those that take too long are failed. The guest
+    /// sees no error: QEMU keeps such a request in its device state, and retries it when it resumes.
+    pub(super) async fn stop_machine(&self, machine: &mut Machine) -> io::Result<()> {
+        let mut stop = pin!(machine.stop());
+        let Self::Fuse(devices) = self else { return stop.await };
+        loop {
+            match tokio::time::timeout(DISK_REQUEST_TIMEOUT, &mut stop).await {
+                Ok(result) => return result,
+                Err(_) => devices.interrupt_disk_requests(),
+            }
         }
     }
 

@@ -28,6 +28,7 @@ use sandplane_runtime_tokio::run_blocking;
 use sandplane_vm::{Device, PAGE_BYTES, RoaringBitmap};
 use sandplane_vm_process::{MonitoredVm, ProcessGuest};
 use tokio::runtime::Handle;
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use super::flush::flush_file;
@@ -50,6 +51,7 @@ pub(super) struct FuseDevices {
     vm: Arc<MonitoredVm>,
     notifier: Notifier,
     detachment: Detachment,
+    disk_interruption: Arc<Notify>,
     /// QEMU's process id, and the preloaded pages of which no read has been recorded.
     unread_pages: Mutex<Option<(u32, RoaringBitmap)>>,
 }
@@ -74,22 +76,35 @@ pub(crate) fn probe_fuse() -> io::Result<()> {
 impl FuseDevices {
     pub(super) fn mount(vm: Arc<MonitoredVm>) -> io::Result<Self> {
         let (device, mount) = create_mount()?;
-        let detachment = Detachment::default();
+        let (detachment, disk_interruption): (Detachment, Arc<Notify>) = Default::default();
         let server = DeviceServer {
             guest: vm.guest.clone(),
             runtime: Handle::current(),
             detachment: detachment.clone(),
+            disk_interruption: disk_interruption.clone(),
         };
         let session =
             Session::from_fd(server, device.into(), SessionACL::Owner, Default::default())?;
         let notifier = session.notifier();
         std::thread::Builder::new().spawn(move || session.run())?;
-        Ok(Self { mount, vm, notifier, detachment, unread_pages: Mutex::default() })
+        Ok(Self {
+            mount,
+            vm,
+            notifier,
+            detachment,
+            disk_interruption,
+            unread_pages: Mutex::default(),
+        })
     }
 
     /// Fails all pending and later reads and writes. Call it on the runtime's only thread.
     pub(super) fn detach(&self) {
         self.detachment.lock().cancel();
+    }
+
+    /// Fails the pending reads and writes of the disk.
+    pub(super) fn interrupt_disk_requests(&self) {
+        self.disk_interruption.notify_waiters();
     }
 
     /// See [`preload_pages`]. After a failure the guest faults on more pages.
@@ -125,6 +140,7 @@ struct DeviceServer {
     guest: Arc<ProcessGuest>,
     runtime: Handle,
     detachment: Detachment,
+    disk_interruption: Arc<Notify>,
 }
 
 fn get_device(inode: INodeNo) -> Option<Device> {
@@ -162,16 +178,22 @@ impl DeviceServer {
     }
 
     /// Runs `operation` on the FUSE thread until it has to wait, and then on the runtime.
-    fn start_operation(&self, operation: impl Future<Output = ()> + Send + 'static) {
+    fn start_operation(
+        &self,
+        device: Device,
+        operation: impl Future<Output = ()> + Send + 'static,
+    ) {
         let _context = self.runtime.enter();
         let detachment = self.detachment.lock();
         let detached = detachment.clone().cancelled_owned();
+        let interrupted = self.disk_interruption.clone().notified_owned();
         // Dropping an operation's reply answers with an error.
         let mut operation = Box::pin(async move {
             tokio::select! {
                 biased;
                 () = detached => {}
                 () = operation => {}
+                () = interrupted, if device == Device::Disk => {}
             }
         });
         if (&mut operation).now_or_never().is_none() {
@@ -225,7 +247,7 @@ impl Filesystem for DeviceServer {
             return reply.data(&[]);
         };
         let guest = self.guest.clone();
-        self.start_operation(async move {
+        self.start_operation(device, async move {
             let mut data = vec![0; length];
             while guest.read_device(device, offset, &mut data).await.is_err() {
                 tokio::time::sleep(STORAGE_RETRY_DELAY).await;
@@ -251,7 +273,7 @@ impl Filesystem for DeviceServer {
             return reply.error(Errno::ENOSPC);
         };
         let (guest, data) = (self.guest.clone(), data.to_vec());
-        self.start_operation(async move {
+        self.start_operation(device, async move {
             while guest.write_device(device, offset, &data).await.is_err() {
                 tokio::time::sleep(STORAGE_RETRY_DELAY).await;
             }

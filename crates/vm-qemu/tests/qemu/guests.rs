@@ -6,11 +6,11 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use sandplane_vm::{MissingPages, Pager, RoaringBitmap, Vm};
+use sandplane_vm::{Device, MissingPages, Pager, RoaringBitmap, Vm};
 
 use crate::machines::{Machine, QemuMachine};
 use crate::support::*;
-use crate::template::{GUEST_SIZE, Snapshot, get_template};
+use crate::template::{GUEST_SIZE, Snapshot, get_template, split_into_batches};
 
 test_both_modes!(
     busy_guest_resumes_from_any_capture => check_busy_guest(Mode::default()),
@@ -218,6 +218,45 @@ async fn lazy_guest_runs_and_is_captured_while_pages_are_missing() {
 
     let restored = snapshot.start_vm(&*driver, &create_key(3)).await;
     assert!(run_shell(&*restored, "cat /version").await.starts_with("git version"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU and FUSE; .ci/qemu runs it"]
+async fn lazy_guest_is_frozen_and_captured_while_a_disk_read_is_blocked() {
+    let machine = QemuMachine::<true>::default();
+    let (template, driver) = (get_template().await, machine.open_qemu_driver().await);
+    grant_lease(&*driver, PERIOD);
+    let vm = driver.create_vm(&create_key(1), GUEST_SIZE).await.unwrap();
+    let (pager, pages) = (vm.get_pager().unwrap(), template.get_page_sets());
+    pager.mark_missing(MissingPages { pages: pages.clone(), source: Bytes::new() }).await.unwrap();
+    for batch in split_into_batches(pages[Device::Memory as usize].iter()) {
+        let data = template.read_pages(Device::Memory, &batch);
+        pager.install_pages(Device::Memory, &batch, data).await.unwrap();
+    }
+    vm.finish_restore(template.device_state.clone(), None).await.unwrap();
+    vm.run(PERIOD).await.unwrap();
+    let checksum = "cat /usr/bin/git /usr/bin/python3 | cksum";
+    let start = format!("(sleep 2; {checksum} > /checksum) > /dev/null 2>&1 &");
+    serve_faults(template, &*pager, run_shell(&*vm, &start)).await;
+
+    let mut snapshot = template.clone();
+    let save_blocked_guest = async {
+        pager.wait_for_fault(None).await.unwrap();
+        snapshot.apply_capture(&*capture(&*vm, 1, None).await).await;
+        pager.wait_for_fault(None).await.unwrap();
+        vm.freeze().await.unwrap();
+        snapshot.apply_capture(&*capture(&*vm, 2, Some(1)).await).await;
+    };
+    wait_for_guest(save_blocked_guest).await;
+
+    let read = "until [ -s /checksum ]; do sleep 0.1; done; cat /checksum";
+    let restored = snapshot.start_vm(&*driver, &create_key(2)).await;
+    let restored_checksum = run_shell(&*restored, read).await;
+    let uncached_checksum = format!("echo 3 > /proc/sys/vm/drop_caches; {checksum}");
+    let expected = run_shell(&*restored, &uncached_checksum).await;
+    assert_eq!(restored_checksum, expected);
+    vm.run(PERIOD).await.unwrap();
+    assert_eq!(serve_faults(template, &*pager, run_shell(&*vm, read)).await, expected);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

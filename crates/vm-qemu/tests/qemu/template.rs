@@ -54,7 +54,7 @@ pub(crate) struct Snapshot {
     pub(crate) device_state: Bytes,
 }
 
-fn split_into_batches(pages: impl Iterator<Item = u32>) -> Vec<RoaringBitmap> {
+pub(crate) fn split_into_batches(pages: impl Iterator<Item = u32>) -> Vec<RoaringBitmap> {
     Vec::from_iter(pages).chunks(BATCH_PAGE_COUNT).map(RoaringBitmap::from_iter).collect()
 }
 
