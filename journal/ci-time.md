@@ -1,0 +1,34 @@
+# The time that CI takes
+
+## Problem
+
+A cold `.ci/run` took 16 to 18 minutes on 32 cores, before the README's commands and the fault tests under CPU load
+were added. The goal is 15. `cargo test` ran alone, because leases of a few seconds expired beside other steps.
+
+## Measurements
+
+One run each, on 32 cores that other builds shared (load average 25 to 200). Wall times on an idle machine are lower.
+
+| Part | Wall | CPU |
+|---|---|---|
+| Cold release build, 10 jobs | 408 s | 1,112 s |
+| The README's `fleet-roll`, on one core | 517 s | Not measured |
+| `cargo install` after the release build | 2 s | Not measured |
+| Process tests; the slowest that passed, the stale backup, took 48 s | 117 s, with two tests that timed out | 346 s |
+| Snapshot engine tests, nearly all of it in the model test of generations | 46 s | 14 s |
+| Restore tests | 28 s | 9 s |
+| `swarm` tests | 27 s | 19 s |
+| Fleet tests | 14 s | 61 s |
+
+The test of the planted bugs was not measured: in that run one seed did not end, because a host retried an upload without delay.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Run the test binaries concurrently, with another test runner | Not built. CI would no longer run the README's command, and `fleet-roll` takes longer than all of the binaries above. |
+| Run every step concurrently once the builds are done | Chosen. Most steps wait for timers or use one core. The time is that of the builds plus that of the slowest step. |
+| Run `fleet-roll` at its reduced size | Rejected. The README prints the full size. |
+
+`.ci/cpu-load` keeps two cores to itself, so that its load is the one that it states. Clippy has its own target
+directory, because it would hold the lock that the test steps need. A machine with fewer than 16 cores runs the steps in sequence.

@@ -1,0 +1,56 @@
+# Testing upgrades
+
+## Problem
+
+A replica rebuilds its state by applying old log entries with new code, and placement is part of that code.
+A changed choice of host makes every later report of the session come from the wrong host, so it is ignored
+and the session loses its snapshots without an error. No test opened a file that an earlier build had written.
+
+## Decision
+
+| Test | Input | Runs |
+|---|---|---|
+| `cargo test --workspace --test processes upgrade::` | An archive of 240 KB that release 0dd6cdd wrote: 3 stages, with up to 70 sessions | In CI, 23 to 28 s on a loaded machine |
+| `crates/sandplane/tests/upgrade/run` | Live clusters of the release, built from the git history, with stand-in and QEMU guests that hold unsaved writes | On request. The builds take about 26 CPU minutes. |
+
+The archive's test first starts the coordinators without hosts, so that nothing changes the replayed state.
+It compares every transition in each session's history, and then the tables. A second cluster, with hosts,
+compares every byte of each session. Refusals are not compared: they change nothing, and their texts may change.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| Who writes the files | Old encoders kept in the test, or the released binary | The binary. A copy of an encoder can share a mistake with the new decoder. |
+| How to get a state image, which needs 100,000 entries | Patch the release's threshold, or commit that many commands | Commands, sent in batches of 900. Three logs of 3.7 MB fit into the archive. |
+| QEMU guests | In the archive, or live | Live. The template alone takes 92 MiB. |
+| Running VMs of the release | A new agent refuses to start beside them, or adopts them | Adoption. New coordinators commit an entry that the release cannot decode, so an operator who had not drained could neither continue nor go back, and the unsaved writes would be lost. |
+
+## Evidence that the test can fail
+
+Planted bugs need the simulator's observer, which a real process lacks. So each of these changes was made to the
+source instead. Each failed both the test of the log and that of the image with its tail; the same build passed without them.
+
+| Change | First difference |
+|---|---|
+| A session never returns to its last host | A host in a history |
+| `<` instead of `<=` at the affinity limit | The same |
+| 2 placements for a resume instead of 4 | The same |
+| A failed restore keeps the epoch | The same |
+| The snapshot of an exited VM is not final | The same |
+| A refused idle eviction is ignored | The same |
+| A rollback is not counted | `rollback_count` |
+
+The logs have every command of the release, and every event but `Unassigned` for a VM that has not run or
+not answered. They have no epoch alarm.
+
+## Wrong guesses
+
+- The first archive had no refused eviction, although the generator wrote while the coordinators were paused.
+  A trace of the replayed commands showed that. The generator now repeats the race until the history has the refusal.
+- A host directory is not portable: a VM's process record names its machine and boot. The test rewrites those
+  fields, or its result would depend on the machine that wrote the archive.
+- A recovery lasts as long as the longest lease in its backup, so the backup is taken before the leases are
+  extended to one day.
+- A downgrade was expected to fail on a format version. The log's format is unchanged, so the release starts and
+  then exits with `cannot decode the command at index N`. Nothing is lost, and the new release starts again.
