@@ -8,7 +8,7 @@ use sandplane_testpoint::{is_bug_planted, record_coverage};
 use super::recovery::MAX_ISSUED_EPOCH;
 use super::session::{Contact, Eviction, Placement};
 use super::transaction::Transaction;
-use super::{Integrity, LeaseState, Refusal, SavedSnapshot, Session, SessionSpec};
+use super::{Integrity, LeaseState, Refusal, RulesVersion, SavedSnapshot, Session, SessionSpec};
 use crate::{
     Epoch, HostId, Incarnation, RestoreFailure, RestoreFailureKind, SnapshotBasis, SnapshotOrigin,
     SnapshotPurpose, SnapshotRef, StoredSnapshot, VmContents, VmEvent, VmReport, VmSize,
@@ -242,8 +242,9 @@ impl Transaction<'_> {
         };
         let inherits_damage = stored.basis == SnapshotBasis::Incremental && has_suspect_parent;
         // A VM that has exited cannot rewrite the snapshot.
-        let builds_on_saved = stored.parent == saved_id
-            && (!inherits_damage || stored.purpose == SnapshotPurpose::Exit);
+        let is_irreplaceable = stored.purpose == SnapshotPurpose::Exit
+            && self.state.rules_version >= RulesVersion::Version3;
+        let builds_on_saved = stored.parent == saved_id && (!inherits_damage || is_irreplaceable);
         let is_successor = (builds_on_saved && Some(stored.id) > saved_id)
             || is_bug_planted("r2_records_older_snapshot");
         if !is_successor || (is_final && session.alarm_epoch.is_some()) {

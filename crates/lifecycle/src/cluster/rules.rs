@@ -18,7 +18,8 @@ pub enum RulesVersion {
     /// The rules of every log before its first switch.
     #[default]
     Version2,
-    /// A deleted session and a failed create keep no metadata.
+    /// A deleted session and a failed create keep no metadata, and the last snapshot of a VM that
+    /// has exited is recorded even on top of a damaged one.
     Version3,
 }
 

@@ -130,10 +130,13 @@ fn corrupt_snapshot_is_rewritten_once_and_a_partial_one_ends_the_eviction() {
 }
 
 #[test]
-fn last_snapshot_of_an_exited_vm_is_recorded_and_verified() {
+fn last_snapshot_of_an_exited_vm_is_recorded_and_verified_from_version_3() {
     let mut fixture = Fixture::with_saved_session();
     fixture.report("a", VmEvent::DamageFound);
-    fixture.commit(create_snapshot(&fixture, SnapshotBasis::Incremental, SnapshotPurpose::Exit));
+    let report = create_snapshot(&fixture, SnapshotBasis::Incremental, SnapshotPurpose::Exit);
+    fixture.assert_no_effect(report.clone()).unwrap();
+    fixture.commit(Command::UpgradeRules(RulesVersion::Version3));
+    fixture.commit(report);
     assert_eq!(get_integrity(&fixture), Incomplete);
     fixture.commit(fixture.create_verdict(Intact));
     fixture.resume().unwrap();
