@@ -14,7 +14,6 @@ fn create_state() -> ClusterState {
     fixture.commit(Command::CreateSession(create_request("u")));
     fixture.commit(Command::Delete(parse_name("t"), None));
     fixture.register_host("b");
-    fixture.commit(Command::UpgradeRules(RulesVersion::LATEST));
     fixture.commit(Command::RequestVerification(get_session_id()));
     fixture.state
 }

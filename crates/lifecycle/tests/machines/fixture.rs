@@ -33,7 +33,16 @@ pub(crate) struct Fixture {
 impl Fixture {
     /// Creates hosts `a` and `b`, each with room for two VMs.
     pub(crate) fn new() -> Self {
+        Self::with_rules(RulesVersion::LATEST)
+    }
+
+    pub(crate) fn with_rules(version: RulesVersion) -> Self {
         let mut fixture = Self { state: ClusterState::default(), index: LogIndex(0) };
+        fixture
+            .state
+            .apply(TERM, fixture.index, Command::UpgradeRules(version))
+            .0
+            .expect("the switch is accepted");
         fixture.register_host("a");
         fixture.register_host("b");
         fixture

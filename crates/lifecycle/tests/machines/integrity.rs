@@ -131,7 +131,10 @@ fn corrupt_snapshot_is_rewritten_once_and_a_partial_one_ends_the_eviction() {
 
 #[test]
 fn last_snapshot_of_an_exited_vm_is_recorded_and_verified_from_version_3() {
-    let mut fixture = Fixture::with_saved_session();
+    let mut fixture = Fixture::with_rules(RulesVersion::Version2);
+    fixture.commit(Command::CreateSession(create_request("s")));
+    fixture.report("a", VmEvent::Restored);
+    fixture.report("a", fixture.create_stored_event("a", SnapshotPurpose::Checkpoint));
     fixture.report("a", VmEvent::DamageFound);
     let report = create_snapshot(&fixture, SnapshotBasis::Incremental, SnapshotPurpose::Exit);
     fixture.assert_no_effect(report.clone()).unwrap();

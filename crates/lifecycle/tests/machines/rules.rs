@@ -16,7 +16,7 @@ fn is_label_stored(fixture: &Fixture, id: &str) -> bool {
 
 #[test]
 fn version_3_erases_the_metadata_of_earlier_and_later_deletes() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::with_rules(RulesVersion::Version2);
     for id in ["earlier", "later", "kept"] {
         create_labelled_session(&mut fixture, id);
     }
@@ -32,7 +32,6 @@ fn version_3_erases_the_metadata_of_earlier_and_later_deletes() {
 #[test]
 fn failed_create_keeps_no_metadata() {
     let mut fixture = Fixture::new();
-    fixture.commit(Command::UpgradeRules(RulesVersion::Version3));
     create_labelled_session(&mut fixture, "s");
     for host in ["a", "b"] {
         assert!(is_label_stored(&fixture, "s"));
