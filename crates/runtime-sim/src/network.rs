@@ -83,6 +83,7 @@ pub enum MessageAction {
 }
 
 type MessageFilter = Box<dyn FnMut(&Message<'_>) -> Option<MessageAction> + Send>;
+type RequestListener = Box<dyn FnMut(&str, &[u8]) + Send>;
 
 /// Cheaply cloned handle to the network.
 #[derive(Clone)]
@@ -92,6 +93,7 @@ struct NetworkCore {
     executor: Arc<Executor>,
     state: Mutex<NetworkState>,
     filter: Mutex<Option<MessageFilter>>,
+    request_listener: Mutex<Option<RequestListener>>,
 }
 
 struct NetworkState {
@@ -116,7 +118,8 @@ impl Network {
             isolated: BTreeSet::new(),
             extra_latencies: BTreeMap::new(),
         });
-        Self(Arc::new(NetworkCore { executor, state, filter: Mutex::default() }))
+        let (filter, request_listener) = Default::default();
+        Self(Arc::new(NetworkCore { executor, state, filter, request_listener }))
     }
 
     /// Changes the behavior for messages sent from now on.
@@ -130,6 +133,17 @@ impl Network {
         filter: impl FnMut(&Message<'_>) -> Option<MessageAction> + Send + 'static,
     ) {
         *self.0.filter.lock() = Some(Box::new(filter));
+    }
+
+    /// Calls `listener` with the path and the body of each request when it arrives.
+    pub fn set_request_listener(&self, listener: impl FnMut(&str, &[u8]) + Send + 'static) {
+        *self.0.request_listener.lock() = Some(Box::new(listener));
+    }
+
+    pub(crate) fn notify_request_listener(&self, path: &str, body: &[u8]) {
+        if let Some(listener) = self.0.request_listener.lock().as_mut() {
+            listener(path, body);
+        }
     }
 
     /// Blocks or unblocks the requests and responses from `source` to `destination`.
@@ -190,7 +204,8 @@ impl Network {
     pub(crate) fn clear(&self) {
         let servers = mem::take(&mut self.0.state.lock().servers);
         let filter = self.0.filter.lock().take();
-        drop((servers, filter));
+        let request_listener = self.0.request_listener.lock().take();
+        drop((servers, filter, request_listener));
     }
 
     pub(crate) fn choose_action(&self, message: &Message<'_>) -> MessageAction {

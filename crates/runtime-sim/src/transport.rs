@@ -100,6 +100,11 @@ impl Connection {
         let connection = self.clone();
         let byte_count = payload.as_bytes().len();
         self.client.0.network.transmit(self.get_route(false), byte_count, delay, move || {
+            connection
+                .server
+                .0
+                .network
+                .notify_request_listener(&connection.path, payload.as_bytes());
             let request = Request::from_parts(head, payload.into_body());
             Responder { connection, reply_sender }.handle_request(request, registration);
         });

@@ -142,6 +142,8 @@ pub enum FaultKind {
     VmErrors(usize, f64),
     /// A replica's syncs wait until the end.
     StalledSync(Node),
+    /// The leader's proposals to degrade a lease are delayed, or lost if they make a host suspect.
+    StalledLeaseProposals,
     /// A replica or host cannot allocate disk space.
     FullDisk(Node),
     /// Moves a wall clock by this many seconds. Instantaneous.
@@ -188,6 +190,7 @@ impl FaultKind {
             Self::VmCrash(_) => "fault_vm_crash",
             Self::VmErrors(..) => "fault_vm_errors",
             Self::StalledSync(_) => "fault_stalled_sync",
+            Self::StalledLeaseProposals => "fault_stalled_lease_proposals",
             Self::FullDisk(_) => "fault_full_disk",
             Self::WallClockStep(..) => "fault_wall_clock_step",
             Self::StoreErrors(_) => "fault_store_errors",

@@ -219,7 +219,7 @@ impl Injector<'_> {
         let (cluster, config) = (self.cluster, self.cluster.config());
         let (network, store) = (cluster.world().network(), cluster.store());
         let mut network_config = config.network.clone();
-        let mut message_faults = Vec::new();
+        let (mut message_faults, mut forced_branches) = (Vec::new(), Vec::new());
         let mut profile = cluster.get_store_profile();
         let mut store_faults = StoreFaults {
             late_probability: late_write_probability,
@@ -283,6 +283,7 @@ impl Injector<'_> {
                     profile.upload_bandwidth = Some(ByteSize(bandwidth));
                     profile.download_bandwidth = Some(ByteSize(bandwidth));
                 }
+                FaultKind::StalledLeaseProposals => forced_branches.push("lease_proposal_stalls"),
                 FaultKind::StoreOutage => store.set_available(false),
                 FaultKind::StorePartition(ref blocked) => {
                     blocked.iter().for_each(|&node| update_node(node, &|it| it.lacks_store = true));
@@ -290,6 +291,7 @@ impl Injector<'_> {
                 _ => {}
             }
         }
+        *cluster.monitor().forced_branches.lock() = forced_branches;
         network.configure(|config| *config = network_config);
         network.set_filter(move |message| select_action(&message_faults, message));
         store.model().set_profile(profile).expect("a store fault has a value out of range");

@@ -33,10 +33,10 @@ impl Cluster {
         self.repeat_request(request).await;
     }
 
-    /// Has a coordinator read every saved snapshot.
+    /// Has a coordinator read the saved snapshot or the template of every session.
     pub(crate) async fn verify_snapshots(&self) {
         let committed = self.monitor().get_committed_state();
-        let records = committed.list_sessions(None, None, None).filter(|it| it.saved().is_some());
+        let records = committed.list_sessions(None, None, None).filter(|it| !it.is_being_created());
         join_all(records.map(|record| {
             self.repeat_request(async |client| client.verify_session(record.id()).await)
         }))

@@ -105,7 +105,7 @@ impl Cluster {
         Ok(())
     }
 
-    fn check_all_settled(&self) -> CheckResult {
+    pub(crate) fn check_all_settled(&self) -> CheckResult {
         self.check_nodes_ready().map_err(|finding| (None, finding))?;
         let committed = self.monitor().get_committed_state();
         let mut records = committed.list_sessions(None, None, None);

@@ -63,7 +63,8 @@ impl Observer for Testpoints {
             let mut rng = self.world.create_rng(name);
             rng.random_bool(self.buggify_probability).then_some(rng)
         });
-        let is_taken = site.as_mut().is_some_and(|rng| rng.random_bool(BRANCH_PROBABILITY));
+        let is_taken = self.monitor.forced_branches.lock().contains(&name)
+            || site.as_mut().is_some_and(|rng| rng.random_bool(BRANCH_PROBABILITY));
         if is_taken {
             self.record_coverage(name);
         }

@@ -139,7 +139,12 @@ impl Monitor {
         }
         let geometry = Geometry { size: record.spec().size, page_bytes: self.page_bytes };
         let view = StoreView { store: &self.store, cluster, damage: &damage };
-        let page = find_unreadable_page(view, &saved.snapshot, geometry, &capture.missing_pages);
+        // A manifest holds no page. That of a template is needed while the VM lacks a page of it.
+        let mut damaged_packs = damage.clone();
+        damaged_packs.retain(|key, _| key.ends_with(".pack"));
+        let pack_view = StoreView { damage: &damaged_packs, ..view };
+        let page =
+            find_unreadable_page(pack_view, &saved.snapshot, geometry, &capture.missing_pages);
         require!(
             page.is_none() || vm.has_crashed,
             P2,

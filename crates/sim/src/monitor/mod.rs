@@ -69,6 +69,8 @@ pub(crate) struct Monitor {
     pub(crate) state: Mutex<MonitorState>,
     /// Lock order: `state`, then this.
     pub(crate) leases: Mutex<LeaseMonitor>,
+    /// The `buggify` sites that always take their rare branch.
+    pub(crate) forced_branches: Mutex<Vec<&'static str>>,
     world: World,
     store: SimStore,
     vm_machines: Vec<VmMachine>,
@@ -152,6 +154,7 @@ impl Monitor {
             Self {
                 timeline,
                 state: Mutex::default(),
+                forced_branches: Mutex::default(),
                 leases: Mutex::new(LeaseMonitor::new(config)),
                 world: world.clone(),
                 store: store.clone(),

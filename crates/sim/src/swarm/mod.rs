@@ -6,6 +6,7 @@
 
 mod caches;
 mod coverage;
+mod dead_nodes;
 mod drains;
 mod faults;
 mod restore;
@@ -16,8 +17,8 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use sandplane_client::{Client, ClientConfig};
+use sandplane_lifecycle::LeaseState;
 use sandplane_runtime::Task;
-use sandplane_testpoint::record_coverage;
 use sandplane_workload::{RandomLoad, RandomLoadConfig};
 
 pub use self::coverage::{EXPECTED_COVERAGE, MIN_SEEDS_FOR_COVERAGE};
@@ -82,7 +83,6 @@ impl Plan {
     }
 
     async fn run_phases(&self, cluster: &Cluster, load: &RandomLoad) {
-        let world = cluster.world();
         if self.has_foreign_vm {
             let session =
                 format!("{}-0", self.load.id_prefix).parse().expect("the load uses this id");
@@ -93,10 +93,7 @@ impl Plan {
         let clients = join_all(self.spawn_clients(cluster, load));
         let settle = async {
             inject_faults(cluster, &self.faults, self.duration).await;
-            let healed_at = world.now();
-            self.stop_dead_nodes(cluster).await;
-            cluster.wait_until_settled(healed_at, self.compute_settling_bound()).await;
-            healed_at
+            self.settle_without_dead_nodes(cluster).await
         };
         let (_, healed_at) = join(clients, settle).await;
         join(self.check_recovery(cluster, load, healed_at), caches::wait_until_purged(cluster))
@@ -152,27 +149,6 @@ impl Plan {
         }
     }
 
-    async fn stop_dead_nodes(&self, cluster: &Cluster) {
-        for &number in &self.dead_hosts {
-            record_coverage("host_left_dead");
-            cluster.record_event(None, format_args!("host-{number} loses power for good"));
-            cluster.cut_power(Node::Host(number));
-        }
-        if let Some(node) = self.dead_replica {
-            // A replica that starts needs both peers, so one may die only after all have started.
-            cluster.wait_until_ready(cluster.world().now() + STARTUP_TIMEOUT).await;
-            let node = cluster.resolve_node(node);
-            record_coverage("replica_left_dead");
-            // The power loss can cost a host one heartbeat timeout. A lease must outlast that, unless
-            // the host's clock is slower than the leader's by more than the drift bound.
-            if !self.cluster.has_bounded_drift() {
-                cluster.monitor().allow_lease_expiry_while_settling();
-            }
-            cluster.record_event(None, format_args!("{node} loses power for good"));
-            cluster.cut_power(node);
-        }
-    }
-
     /// Waits for the requests that clients abandoned. A slow guest still serves them, one at a time,
     /// and that time is not the cluster's to settle.
     async fn wait_for_idle_guests(&self, cluster: &Cluster) {
@@ -202,6 +178,10 @@ impl Plan {
             matches!(fault.kind, FaultKind::Crash { node: Node::Host(_), disk: Some(_), .. })
         };
         let has_lost_host = !self.dead_hosts.is_empty() || self.faults.iter().any(loses_host_disk);
-        compute_settling_bound(&self.cluster, self.count_pending_bytes(), has_lost_host)
+        // The leader measures `host_lost_timeout` on its own clock.
+        let (min_rate, _) = self.cluster.get_clock_rate_range();
+        let lost_time = self.cluster.timeouts.silence_before(LeaseState::Lost).div_f64(min_rate);
+        compute_settling_bound(&self.cluster, self.count_pending_bytes(), false)
+            + lost_time * u32::from(has_lost_host)
     }
 }
