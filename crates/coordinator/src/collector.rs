@@ -1,6 +1,5 @@
 //! Deleting objects that no snapshot or VM can refer to.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -101,11 +100,8 @@ async fn collect_session(
     else {
         return Ok(());
     };
-    let root_ids: BTreeSet<_> =
-        retention.roots().iter().filter_map(|root| root.snapshot_id()).collect();
-    objects.retain(|object| {
-        retention.is_collectable(object.writer) && !root_ids.contains(&object.writer)
-    });
+    // This includes the objects that a root wrote, because a restarted upload abandons some.
+    objects.retain(|object| retention.is_collectable(object.writer));
     for root in retention.roots() {
         if !objects.is_empty() {
             let references = engine.read_references(root).await?;

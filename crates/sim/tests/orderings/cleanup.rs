@@ -112,3 +112,21 @@ fn a_delete_that_does_not_reach_the_host_keeps_the_record_of_the_vm() {
         assert_eq!(script.count_vms(), 0);
     });
 }
+
+/// An upload that restarts can abandon a pack, whose key names the same capture as the saved ones.
+#[test]
+fn an_abandoned_pack_of_the_saved_capture_is_collected() {
+    run_script(&create_config(), &["the abandoned pack arrives", "Deleted"], async |script| {
+        script.start_eviction().await;
+        script.wait_for_state(SessionState::Idle).await;
+        let store = script.cluster.store();
+        let saved_key = store.list_keys().into_iter().find(|key| key.ends_with(".pack")).unwrap();
+        let abandoned_key = format!("{}/{:032x}.pack", saved_key.rsplit_once('/').unwrap().0, 0);
+        script.record_step("the abandoned pack arrives");
+        store.insert_object(&abandoned_key, "abandoned".into());
+        script
+            .wait_until("the pack's deletion", || store.get_object(&abandoned_key).is_none())
+            .await;
+        script.check_saved_contents().await;
+    });
+}
