@@ -121,7 +121,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r21_forgets_proposed_expiry", P3, "unbound_vm_can_run", 5000),
     expect_swarm("r22_host_ignores_damage", P4, "not_settled", 2000),
     expect_swarm("r22_partial_reported_as_full", P1, "damage_not_reported", 2000),
-    expect_swarm("r22_rewrite_skips_clean_pages", P1, "saved_contents_differ", 2000),
+    expect_swarm("r22_rewrite_skips_clean_pages", P2, "good_copy_not_saved", 2000),
     expect_swarm("r22_rewrite_trusts_template", P2, "good_copy_not_saved", 2000),
     expect_swarm("r22_verdict_ignored_while_active", P1, "damage_overlooked", 1000),
     expect_swarm("r23_only_requests_are_unsaved", P1, "unsaved_age_too_low", 200),

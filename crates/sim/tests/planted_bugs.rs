@@ -52,6 +52,15 @@ fn swarm_catches_each_bug_in_a_seed_that_passes_without_it() {
 }
 
 #[test]
+fn writes_that_a_host_does_not_measure_also_miss_their_checkpoint() {
+    let bug = PLANTED_BUGS.iter().find(|bug| bug.name == "r23_only_requests_are_unsaved").unwrap();
+    let options = RunOptions { planted_bug: Some(bug.name.to_owned()), ..RunOptions::default() };
+    let report = Plan::generate(find_catching_seed(bug).unwrap()).run(&options);
+    let rules: Vec<_> = report.violations.iter().map(|violation| violation.rule).collect();
+    assert_eq!(rules, ["unsaved_age_too_low", "writes_not_checkpointed"]);
+}
+
+#[test]
 fn swarm_has_a_bug_for_each_rule_and_promise() {
     let swarm_bugs = || {
         PLANTED_BUGS.iter().filter_map(|bug| match bug.detection {
@@ -60,7 +69,7 @@ fn swarm_has_a_bug_for_each_rule_and_promise() {
         })
     };
     assert!(swarm_bugs().count() >= 20);
-    for rule in 1..=16 {
+    for rule in (1..=16).chain(20..=23) {
         assert!(swarm_bugs().any(|(name, _)| name.starts_with(&format!("r{rule}_"))), "R{rule}");
     }
     for promise in [Invariant::P1, Invariant::P2, Invariant::P3, Invariant::P4, Invariant::P5] {

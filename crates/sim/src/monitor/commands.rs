@@ -56,13 +56,11 @@ impl Monitor {
             let text = format_args!("commits {index}: {text}{}", refusal.unwrap_or_default());
             self.timeline.record(session.as_ref(), text);
         }
-        if let Some(command) = &host_command {
-            let result = self.check_host_command(state, &previous_state, command, &outcome);
-            self.report_result(None, result);
-        }
-        for id in effect.sessions.iter().filter(|_| host_command.is_none()) {
-            self.report_result(Some(id), self.check_session_hosts(state, &previous_state, id));
-        }
+        let host_result = match &host_command {
+            Some(command) => self.check_host_command(state, &previous_state, command, &outcome),
+            None => (effect.sessions.iter())
+                .try_for_each(|id| self.check_session_hosts(state, &previous_state, id)),
+        };
         let MonitorState {
             committed,
             sessions,
@@ -119,6 +117,8 @@ impl Monitor {
                 self.report_result(Some(id), result);
             }
         }
+        // A broken promise comes before its cause.
+        self.report_result(None, host_result);
     }
 
     fn record_session(&self, record: &Session) {

@@ -117,6 +117,10 @@ fn generate_cluster(rng: &mut ChaCha8Rng, host_count: usize) -> ClusterConfig {
     let replicas = (1..=config.replica_count).map(Node::Replica);
     // A lease outlasts its expiry most easily if the hosts' clocks are slow and the leader's is fast.
     let is_worst_case = rng.random_bool(0.5);
+    // With short heartbeat intervals, the leader also notices an expiry without delay.
+    if is_worst_case && max_drift == bound && rng.random() {
+        config.timeouts.suspect_timeout = Duration::from_secs(1);
+    }
     for node in replicas.chain((1..=host_count).map(Node::Host)) {
         let drift = rng.random_range(-max_drift..=max_drift);
         let drift = match node {

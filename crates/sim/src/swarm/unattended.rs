@@ -43,7 +43,9 @@ impl Plan {
         let Some(id) = id.filter(|_| self.load.background_bytes > 0) else { return };
         // A late request of the load can evict or delete the session at any time.
         if self.start_background_writes(cluster, &id).await.is_ok() {
-            let result = self.check_unsaved_writes(cluster, &id).await;
+            let mut age_result = Ok(());
+            let result = self.check_unsaved_writes(cluster, &id, &mut age_result).await;
+            cluster.monitor().report_result(Some(&id), age_result);
             cluster.monitor().report_result(Some(&id), result);
         }
     }
@@ -65,7 +67,13 @@ impl Plan {
         client.checkpoint_session(id, session.epoch).await.map(drop)
     }
 
-    async fn check_unsaved_writes(&self, cluster: &Cluster, id: &SessionId) -> Result<(), Finding> {
+    /// Checks that a write is saved in time. Meanwhile, `age_result` gets the first wrong metric.
+    async fn check_unsaved_writes(
+        &self,
+        cluster: &Cluster,
+        id: &SessionId,
+        age_result: &mut Result<(), Finding>,
+    ) -> Result<(), Finding> {
         let (world, config) = (cluster.world(), &self.cluster);
         let (min_rate, _) = config.get_clock_rate_range();
         let operation_time = *config.vm_latencies.control.end() + config.max_task_delay;
@@ -98,17 +106,23 @@ impl Plan {
                 Some(_) => break,
                 None => return Ok(()),
             }
-            require!(
-                age <= detection_time
-                    || reported_age
-                        .as_ref()
-                        .is_ok_and(|it| it.div_f64(min_rate) >= age - detection_time),
-                P1,
-                "unsaved_age_too_low",
-                "VM {} has had unsaved writes for {age:?}, but host-{} reports {reported_age:?}",
-                vm.id,
-                vm.host
-            );
+            let check_age = || {
+                require!(
+                    age <= detection_time
+                        || reported_age
+                            .as_ref()
+                            .is_ok_and(|it| it.div_f64(min_rate) >= age - detection_time),
+                    P1,
+                    "unsaved_age_too_low",
+                    "VM {} has had unsaved writes for {age:?}, but host-{} reports {reported_age:?}",
+                    vm.id,
+                    vm.host
+                );
+                Ok(())
+            };
+            if age_result.is_ok() {
+                *age_result = check_age();
+            }
             require!(
                 age <= save_bound,
                 P4,

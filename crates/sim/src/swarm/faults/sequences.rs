@@ -118,15 +118,16 @@ impl Generator<'_> {
         let affect_heartbeats = |fault| FaultKind::Messages(Heartbeat::PATH.to_owned(), fault);
         let silence_start = start + 3 * interval;
         let silence = timeouts.lease_duration + self.rng.draw_millis(250..=4000);
-        let mut faults = vec![
+        let number = self.draw_host_number();
+        let vm_fault = match self.rng.random() {
+            true => FaultKind::VmErrors(number, 0.6),
+            false => FaultKind::StoppedVms(number),
+        };
+        vec![
             create_fault(start, 3 * interval, affect_heartbeats(late_grants)),
             create_fault(silence_start, silence, affect_heartbeats(MessageFault::DropRequest)),
-        ];
-        if self.rng.random() {
-            let vm_errors = FaultKind::VmErrors(self.draw_host_number(), 0.6);
-            faults.push(create_fault(silence_start, silence, vm_errors));
-        }
-        faults
+            create_fault(silence_start, silence + 2 * interval, vm_fault),
+        ]
     }
 
     /// A host reaches only a leader that the other replicas replace, for longer than its lease.
@@ -285,8 +286,9 @@ impl Generator<'_> {
         let lag_ppm = u32::try_from(replica_drift - get_drift(host)).ok()?;
         let lag = timeouts.lease_duration * lag_ppm / 1_000_000;
         (self.config.has_bounded_drift() && lag > timeouts.heartbeat_interval() / 4).then(|| {
-            let start = (phase / 3).mul_f64(self.rng.random());
-            let partition = self.draw_partition(vec![host], self.list_replicas());
+            let start = phase.mul_f64(self.rng.random_range(0.05..0.3));
+            let (sources, destinations) = (vec![host], self.list_replicas());
+            let partition = FaultKind::Partition { sources, destinations, is_one_way: false };
             create_fault(start, timeouts.lease_duration + 2 * lag, partition)
         })
     }
