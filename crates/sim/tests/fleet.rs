@@ -48,6 +48,21 @@ fn built_in_scenarios_have_the_full_size() {
 }
 
 #[test]
+fn built_in_scenarios_bound_their_misses_and_cold_resumes() {
+    for (name, text) in BUILT_IN_SCENARIOS {
+        let document: Table = text.parse().unwrap();
+        let get_max = |measurement| {
+            let max = document["simulation"]["expect"].get(measurement)?.get("max")?;
+            max.clone().try_into::<f64>().ok()
+        };
+        assert!(get_max("missed_resumes").and(get_max("missed_requests")).is_some(), "{name}");
+        // A miss counts as 60 s, so a higher bound on a percentile could not fail.
+        let has_p99_bound = get_max("cold_resume_p99_seconds").is_some_and(|max| max < 60.0);
+        assert!(has_p99_bound || get_max("missed_cold_resumes").is_some(), "{name}");
+    }
+}
+
+#[test]
 fn reduction_divides_the_bounds_of_counts_but_not_of_times() {
     let text = r#"
         version = 1
