@@ -1,0 +1,48 @@
+# The settling bound with a saturated store
+
+## The problem
+
+A congested fleet roll of 16 hosts, with 40 MB/s into the store, failed P4 with `not_settled`. Either the hosts
+sent their uploads in a bad order, or the bound was wrong.
+
+The first guess was starvation: the shortest upload goes first, so a large one could wait without end. The run did
+not show that. Its store received 60.9 GB in 1,541 s, which is 99% of its bandwidth. The drain had settled within
+its bound. Five minutes after the load had ended, 851 other VMs reached their idle timeout, and the audit gave one of
+them a fixed 15 minutes. Uploads of that wave took up to 1,035 s.
+
+A search with seven other saturated loads, of 8 hosts and 3 seeds each, found a second case. With incompressible
+data, background checkpoints and a store outage of 70 s, a drain exceeded the bound on 2 of 3 seeds. The store was
+again full throughout: 77.8 GB at 80 MB/s in one of them. The bound had counted neither pre-copy rounds nor the other
+hosts' checkpoints. With compressible data it passed only because it counted uncompressed bytes, 2.5 times too many.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Send the oldest upload first | No help. With 8 hosts and one upload each, the one that was pending at the end of an outage exceeds its 60 s under both orders. The competitors are on other hosts. |
+| A fleet-wide admission order for uploads | Not built. It would make uploads depend on the coordinators, and an evict call would wait behind a whole wave. |
+| Count the transfers that begin before the session settles | **Chosen.** No scheduler can finish sooner than the store accepts the bytes. |
+
+The cost is that a store which is slower than the fleet writes has no fixed settling time.
+
+## The check
+
+| Bytes that extend the limit | Result |
+|---|---|
+| Uncompressed pages of the VMs that time out meanwhile (before) | Too few with checkpoints, and 2.5 times too many without |
+| Uncompressed pages of every capture | Rejected: routine checkpoints would extend it although the store is mostly idle. |
+| Bytes that the store receives | Exact, but PUTs that repeat without end would extend it without end. |
+| **The smaller of the last two** | Chosen. All 21 runs of the search pass, and so does the first workload on 3 seeds. |
+
+The first version failed its own test: the link's byte counter only advances at an event, and PUTs that last
+minutes have few. The check now advances it.
+
+The audit now applies this bound to a session that it finds unsettled. With an idle store that is about 30 s, where it was
+15 minutes. The tests are in `crates/sim/tests/congestion.rs`.
+
+## The sweep
+
+The sweep and the changed sessions shared one queue, which was emptied in rounds. With 400 sessions and listings of 2 s,
+a round takes 50 s, and a deleted session waited for it. During a store outage the sweep could also fill the queue's
+100,000 entries, so that changes were dropped. Each now has its own queue and its own 16 concurrent collections.
+Retrying a failed session within the sweep, without a queue, was rejected: 16 sessions that always fail would stop it.
