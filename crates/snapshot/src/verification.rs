@@ -15,19 +15,16 @@ impl SnapshotEngine {
     /// Unlike [`Self::verify`] it reads pack indexes and obsolete pages, and not the template,
     /// which many snapshots share.
     pub async fn verify_objects(&self, snapshot: &SnapshotRef) -> Result<u64, RestoreError> {
-        Operation::new(&self.shared).verify_objects(snapshot).await
+        let operation = Operation::new(&self.shared);
+        let manifest = operation.read_manifest(snapshot, None).await?;
+        let sources = PackPages::from_manifest(&manifest, &snapshot.origin);
+        let jobs = sources.into_iter().map(|source| operation.verify_whole_pack(source));
+        let lengths = operation.run_concurrently(jobs).await?;
+        Ok(snapshot.manifest.length + lengths.iter().sum::<u64>())
     }
 }
 
 impl Operation<'_> {
-    pub(crate) async fn verify_objects(&self, snapshot: &SnapshotRef) -> Result<u64, RestoreError> {
-        let manifest = self.read_manifest(snapshot, None).await?;
-        let sources = PackPages::from_manifest(&manifest, &snapshot.origin);
-        let jobs = sources.into_iter().map(|source| self.verify_whole_pack(source));
-        let lengths = self.run_concurrently(jobs).await?;
-        Ok(snapshot.manifest.length + lengths.iter().sum::<u64>())
-    }
-
     async fn verify_whole_pack(&self, source: PackPages) -> Result<u64, RestoreError> {
         let (id, length) = (source.pack.id, source.pack.length());
         let target = ReadTarget {

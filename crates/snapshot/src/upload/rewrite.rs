@@ -2,16 +2,17 @@
 
 use std::sync::Arc;
 
-use sandplane_lifecycle::SnapshotRef;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::base::{Base, Role};
 use super::{AttemptError, Upload};
 use crate::reader::PackPages;
-use crate::{PageSource, RestoreError, UploadError};
+use crate::{PageSource, UploadError};
 
-/// An upload that stores each captured page again, unless it equals a page of a template that the
-/// upload has verified whole. It does not read the parent.
+/// An upload that stores each captured page again. It reads neither the parent nor the template.
+///
+/// A coordinator records a rewrite whatever damage was reported while it ran. A page that was omitted
+/// because it equals the template's could be lost that way, even if the template was verified first.
 #[derive(Clone, Debug, Default)]
 pub struct Rewrite {
     /// Where the pages that the VM lacks are stored. An incremental capture requires it. Its packs
@@ -21,10 +22,11 @@ pub struct Rewrite {
 
 impl Upload<'_> {
     pub(super) async fn load_rewrite_base(&self, rewrite: &Rewrite) -> Result<Base, AttemptError> {
+        let uses_template =
+            is_bug_planted("r22_rewrite_trusts_template") && !self.has_unusable_dependency;
         if !self.request.capture.info().is_incremental {
             let template = self.request.template.as_ref();
-            let is_intact = self.verify_template(template).await?;
-            return Ok(self.load_full_base(template.filter(|_| is_intact)).await?);
+            return Ok(self.load_full_base(template.filter(|_| uses_template)).await?);
         }
         let source = rewrite.page_source.as_deref().ok_or_else(|| {
             let cause = "a rewrite of an incremental capture requires page_source";
@@ -37,26 +39,17 @@ impl Upload<'_> {
             parent_working_set: source.working_set.clone(),
             ..Base::default()
         };
-        let is_intact = self.verify_template(source.get_template()).await?;
-        if is_intact || !source.template_pages.is_subset(&self.pages) {
+        if uses_template || !source.template_pages.is_subset(&self.pages) {
             base.template = source.get_template().cloned();
-            base.add_candidates(Role::Template, source.get_template_packs().to_vec(), is_intact);
+            base.add_candidates(
+                Role::Template,
+                source.get_template_packs().to_vec(),
+                uses_template,
+            );
         }
         let inherit_pack = |pack: &PackPages| PackPages { is_working_set: false, ..pack.clone() };
         let packs = source.own_packs.iter().map(inherit_pack).collect();
         base.add_candidates(Role::Parent, packs, false);
         Ok(base)
-    }
-
-    /// Returns whether pages may be deduplicated against `template`. It reads every byte, because an
-    /// intact index says nothing about its frames. Damage ends the attempt, and the next gets `false`.
-    async fn verify_template(&self, template: Option<&SnapshotRef>) -> Result<bool, RestoreError> {
-        let Some(template) = template.filter(|_| !self.has_unusable_dependency) else {
-            return Ok(false);
-        };
-        if !is_bug_planted("r22_rewrite_trusts_template") {
-            self.operation.verify_objects(template).await?;
-        }
-        Ok(true)
     }
 }

@@ -40,7 +40,7 @@ impl LazyFixture {
 }
 
 #[test]
-fn full_rewrite_depends_on_the_template_only_if_it_is_intact() {
+fn full_rewrite_survives_damage_of_the_template_before_or_after_it() {
     for is_template_damaged in [false, true] {
         run_lazy_test(async |mut host| {
             let (pager, loader) = host.restore_lazily(&host.start_engine(0, 0).await).await;
@@ -49,7 +49,7 @@ fn full_rewrite_depends_on_the_template_only_if_it_is_intact() {
             host.rewrite_session(&pager, &loader).await;
             host.check_saved_snapshot().await.unwrap();
             host.remove_objects("templates");
-            assert_eq!(host.check_saved_snapshot().await.is_ok(), is_template_damaged);
+            host.check_saved_snapshot().await.unwrap();
         });
     }
 }
