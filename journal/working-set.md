@@ -28,13 +28,13 @@ pages leaves a changing set in many half-obsolete packs. The upload instead rank
 share of their pages that is needed, keeps them within a budget of unneeded pages, and copies the
 rest. It needs no flag from the parent, and a small session is never copied at all.
 
-`resume_after_200_evictions_fetches_as_much_as_after_2` has 64 needed pages, 32 to a pack. With none
+`working_set_and_manifest_stay_bounded_over_200_evictions` has 64 needed pages, 32 to a pack. With none
 or a fifth of them replaced at each resume, each of 200 snapshots has them and the last write in at
 most 6 packs of at most 87 pages.
 
 Wrong guess: that the manifest would stay within 3, and then 4, times its second size. In that test
 it grows from 3.4 KB to between 12 and 13.6 KB by the 50th eviction and then stays level, so the test
-asserts the plateau. At full size it goes from 150 KB to 610 KB. It is fetched in parallel with the
+asserts the plateau and a limit of 14 KB. At full size it goes from 150 KB to 610 KB. It is fetched in parallel with the
 working set, but it is the one part of a resume that costs more after 200 evictions. The latency of
 that resume was not measured here.
 

@@ -158,7 +158,9 @@ fn first_answer_beyond_the_limit_is_truncated() {
 }
 
 #[test]
-fn resume_after_200_evictions_fetches_as_much_as_after_2() {
+fn working_set_and_manifest_stay_bounded_over_200_evictions() {
+    // The manifest grows from 3.4 KB at the second eviction to at most 13.6 KB.
+    const MAX_MANIFEST_BYTES: u64 = 14_000;
     for change_share in [0.0, 0.2] {
         run_test(0, async |fixture| {
             let mut rng = fixture.runtime.create_rng();
@@ -177,7 +179,12 @@ fn resume_after_200_evictions_fetches_as_much_as_after_2() {
                 let writes: Vec<u32> = (0..60).map(|_| rng.random_range(0..DEVICE_PAGES)).collect();
                 writes.iter().for_each(|page| sandbox.write(*page));
                 pages.insert(writes[59]);
-                manifest_lengths.push(sandbox.save().await.manifest.length);
+                let manifest_length = sandbox.save().await.manifest.length;
+                assert!(
+                    manifest_length <= MAX_MANIFEST_BYTES,
+                    "the manifest has {manifest_length} bytes at eviction {eviction}"
+                );
+                manifest_lengths.push(manifest_length);
                 let (pack_count, page_count) = sandbox.check_working_set(&pages);
                 // At most 64 pages of the first answer and 6 last writes are needed.
                 assert!(pack_count <= 6, "{pack_count} packs at eviction {eviction}");
