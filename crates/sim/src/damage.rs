@@ -1,6 +1,5 @@
 //! Damaging and repairing stored objects.
 
-use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 use sandplane_runtime_sim::ObjectDamage;
 use sandplane_testpoint::record_coverage;
@@ -47,12 +46,16 @@ impl Cluster {
                 ObjectDamage::Truncated(offset),
                 ObjectDamage::InvertedByte(offset),
             ];
-            let damage = kinds.choose(rng).filter(|_| class != ObjectClass::NewestCaptures);
-            self.damage_object(key, *damage.unwrap_or(&ObjectDamage::Missing));
+            let damage = match class {
+                ObjectClass::NewestCaptures => ObjectDamage::Missing,
+                ObjectClass::TemplateFrames => ObjectDamage::InvertedByte(offset),
+                _ => kinds[rng.random_range(0..kinds.len())],
+            };
+            self.damage_object(key, damage);
             record_coverage(match class {
                 ObjectClass::Packs | ObjectClass::UnrepairedPacks => "pack_damaged",
                 ObjectClass::Manifests => "manifest_damaged",
-                ObjectClass::Templates => "template_damaged",
+                ObjectClass::Templates | ObjectClass::TemplateFrames => "template_damaged",
                 ObjectClass::NewestCaptures => "newest_capture_missing",
             });
         }
@@ -61,12 +64,14 @@ impl Cluster {
 
     fn is_in_class(&self, key: &str, class: ObjectClass) -> bool {
         let Some((id, _)) = parse_session_key(key) else {
-            return class == ObjectClass::Templates && key.contains("/templates/");
+            return key.contains("/templates/")
+                && (class == ObjectClass::Templates
+                    || (class == ObjectClass::TemplateFrames && key.ends_with(".pack")));
         };
         match class {
             ObjectClass::Packs | ObjectClass::UnrepairedPacks => key.ends_with(".pack"),
             ObjectClass::Manifests => key.ends_with(".manifest"),
-            ObjectClass::Templates => false,
+            ObjectClass::Templates | ObjectClass::TemplateFrames => false,
             ObjectClass::NewestCaptures => self
                 .read_committed_state(|state| state.get_session(&id)?.saved_id())
                 .is_some_and(|saved_id| key.contains(&format!("/{id}/{saved_id}/"))),

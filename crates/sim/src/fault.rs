@@ -89,6 +89,8 @@ pub enum ObjectClass {
     Manifests,
     /// The packs and manifests of templates.
     Templates,
+    /// The packs of templates. Each has one corrupt byte, which only a read of its frame finds.
+    TemplateFrames,
     /// What each session's newest saved capture wrote. These are missing, as in a lagging bucket.
     NewestCaptures,
 }

@@ -46,6 +46,10 @@ impl Cluster {
     /// `healed_at`.
     pub async fn wait_until_settled(&self, healed_at: Duration, bound: Duration) {
         self.require_by(healed_at + bound, || self.check_all_settled()).await;
+        self.record_settling(healed_at);
+    }
+
+    pub(crate) fn record_settling(&self, healed_at: Duration) {
         self.record_event(None, format_args!("all sessions are settled"));
         self.monitor().state.lock().settling_time = Some(self.world().now() - healed_at);
     }

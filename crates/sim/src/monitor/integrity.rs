@@ -83,6 +83,14 @@ impl Monitor {
         let Some((saved, verified)) = record.saved().zip(truth.saved.as_ref()) else {
             return Ok(());
         };
+        require!(
+            saved.is_corrupt() || record.dead_reason().is_none(),
+            P4,
+            "needless_death",
+            "the session is dead, but snapshot {} is {:?}",
+            saved.id,
+            saved.integrity
+        );
         let request_time = examined_index.and_then(|it| truth.verification_times.get(&it).copied());
         if saved.is_corrupt() {
             let is_new = request_time.is_some() || get_integrity(previous) != Integrity::Corrupt;
@@ -140,11 +148,12 @@ impl Monitor {
         let geometry = Geometry { size: record.spec().size, page_bytes: self.page_bytes };
         let view = StoreView { store: &self.store, cluster, damage: &damage };
         // A manifest holds no page. That of a template is needed while the VM lacks a page of it.
-        let mut damaged_packs = damage.clone();
-        damaged_packs.retain(|key, _| key.ends_with(".pack"));
-        let pack_view = StoreView { damage: &damaged_packs, ..view };
+        let lacks_pages = capture.missing_pages.iter().any(|pages| !pages.is_empty());
+        let mut avoidable_damage = damage.clone();
+        avoidable_damage.retain(|key, _| !lacks_pages || key.ends_with(".pack"));
+        let page_view = StoreView { damage: &avoidable_damage, ..view };
         let page =
-            find_unreadable_page(pack_view, &saved.snapshot, geometry, &capture.missing_pages);
+            find_unreadable_page(page_view, &saved.snapshot, geometry, &capture.missing_pages);
         require!(
             page.is_none() || vm.has_crashed,
             P2,

@@ -20,10 +20,11 @@ impl Plan {
             let requests = join_all(hosts.map(|number| cluster.set_draining(number, is_draining)));
             cluster.require_completion("a drain or undrain request", bound, requests).await;
         };
-        cluster.require_by(healed_at + bound, check).await;
+        self.require_within_bound(cluster, || healed_at, check).await;
         if self.drains_all_hosts {
             set_all_draining(true).await;
-            cluster.require_by(cluster.world().now() + bound, check).await;
+            let start_time = cluster.world().now();
+            self.require_within_bound(cluster, || start_time, check).await;
         }
         let has_drain = self.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Drain(_)));
         if self.drains_all_hosts || has_drain {

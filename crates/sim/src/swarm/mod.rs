@@ -6,11 +6,11 @@
 
 mod caches;
 mod coverage;
-mod dead_nodes;
 mod drains;
 mod faults;
 mod restore;
 mod settings;
+mod settling;
 mod unattended;
 
 use std::time::Duration;

@@ -38,12 +38,14 @@ const PATHS: [&str; 14] = [
     DRAIN_PATH,
 ];
 
-const OBJECT_CLASSES: [ObjectClass; 6] = [
+const OBJECT_CLASSES: [ObjectClass; 8] = [
     ObjectClass::Packs,
     ObjectClass::UnrepairedPacks,
     ObjectClass::UnrepairedPacks,
     ObjectClass::Manifests,
     ObjectClass::Templates,
+    ObjectClass::TemplateFrames,
+    ObjectClass::TemplateFrames,
     ObjectClass::NewestCaptures,
 ];
 
