@@ -83,7 +83,7 @@ are `--seed 814 --faults kill_coordinator,kill_store,kill_vm --duration 3m`.
   exited during that read, so the agent's thread had to free its memory (`proc_pid_cmdline_read`, `__mmput`,
   `exit_mmap`). That took over 6 s of CPU time, and over 4 minutes under this load. The scan now skips
   processes whose working directory is not `/`.
-- **Run 11** is not fixed. At nice 14 the whole cluster gets a few percent of a core for each runnable thread.
+- **Run 11** is not fixed. At nice 14 a thread has 4% of the weight of a busy loop. No lease expired in that round.
   The last check of a session ended with the runner's client timeout of 1.5 s, so its state is unknown.
 
 `node_exited` did not occur again. By reading, a round that failed between the runner's SIGKILL and its wait for
