@@ -178,10 +178,13 @@ impl Plan {
             matches!(fault.kind, FaultKind::Crash { node: Node::Host(_), disk: Some(_), .. })
         };
         let has_lost_host = !self.dead_hosts.is_empty() || self.faults.iter().any(loses_host_disk);
-        // The leader measures `host_lost_timeout` on its own clock.
-        let (min_rate, _) = self.cluster.get_clock_rate_range();
-        let lost_time = self.cluster.timeouts.silence_before(LeaseState::Lost).div_f64(min_rate);
-        compute_settling_bound(&self.cluster, self.count_pending_bytes(), false)
-            + lost_time * u32::from(has_lost_host)
+        let mut config = self.cluster.clone();
+        // The leader measures `host_lost_timeout` on its own clock, which may break the drift bound.
+        if !config.has_bounded_drift() {
+            let (min_rate, _) = config.get_clock_rate_range();
+            config.timeouts.host_lost_timeout =
+                config.timeouts.silence_before(LeaseState::Lost).div_f64(min_rate);
+        }
+        compute_settling_bound(&config, self.count_pending_bytes(), has_lost_host)
     }
 }
