@@ -159,3 +159,76 @@ A review of the tests found that the client's hedge delay of 400 ms had these ef
 A later run of c3b4194, `chaos --seed 20270108 --duration 17m`, had raised priority on the same busy machine. It
 passed, with 48,948 verified answers, 85 unverified ones and at most 7.0 s of settling. That is consistent with CPU
 starvation as the cause of the failure above, and does not prove it.
+
+[Leases](leases.md) has the causes and fixes of `needless_loss` and `node_exited`, and reproduces the first.
+
+## Check of damaged objects, quorum loss and deletes
+
+A model that wrote none of the product checked the fixes that followed release 0dd6cdd, with a Python client
+and checker that are not in this repository.
+
+| | Source | Promise |
+|---|---|---|
+| P1 | guarantees.md | A rollback keeps every write before a checkpoint or a clean `idle`, and every saved snapshot is complete |
+| P2 | guarantees.md | No VM is destroyed while it serves or uploads. Checked only by its effects, under P4 and P5. |
+| P3 | guarantees.md | An old binding never answers after a newer one, and an old epoch is refused |
+| P4 | guarantees.md | Sessions settle and evictions end. Each `unreachable`, `rollback_required` and `dead` follows a fault of a host or of the session's objects. |
+| P5 | guarantees.md | A read returns the last acknowledged write, unless a rollback was requested |
+| A1, A2 | api.md | A 4xx applies nothing. Epochs, rollback counts and generations never decrease. |
+| L1 | guarantees.md | Latency far below the lease freezes no VM |
+| S1 | api.md | A session without a VM whose verified snapshot is damaged is `dead` |
+| S2 | uploads.md | A VM rewrites the pages that it holds after reported damage, and its eviction ends |
+| S3 | restore.md | Putting the object back unblocks reads and revives the session |
+| I1 to I3 | api.md | Drain, undrain and `idle-timeout` are idempotent, and a drain ends, also after an empty disk |
+| B1 | uploads.md | Writes without requests are checkpointed within four intervals |
+| D1, D2 | security.md | A deleted session never answers. Its metadata and files are removed, within 60 s of a host's return. |
+| G1, G2 | qemu.md, e2b.md | Synced files and `envs` survive reboots, agent restarts and interrupted uploads. `reboot_count` is exact. |
+
+**Method.** A run starts up to 13 loopback clusters of real processes on 8 cores, and starts faults for 150 s. The
+machine's load average was 65 to 190 on 32 cores. Each write has unique bytes, and the checker orders the recorded
+writes by `write_sequence` between rollbacks. The seed selects faults and requests, but does not fix their timing.
+
+| Clusters | Faults |
+|---|---|
+| Hosts; two clients for each session, and a lease of 8 s | Kills of VMs, agents and hosts; pauses; partitions; empty disks; duplicate drains |
+| Replicas; no reported loss is accepted | Kills, pauses, partitions and empty disks; quorum loss for up to 17 s with a surviving leader; 1.2 s of latency on host links, and up to 0.7 s between replicas |
+| Corrupt reads | A flipped bit in every ranged GET of one host, all hosts or the leader |
+| Damage | Packs, manifests and templates flipped, zeroed, truncated or removed, then put back. Sessions are idle, unsaved, partly or fully loaded. Saves, agent restarts and VM kills race with the report. |
+| Deletes and background writes | A host that is down during the delete; a crash after 36 s without requests; duplicate idle timeouts |
+| QEMU, lazy and eager | Reboots, panics, power-offs, agent kills and interrupted uploads, racing with saves |
+
+| Commit | Seed | Requests | Faults | Violations | Note |
+|---|---|---|---|---|---|
+| 0dd6cdd | 1 | 32,283 | 213 | 152 | Two shorter runs. All 13 clusters fail. |
+| 63744db | 2 | 55,469 | 457 | 13 | 100 s; the first run with unsaved sessions |
+| 63744db | 3 | 66,792 | 512 | 15 | The first with a resume from the cache after a report |
+| 2b1ed70 | 4 | 77,183 | 705 | 19 | The first with QEMU |
+| d4d5af7 | 4 | 72,926 | 633 | 0 | After 3456ba2 and the change of S1 below |
+| a433b26 | 6 | 74,582 | 665 | 2 | With reports during an upload |
+| 2212aca | 6 | 81,489 | 785 | 0 | |
+| c27d898 | 7 | 78,294 | 728 | 0 | |
+
+No read returned wrong bytes on any commit. To show that those rules can fail, a passing record was falsified in
+seven ways, and the checker rejected each.
+
+**Findings.** In each, `fleet verify` had reported a damaged template. An eviction then destroyed a VM that held
+every page and recorded an `intact` snapshot, which could not be restored.
+
+| Case | Cause | Fix |
+|---|---|---|
+| The session had no snapshot yet | Damage was recorded only on a saved snapshot | 3456ba2 |
+| The session was idle at the report, and resumed from a host's cache | `fleet verify` left it to the resume, which read nothing from the store | 3456ba2 |
+| A rewrite was already uploading | It had verified the template at its start, and omitted equal pages | 2212aca |
+
+The first run, whose sessions all had a snapshot, found none of these. Each was predicted from the code, and then
+added as a case.
+
+**Limits that remain.**
+
+- An idle session of a reported template stays `idle` until a restore fails. S1 counted that as a violation, 3 of
+  seed 4's 19. The API's documentation now says so, and the check resumes such a session first.
+- A leader with corrupt reads declared an intact idle session `dead` in 11 of 11 verifications. It stays so until a
+  resume or `fleet verify`. The checker accepts that, and requires all of its data afterwards.
+
+**Not checked:** full disks, old disks, power loss, clock faults, default timeouts, full-size sandboxes, damaged
+objects under QEMU, and the E2B adapter's options, batch names and `pause` ordering.
