@@ -187,6 +187,16 @@ fn request_blocked_on_a_missing_page_is_answered_after_the_store_partition() {
     assert_eq!(report.violations, []);
 }
 
+/// The last request of each period is due 100 microseconds after the previous one. If that one is
+/// blocked until its timeout, the last has less than a round trip left.
+#[test]
+fn request_queued_behind_a_blocked_one_is_not_cancelled_before_it_can_be_answered() {
+    let mut document = get_store_partition_with_loading_vms().parse::<Table>().unwrap();
+    document["class"][0]["activity"]["work_duration"] = "6s 100us".into();
+    let report = run_reduced(&toml::to_string(&document).unwrap(), "blocked_requests.min = 1");
+    assert_eq!(report.violations, []);
+}
+
 #[test]
 fn blocked_request_that_gets_no_answer_after_the_store_partition_fails_the_run() {
     let text = get_store_partition_with_loading_vms()

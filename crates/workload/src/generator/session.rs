@@ -21,6 +21,9 @@ use crate::report::{LatencyKind, Sample};
 
 /// The first answer reads this much of the last acknowledged write, rounded up to whole pages.
 const MAX_LAST_WRITE_BYTES: u64 = 256 << 10;
+/// A request that is sent has at least this long, also if earlier requests have used up nearly all
+/// of its time. The history then shows whether it fails, and a late answer is still a miss.
+const MIN_SEND_TIMEOUT: Duration = Duration::from_secs(3);
 /// Keeps the JSON body of a digest below the guest's limit of 1 MiB.
 const MAX_DIGEST_RANGES: usize = 8192;
 
@@ -259,15 +262,18 @@ impl SessionDriver<'_> {
         let runtime = &generator.context.runtime;
         let timeout_error = Cause::Timeout(attempt.deadline - attempt.start);
         let remaining = attempt.get_remaining_time(runtime.now());
+        let timeout = remaining.max(MIN_SEND_TIMEOUT);
         let result = match remaining.is_zero() {
             true => None,
             // Boxed, so that the state of a waiting period stays small.
-            false => runtime.timeout(remaining, Box::pin(self.retry(request, attempt))).await.ok(),
+            false => runtime.timeout(timeout, Box::pin(self.retry(request, attempt))).await.ok(),
         };
         if result.is_none() && !remaining.is_zero() {
             // The host may be gone for good, which only a resume can reveal.
             self.state.route = None;
         }
+        let is_late = attempt.get_remaining_time(runtime.now()).is_zero();
+        let result = result.filter(|result| result.is_err() || !is_late);
         let result = result.unwrap_or_else(|| Err(timeout_error.into()));
         result.inspect_err(|error| generator.measurements.lock().add_error(error))
     }
