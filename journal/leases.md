@@ -85,6 +85,9 @@ are `--seed 814 --faults kill_coordinator,kill_store,kill_vm --duration 3m`.
   processes whose working directory is not `/`.
 - **Run 11** is not fixed. At nice 14 a thread has 4% of the weight of a busy loop. No lease expired in that round.
   The last check of a session ended with the runner's client timeout of 1.5 s, so its state is unknown.
+  A repeat with a probe measured that load: `/healthz`, which does no work, took up to 1.5 s, and a linearizable read
+  1.1 s at the median and 2.6 s at p90 (54 samples). 1,574 of 1,825 requests had no known outcome. That fits
+  starvation, but does not prove it for run 11. The repeat passed, which does not cancel the failure.
 
 `node_exited` did not occur again. By reading, a round that failed between the runner's SIGKILL and its wait for
 that process reported the exit instead of the real failure. The runner now remembers such a signal. No test covers this.
