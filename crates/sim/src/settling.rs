@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use sandplane_lifecycle::{DeadReason, HostState, Session, SessionId, SessionState, VmKey};
+use sandplane_lifecycle::{DeadReason, HostId, HostState, Session, SessionId, SessionState, VmKey};
 
 use crate::foreign::is_foreign;
 use crate::monitor::{
@@ -68,7 +68,11 @@ impl Cluster {
     }
 
     pub(crate) async fn require_by(&self, deadline: Duration, check: impl FnMut() -> CheckResult) {
-        if let Err((session, finding)) = self.wait_until(deadline, check).await {
+        self.require_success(self.wait_until(deadline, check).await).await;
+    }
+
+    pub(crate) async fn require_success(&self, result: CheckResult) {
+        if let Err((session, finding)) = result {
             self.monitor().report_result(session.as_ref(), Err(finding));
             // Yielding ends the event, and with it the run.
             self.world().sleep(Duration::from_nanos(1)).await;
@@ -87,7 +91,7 @@ impl Cluster {
             require!(is_complete, P4, "not_settled", "{name} has not succeeded after {timeout:?}");
             Ok(())
         };
-        self.require_by(Duration::ZERO, || check().map_err(|finding| (None, finding))).await;
+        self.require_success(check().map_err(|finding| (None, finding))).await;
     }
 
     fn check_nodes_ready(&self) -> Result<(), Finding> {
@@ -110,9 +114,16 @@ impl Cluster {
     }
 
     pub(crate) fn check_all_settled(&self) -> CheckResult {
+        self.check_settled_except(&BTreeSet::new())
+    }
+
+    /// Checks all nodes, and the sessions that are not on one of `ignored_hosts`.
+    pub(crate) fn check_settled_except(&self, ignored_hosts: &BTreeSet<HostId>) -> CheckResult {
         self.check_nodes_ready().map_err(|finding| (None, finding))?;
         let committed = self.monitor().get_committed_state();
-        let mut records = committed.list_sessions(None, None, None);
+        let mut records = committed
+            .list_sessions(None, None, None)
+            .filter(|record| record.host().is_none_or(|host| !ignored_hosts.contains(host)));
         records.try_for_each(|record| self.check_session_settled(record.id()))
     }
 

@@ -11,7 +11,7 @@ use super::restore::restore_reference_vm;
 use super::truth::{SessionTruth, VmTruth};
 use super::{Finding, Monitor, require};
 
-pub(super) fn has_missing_pages(process: &SimVm) -> bool {
+pub(crate) fn has_missing_pages(process: &SimVm) -> bool {
     process.get_missing_pages().iter().any(|pages| !pages.is_empty())
 }
 

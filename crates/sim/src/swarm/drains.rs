@@ -1,9 +1,10 @@
 //! The phase that checks that every drain ends.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use sandplane_lifecycle::HostState;
+use sandplane_lifecycle::{HostId, HostState};
 
 use super::Plan;
 use crate::monitor::{Finding, require};
@@ -14,7 +15,9 @@ impl Plan {
     /// hosts that an operator drained. No client has accepted the pending rollbacks yet.
     pub(super) async fn finish_drains(&self, cluster: &Cluster, healed_at: Duration) {
         let bound = self.compute_settling_bound();
-        let check = || check_drains_ended(cluster).map_err(|finding| (None, finding));
+        let check = |ignored_hosts: &_| {
+            check_drains_ended(cluster, ignored_hosts).map_err(|finding| (None, finding))
+        };
         let set_all_draining = async |is_draining| {
             let hosts = 1..=self.cluster.host_count;
             let requests = join_all(hosts.map(|number| cluster.set_draining(number, is_draining)));
@@ -33,10 +36,10 @@ impl Plan {
     }
 }
 
-fn check_drains_ended(cluster: &Cluster) -> Result<(), Finding> {
+fn check_drains_ended(cluster: &Cluster, ignored_hosts: &BTreeSet<HostId>) -> Result<(), Finding> {
     cluster.monitor().get_committed_state().hosts().try_for_each(|host| {
         require!(
-            host.state() != HostState::Draining,
+            host.state() != HostState::Draining || ignored_hosts.contains(host.id()),
             P4,
             "drain_not_ended",
             "{} is draining with {} VMs at the settling bound",

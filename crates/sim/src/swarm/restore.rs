@@ -11,6 +11,7 @@ use sandplane_testpoint::record_coverage;
 use sandplane_workload::{RandomLoad, Recorder};
 
 use super::Plan;
+use crate::monitor::has_missing_pages;
 use crate::{Cluster, ClusterSimulation, Invariant, Node, RunOptions, RunReport, inject_faults};
 
 impl Plan {
@@ -68,7 +69,13 @@ fn check_recovery_finished(cluster: &Cluster) -> Result<(), String> {
     if let Some(phase) = state.committed.recovery_phase() {
         return Err(format!("the recovery is in phase {phase:?}"));
     }
-    let mut vms = state.sessions.values().flat_map(|truth| truth.vms.values());
+    let mut vms = state.sessions.values().flat_map(|truth| {
+        // The missing pages of a deleted session were collected. Its VM waits for another delete.
+        truth.vms.values().filter(|vm| {
+            !(truth.was_deleted_before_restore()
+                && vm.process.as_deref().is_some_and(has_missing_pages))
+        })
+    });
     let remaining = vms.find(|vm| vm.process.is_some() && !vm.is_hidden);
     remaining.map_or(Ok(()), |vm| Err(format!("VM {} was neither saved nor retired", vm.key)))
 }

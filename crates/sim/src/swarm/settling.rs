@@ -1,9 +1,11 @@
 //! The settling phase, in which some nodes lose power for good and some packs stay damaged.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use sandplane_lifecycle::HostId;
 use sandplane_protocol::node::Heartbeat;
 use sandplane_protocol::rpc::{Rpc, decode_message};
 use sandplane_testpoint::record_coverage;
@@ -25,42 +27,69 @@ impl Plan {
         let last_arrival = self.watch_dead_hosts(cluster);
         self.stop_dead_nodes(cluster).await;
         let get_healing_time = || *last_arrival.lock();
-        self.require_within_bound(cluster, get_healing_time, || cluster.check_all_settled()).await;
+        let check = |ignored_hosts: &_| cluster.check_settled_except(ignored_hosts);
+        self.require_within_bound(cluster, get_healing_time, check).await;
         cluster.record_settling(get_healing_time());
         get_healing_time()
     }
 
     /// Waits until `check` succeeds, and reports its error at the settling bound after the time that
-    /// `get_start_time` returns. Packs that are still damaged extend the bound.
+    /// `get_start_time` returns.
+    ///
+    /// A host whose VMs lack pages of damaged snapshots gets more time, since its VMs share one
+    /// budget for reads. `check` takes the hosts whose VMs it must ignore.
     pub(super) async fn require_within_bound(
         &self,
         cluster: &Cluster,
         get_start_time: impl Fn() -> Duration,
-        check: impl Fn() -> CheckResult,
+        check: impl Fn(&BTreeSet<HostId>) -> CheckResult,
     ) {
-        let (bound, mut allowance) = (self.compute_settling_bound(), Duration::ZERO);
-        let check_until_deadline = || {
-            allowance = allowance.max(self.compute_damage_allowance(cluster));
-            let is_overdue = cluster.world().now() >= get_start_time() + bound + allowance;
-            if is_overdue { Ok(()) } else { check() }
+        let bound = self.compute_settling_bound();
+        let mut allowances = BTreeMap::<HostId, Duration>::new();
+        // The number of hosts that the strictest successful check has ignored.
+        let mut min_ignored_count = usize::MAX;
+        let mut result = Ok(());
+        let poll = || {
+            for (number, allowance) in self.compute_damage_allowances(cluster) {
+                let maximum = allowances.entry(cluster.get_host_id(number)).or_default();
+                *maximum = allowance.max(*maximum);
+            }
+            let overdue_time = cluster.world().now().checked_sub(get_start_time() + bound);
+            let ignored_hosts: BTreeSet<_> = (allowances.iter())
+                .filter(|&(_, &allowance)| Some(allowance) > overdue_time)
+                .map(|(host, _)| host.clone())
+                .collect();
+            result = check(&ignored_hosts);
+            if result.is_ok() {
+                min_ignored_count = min_ignored_count.min(ignored_hosts.len());
+                return check(&BTreeSet::new()).map_err(drop);
+            }
+            let has_failed = overdue_time.is_some() && ignored_hosts.len() < min_ignored_count;
+            if has_failed { Ok(()) } else { Err(()) }
         };
-        cluster.wait_until(Duration::MAX, check_until_deadline).await.ok();
-        cluster.require_by(Duration::ZERO, check).await;
+        cluster.wait_until(Duration::MAX, poll).await.ok();
+        cluster.require_success(result).await;
     }
 
-    /// Returns the time that hosts can spend on missing pages of damaged snapshots before their VMs
-    /// are evicted. It is zero unless a VM lacks such a page.
-    fn compute_damage_allowance(&self, cluster: &Cluster) -> Duration {
-        let state = cluster.monitor().state.lock();
-        let is_damaged = |key: &String| cluster.store().get_damage(key).is_some();
-        let page_count: u64 = (state.sessions.values())
-            .filter(|truth| truth.base.as_ref().is_some_and(|it| it.keys.iter().any(is_damaged)))
-            .filter_map(|truth| truth.get_activated_vm()?.process.as_ref())
-            .flat_map(|process| process.get_missing_pages().map(|pages| pages.len()))
-            .sum();
+    /// Returns the time that each host can spend on missing pages of damaged snapshots before its
+    /// VMs are evicted.
+    fn compute_damage_allowances(&self, cluster: &Cluster) -> BTreeMap<usize, Duration> {
         // The upload in flight, the pre-copy rounds and the final upload.
         let upload_count = self.cluster.checkpoints.precopy_rounds + 2;
-        DAMAGED_READ_TIME * READS_PER_UPLOAD * upload_count * page_count as u32
+        let time_per_page = DAMAGED_READ_TIME * READS_PER_UPLOAD * upload_count;
+        let is_damaged = |key: &String| cluster.store().get_damage(key).is_some();
+        let state = cluster.monitor().state.lock();
+        let vms = (state.sessions.values())
+            .filter(|truth| truth.base.as_ref().is_some_and(|it| it.keys.iter().any(is_damaged)))
+            .filter_map(|truth| truth.get_activated_vm());
+        let mut allowances = BTreeMap::new();
+        for vm in vms {
+            let missing_pages = vm.process.iter().flat_map(|process| process.get_missing_pages());
+            for pages in missing_pages.filter(|pages| !pages.is_empty()) {
+                *allowances.entry(vm.host).or_default() += time_per_page * pages.len() as u32;
+            }
+        }
+        allowances
     }
 
     /// Returns the current time, which each arrival of a dead host's heartbeat then replaces.

@@ -64,6 +64,9 @@ impl Generator<'_> {
             faults.extend(self.draw_damage_after_restores(phase));
         }
         faults.extend(self.draw_silence_of_slow_host(phase));
+        if self.rng.random_bool(SEQUENCE_PROBABILITY) {
+            faults.extend(self.draw_early_template_damage());
+        }
         faults
     }
 
@@ -291,6 +294,20 @@ impl Generator<'_> {
             let partition = FaultKind::Partition { sources, destinations, is_one_way: false };
             create_fault(start, timeouts.lease_duration + 2 * lag, partition)
         })
+    }
+
+    /// The template is damaged before sessions have overwritten its pages, and an operator looks for
+    /// the damage several times.
+    fn draw_early_template_damage(&mut self) -> Vec<Fault> {
+        let (start, duration) =
+            (self.rng.draw_millis(1000..=4000), self.rng.draw_millis(4000..=8000));
+        let damage = FaultKind::DamagedObjects(ObjectClass::TemplateFrames, 1.0);
+        let create_verification =
+            |index| create_fault(start + duration * index / 3, duration, FaultKind::Verification);
+        [create_fault(start, duration, damage)]
+            .into_iter()
+            .chain((0..3).map(create_verification))
+            .collect()
     }
 
     /// Packs are damaged just after several restores, so that VMs hold some of their pages and lack
