@@ -33,6 +33,7 @@ guest after the faults, not during them.
 | 1 of the first 531 | The sweep hung | Product: a VM that exited while an upload was due started uploads in a loop that never yielded | Fixed. The executor now fails a task that reads the clock 20 million times in one poll. |
 | 8 of 312,000 | `object_leaked` | Product: a restarted upload abandons objects under the saved snapshot's writer id, which the collector skipped. Earlier runs always replaced that snapshot before the end. | The collector examines those objects too. A sweep costs one more read for a session that was saved once. |
 | 10 of 312,000 | `drain_not_ended`, `not_settled` | While packs stay damaged, each rewrite confirms every damaged range again, up to four times at about 1.2 s each. Four ranges at a prefetch concurrency of 1 took 21 s per upload. | The published bound starts when all faults have ended, so the new check was wrong to apply it. The host of such a VM gets a term for each missing page. The product still repeats those reads. |
+| 1 of 264,000 | `unexplained_expiry` | Product: heartbeats and reports shared one choice of replica. Reports moved it, and every retry of a heartbeat reached the one replica that was cut off. | An unanswered heartbeat is followed by one to the next replica. |
 | 1 of 6,800 | `not_settled` | A heartbeat arrived 21 s after its host had died, and renewed the lease. The leader's clock was also far too slow. | The bound counts from that arrival. Outside the drift bound, the slowest clock measures `host_lost_timeout`. |
 | 5 of 6,800 | `good_copy_not_saved` | The check: a VM that lacks template pages must keep naming the template's damaged manifest | For such a VM only damaged packs count. |
 | 1 of 2,000 restores of a backup | `not_recovered` | A partly loaded VM outlived its session's delete and collection, and the backup brought the session back. Its VM cannot be saved. | The check exempts that VM. It stays `evicting` until the operator repeats the delete. |
@@ -67,4 +68,4 @@ These needed a sequence of their own. The first three became rare when R21 delay
 | `r10_grant_unfreezes_all_vms` | 1 of 400 | VMs are stopped from before a lapse until after the next grant | 86 |
 | `r10_grant_during_expiry` | 0 of 300 | A host returns while the proposal of its expiry stalls | 30 |
 | `r22_partial_reported_as_full` | 1 of 300 | Damage after each of four restores, on lazy hosts without a cache | 26 |
-| `r22_rewrite_trusts_template` | 4 of 1,500 | Damage of frames alone did not help (5 of 1,500). It must come early, with several verifications. | TRUSTS |
+| `r22_rewrite_trusts_template` | 4 of 1,500 | Damage of frames alone did not help (5 of 1,500). It must come early, with several verifications. | 34 (29 of 1,000) |

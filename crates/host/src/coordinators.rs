@@ -88,7 +88,18 @@ impl Coordinators {
         self.leave_replica(self.current_index.load(Ordering::Relaxed));
     }
 
-    async fn call_replica<M: Rpc>(
+    /// Returns the index of the coordinator for a message, which is the one after `unanswered_index`
+    /// if that is set. Concurrent calls could otherwise lead every retry back to a failed one.
+    pub(crate) fn select_replica(&self, unanswered_index: Option<usize>) -> usize {
+        let Some(index) = unanswered_index else {
+            return self.current_index.load(Ordering::Relaxed);
+        };
+        self.leave_replica(index);
+        (index + 1) % self.urls.len()
+    }
+
+    /// Sends `message` once to the coordinator at `index`.
+    pub(crate) async fn call_replica<M: Rpc>(
         &self,
         index: usize,
         message: &M,

@@ -21,6 +21,8 @@ pub(crate) async fn send_heartbeats(host: Arc<Host>) -> Fenced {
     let mut calls = OpenCalls::new(MAX_OPEN_HEARTBEATS);
     let mut last_reply_at = runtime.now();
     let mut backoff = None;
+    // The coordinator of the newest heartbeat, until that has a reply.
+    let mut unanswered_index = None;
     loop {
         let (applied_index, timeouts, retry_interval) = {
             let state = host.state.lock();
@@ -36,7 +38,10 @@ pub(crate) async fn send_heartbeats(host: Arc<Host>) -> Fenced {
             silence,
             is_forwarded: false,
         };
-        calls.push(last_sent_at, async move { coordinators.call(&heartbeat, timeout).await });
+        let index = *unanswered_index.insert(coordinators.select_replica(unanswered_index));
+        calls.push(last_sent_at, async move {
+            coordinators.call_replica(index, &heartbeat, timeout).await
+        });
         let next_send_at = last_sent_at + timeouts.heartbeat_interval();
         // Handles results until the next heartbeat is due.
         loop {
@@ -44,6 +49,7 @@ pub(crate) async fn send_heartbeats(host: Arc<Host>) -> Fenced {
             match wait.await {
                 Ok((sent_at, Ok(Ok(reply)))) => {
                     (backoff, last_reply_at) = (None, runtime.now());
+                    unanswered_index.take_if(|_| sent_at == last_sent_at);
                     if apply_reply(&host, reply, sent_at) {
                         calls.cancel_before(sent_at);
                     } else if sent_at == last_sent_at {
@@ -67,13 +73,11 @@ pub(crate) async fn send_heartbeats(host: Arc<Host>) -> Fenced {
                     break;
                 }
                 Err(_) => {
-                    if !calls.is_empty() {
-                        coordinators.change_replica();
-                        if last_reply_at <= last_sent_at
-                            && !std::mem::replace(&mut host.state.lock().is_heartbeat_failing, true)
-                        {
-                            tracing::warn!("heartbeat has no reply yet; sending another");
-                        }
+                    if !calls.is_empty()
+                        && last_reply_at <= last_sent_at
+                        && !std::mem::replace(&mut host.state.lock().is_heartbeat_failing, true)
+                    {
+                        tracing::warn!("heartbeat has no reply yet; sending another");
                     }
                     break;
                 }
