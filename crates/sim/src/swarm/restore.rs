@@ -55,16 +55,21 @@ impl Plan {
                 cluster.start_node(node);
             }
             let deadline = world.now() + 2 * expiry + self.compute_settling_bound();
-            match cluster.wait_until(deadline, || check_recovery_finished(cluster)).await {
-                Ok(()) => resume_recovered_sessions(cluster, &operator).await,
-                Err(cause) => cluster.report_violation(Invariant::P4, "not_recovered", None, cause),
+            let result = async {
+                cluster.wait_until(deadline, || check_recovery_finished(cluster, false)).await?;
+                resume_recovered_sessions(cluster, &operator).await;
+                let deadline = world.now() + self.compute_settling_bound();
+                cluster.wait_until(deadline, || check_recovery_finished(cluster, true)).await
+            };
+            if let Err(cause) = result.await {
+                cluster.report_violation(Invariant::P4, "not_recovered", None, cause);
             }
         })
     }
 }
 
 /// Checks that clients are admitted, and that every VM which an agent can find was destroyed.
-fn check_recovery_finished(cluster: &Cluster) -> Result<(), String> {
+fn check_recovery_finished(cluster: &Cluster, are_deletes_repeated: bool) -> Result<(), String> {
     let state = cluster.monitor().state.lock();
     if let Some(phase) = state.committed.recovery_phase() {
         return Err(format!("the recovery is in phase {phase:?}"));
@@ -72,8 +77,9 @@ fn check_recovery_finished(cluster: &Cluster) -> Result<(), String> {
     let mut vms = state.sessions.values().flat_map(|truth| {
         // The missing pages of a deleted session were collected. Its VM waits for another delete.
         truth.vms.values().filter(|vm| {
-            !(truth.was_deleted_before_restore()
-                && vm.process.as_deref().is_some_and(has_missing_pages))
+            are_deletes_repeated
+                || !(truth.was_deleted_before_restore()
+                    && vm.process.as_deref().is_some_and(has_missing_pages))
         })
     });
     let remaining = vms.find(|vm| vm.process.is_some() && !vm.is_hidden);
@@ -81,6 +87,7 @@ fn check_recovery_finished(cluster: &Cluster) -> Result<(), String> {
 }
 
 /// Accepts the rollback of one session at a time, and then deletes it, which frees its host.
+/// Repeats the deletes that the backup lacks.
 async fn resume_recovered_sessions(cluster: &Cluster, client: &Client) {
     let result = async {
         for host in client.list_hosts().await? {
@@ -95,6 +102,8 @@ async fn resume_recovered_sessions(cluster: &Cluster, client: &Client) {
                 client.resume_session(&session.id, &request).await?;
                 client.delete_session(&session.id, None).await?;
                 record_coverage("recovered_session_resumed");
+            } else if was_deleted {
+                client.delete_session(&session.id, None).await?;
             }
         }
         Ok::<_, sandplane_client::ClientError>(())
