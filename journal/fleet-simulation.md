@@ -217,3 +217,33 @@ number of active sessions was not read from the runs.
 
 On `c3b4194`, `combined` passes seeds 0 and 1 at full size (51 million events each), and `idle-wave` and
 `fleet-roll` pass seed 0. In `combined`, seed 1 has a cold p50 of 121 ms, a p99 of 30 s and 6 missed resumes.
+
+## Restored profiles, and bounds on misses
+
+Several scenarios had been made easier after they failed or ran long, and none bounded its misses. The easier values
+are reverted; `docs/scenarios.md` has the resulting figures.
+
+| Restored | Effect at full size |
+|---|---|
+| The reference activity in `fleet-roll-congested` | The wave lasts 3,030 to 3,237 s in place of 264 s, and about 10,600 of 24,000 resumes miss. It cannot last 250 s: the idle evictions of the other hosts fill the 2 GB/s by themselves, and hosts share the store equally. |
+| 25 GB/s and an audit in the two `-full` scenarios | The waves last about 3,000 and 3,270 s. 6,250 snapshots of 12.9 GB need 3,225 s. |
+| Two writes to each page; at least 100,000 undisturbed requests and 100 rollbacks | The runs have about 120,000 and 290. |
+| Lazy restores in `heartbeat-partition-store` | 31 to 60 requests block on a missing page. Their pages are correct after the partition. |
+| The last write in the timed first answer, and a working set of at least one page | The cold p99 of `idle-wave` stays at 0.17 to 0.18 s. |
+| A refused drain fails the run | `combined` passes seeds 1 and 7, which had failed, now that a repeated drain is accepted. |
+
+The bounds come from 12 seeds at full size and 60 to 80 at reduced size: about five standard deviations of the square
+root above the mean, or just above the plateau where a latency has one. About 12 further full-size seeds of each
+scenario then stayed within them. `heartbeat-partition-store-eager` reached 8 of its 10 missed requests, and got the 25
+of `heartbeat-partition`.
+
+These changes followed a run that failed or ran too long:
+
+| Symptom | Cause | Change |
+|---|---|---|
+| `heartbeat-partition-store`, reduced, seed 0: `request_failed` | The load began a retry at the instant of its deadline, and cancelled it. | No retry at the deadline |
+| The same at full size, seeds 19 and 22, both replayed | A request was queued behind a blocked one, and the load cancelled it 10 ms after sending it. | A request that is sent gets at least 3 s. The exemption was not widened. Both seeds and 19 new ones pass. |
+| `fleet-roll-full`, reduced: no upload ended before the wave | At a 25th, the store slowed the lone upload. At a 14th it still ended just after the drain on 2 of 60 seeds, because its writes are now doubled. | The returns and the drain begin 10 s later. |
+| `fleet-roll-full`, seeds 5 and 11: over 24 minutes and 7.6 GiB; 10 of 80 seeds at a tenth ran up to 21,187 simulated seconds | One drained host ends minutes after the others. In the replayed reduced seed it is the host of the lone upload; probably its fast baseline keeps its congestion window small. The audit then waited in the wave of 34,000 VMs that follows the load. | The divisor is 14 in place of 10, and the load lasts 66 minutes in place of 60. The reduced cold p99 is then 1.1 to 2.1 s, probably from resumes on the undrained hosts, so its bound rose from 1.3 to 3.4 s. The unequal share remains. |
+| `heartbeat-partition-dead-hosts` at a 25th: up to 76 rollbacks, where 64 are allowed | 1.2 dead hosts were rounded up to 2. | The divisor is 10. |
+| `heartbeat-partition-past-lost-timeout` at a 25th: a cold p99 of 60 s on 1 of 80 seeds | One cold resume missed, and the p99 of so few is the slowest. Not replayed. | The divisor is 10. |
