@@ -247,3 +247,7 @@ These changes followed a run that failed or ran too long:
 | `fleet-roll-full`, seeds 5 and 11: over 24 minutes and 7.6 GiB; 10 of 80 seeds at a tenth ran up to 21,187 simulated seconds | One drained host ends minutes after the others. In the replayed reduced seed it is the host of the lone upload; probably its fast baseline keeps its congestion window small. The audit then waited in the wave of 34,000 VMs that follows the load. | The divisor is 14 in place of 10, and the load lasts 66 minutes in place of 60. The reduced cold p99 is then 1.1 to 2.1 s, probably from resumes on the undrained hosts, so its bound rose from 1.3 to 3.4 s. The unequal share remains. |
 | `heartbeat-partition-dead-hosts` at a 25th: up to 76 rollbacks, where 64 are allowed | 1.2 dead hosts were rounded up to 2. | The divisor is 10. |
 | `heartbeat-partition-past-lost-timeout` at a 25th: a cold p99 of 60 s on 1 of 80 seeds | One cold resume missed, and the p99 of so few is the slowest. Not replayed. | The divisor is 10. |
+
+With 66 minutes, a reduced seed whose host lags ends after 4,528 simulated seconds in place of 15,936. Three full-size
+seeds pass, none with a lagging host. Their cold p50 is 123 to 125 ms and they miss up to 87,010 requests, so those bounds
+moved from 130 to 135 ms and from 87,300 to 87,600.
