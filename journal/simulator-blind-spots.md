@@ -69,3 +69,13 @@ These needed a sequence of their own. The first three became rare when R21 delay
 | `r10_grant_during_expiry` | 0 of 300 | A host returns while the proposal of its expiry stalls | 30 |
 | `r22_partial_reported_as_full` | 1 of 300 | Damage after each of four restores, on lazy hosts without a cache | 26 |
 | `r22_rewrite_trusts_template` | 4 of 1,500 | Damage of frames alone did not help (5 of 1,500). It must come early, with several verifications. | 34 (29 of 1,000) |
+
+## Two more bugs in the first full sweep
+
+About 243,000 new seeds on 03126a5 gave two failures of `drain_not_ended`. Both were product bugs, and each has a test that
+fails without its fix.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 20215086 | A late duplicate of `Unassigned` retired a VM again just after its destruction was recorded. The host applied that assignment to the old slot and then forgot the slot, so the record stayed for ever. 0dd6cdd has the same code, but nothing checked that drains end. | The host keeps a slot that was assigned since its report was sent. |
+| 20243457 | With every pack damaged, confirming the ranges took longer than `stall_timeout`. The load ended as an outage and was retried without end, so the eviction never finished. | The first five invalid answers to a read count as progress. |

@@ -61,6 +61,8 @@ pub(crate) struct HostState {
 pub(crate) struct VmSlot {
     pub(crate) key: VmKey,
     pub(crate) machine: Mutex<VmMachine>,
+    /// The index of the latest update that had an assignment for the VM.
+    pub(crate) assigned_index: Mutex<LogIndex>,
     /// Set before the machine observes that the VM is alive.
     pub(crate) vm: Mutex<Option<Arc<dyn Vm>>>,
     /// Alive while the VM may lack a page.
@@ -135,6 +137,7 @@ impl Host {
                 )
             });
             slot.machine.lock().assign(assignment, now);
+            *slot.assigned_index.lock() = update.index;
             slot.task_signal.notify_one();
             self.changed_vms.insert(&slot.key);
         }
@@ -187,6 +190,7 @@ impl Host {
         let slot = Arc::new(VmSlot {
             machine: Mutex::new(VmMachine::new(key.clone(), was_listed, self.runtime.now())),
             key,
+            assigned_index: Mutex::default(),
             vm: Mutex::new(None),
             paging: Mutex::default(),
             task_signal: Notify::new(),

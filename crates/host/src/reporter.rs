@@ -51,11 +51,11 @@ pub(crate) async fn send_reports(host: Arc<Host>) -> Fenced {
         }
         let keys: Vec<_> = request.reports.iter().map(get_slot_key).collect();
         calls.push(runtime.now(), async move {
-            (coordinators.call_with_hedging(&request, timeout).await, request.reports)
+            (coordinators.call_with_hedging(&request, timeout).await, request)
         });
         let completed = runtime.timeout(retry_interval, calls.wait_for_result()).await;
         host.changed_vms.extend(keys);
-        let Ok((_, (result, reports))) = completed else {
+        let Ok((_, (result, request))) = completed else {
             coordinators.change_replica();
             continue;
         };
@@ -73,9 +73,14 @@ pub(crate) async fn send_reports(host: Arc<Host>) -> Fenced {
         let mut state = host.state.lock();
         host.apply_update(&mut state, update);
         let repeat_at = runtime.now() + REPEAT_DELAY;
-        for report in reports {
+        for report in request.reports {
             let key = get_slot_key(&report);
-            if matches!(report.event, VmEvent::Destroyed { .. }) {
+            // A late `Unassigned` report can retire the VM again after its destruction is recorded.
+            let is_reassigned = state
+                .vms
+                .get(&key)
+                .is_some_and(|slot| *slot.assigned_index.lock() > request.applied_index);
+            if matches!(report.event, VmEvent::Destroyed { .. }) && !is_reassigned {
                 state.vms.remove(&key);
                 reporter.committed.remove(&key);
                 reporter.check_times.remove(&key);

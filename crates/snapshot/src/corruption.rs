@@ -64,7 +64,7 @@ impl Operation<'_> {
         }
         let mut backoff = self.engine.create_backoff();
         let (mut last_defect, mut observation_count) = (None, 0);
-        let mut is_marker_missing = false;
+        let (mut defect_count, mut is_marker_missing) = (0, false);
         loop {
             let ReadFailure { defect, mut cause } = match self.read_once(&target, &decode).await {
                 Ok(output) => {
@@ -76,6 +76,12 @@ impl Operation<'_> {
             if let Some(defect) = defect {
                 record_coverage("snapshot_read_invalid");
                 self.engine.stats.lock().invalid_reads += 1;
+                // The store has answered, and confirming many damaged ranges can outlast
+                // `stall_timeout`. A defect that stays unconfirmed still stalls the operation.
+                if defect_count < REQUIRED_OBSERVATIONS {
+                    defect_count += 1;
+                    self.record_progress();
+                }
                 let is_repeated = last_defect.replace(defect) == Some(defect);
                 observation_count = if is_repeated { observation_count + 1 } else { 1 };
                 let mut is_corrupt = is_bug_planted("r15_one_invalid_read_is_corruption");

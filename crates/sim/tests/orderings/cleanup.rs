@@ -1,9 +1,14 @@
 //! The removal of a VM or of a snapshot is slow or fails.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use sandplane_lifecycle::{Intent, SessionState};
+use sandplane_lifecycle::{Epoch, Intent, SessionState, VmContents, VmEvent};
+use sandplane_protocol::Token;
 use sandplane_protocol::api::ResumeSession;
+use sandplane_protocol::node::Report;
+use sandplane_protocol::rpc::{Rpc, RpcClient, decode_message};
+use sandplane_runtime_sim::MessageAction;
 
 use crate::script::{FIRST_HOST, LONG_DELAY, create_config, run_script};
 
@@ -128,5 +133,46 @@ fn an_abandoned_pack_of_the_saved_capture_is_collected() {
             .wait_until("the pack's deletion", || store.get_object(&abandoned_key).is_none())
             .await;
         script.check_saved_contents().await;
+    });
+}
+
+/// A late report retires a destroyed VM again, and the host applies that assignment before it gets
+/// the reply to its report of the destruction. It must report the destruction again.
+#[test]
+fn a_vm_that_is_retired_again_during_its_last_report_is_reported_again() {
+    const REPLY_DELAY: Duration = Duration::from_secs(2);
+    let order = ["Destroyed { was_found", "Unassigned", "intent=Retire", "Destroyed { was_found"];
+    run_script(&create_config(), &order, async |script| {
+        let cluster = &script.cluster;
+        let has_no_assignment =
+            || cluster.read_committed_state(|state| state.hosts().all(|host| host.vm_count() == 0));
+        let last_report = Arc::new(OnceLock::new());
+        let selected_report = last_report.clone();
+        cluster.world().network().set_filter(move |message| {
+            if message.path != Report::PATH {
+                return None;
+            }
+            if message.is_response {
+                return selected_report.get().map(|_| MessageAction::Delay(REPLY_DELAY));
+            }
+            let report: Report = decode_message(message.body).unwrap();
+            let is_destruction = matches!(report.reports[0].event, VmEvent::Destroyed { .. });
+            (is_destruction && selected_report.set(report).is_err()).then_some(MessageAction::Drop)
+        });
+        script.start_eviction().await;
+        script.wait_until("the end of the VM's record", has_no_assignment).await;
+
+        let mut late_report: Report = last_report.get().unwrap().clone();
+        late_report.reports[0].epoch = Epoch(1);
+        late_report.reports[0].event = VmEvent::Unassigned(VmContents::Unknown);
+        let node_token: Token = "simulated-node-token".parse().unwrap();
+        let host_token = node_token.derive_host_token(&late_report.sender.host);
+        let url = &cluster.create_client_config().coordinator_urls[0];
+        let client = RpcClient::new(cluster.client_runtime(), host_token);
+        client.call(url, &late_report, LONG_DELAY).await.unwrap().unwrap();
+        assert!(!has_no_assignment());
+
+        script.clear_filter();
+        script.wait_until("the end of the VM's second record", has_no_assignment).await;
     });
 }

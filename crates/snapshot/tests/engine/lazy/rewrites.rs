@@ -105,3 +105,20 @@ fn host_whose_reads_are_all_corrupt_stores_an_intact_snapshot() {
         host.check_saved_snapshot().await.unwrap();
     });
 }
+
+/// A stall would make the host retry the load without end, so that its eviction never finishes.
+#[test]
+fn load_that_confirms_damage_for_longer_than_the_stall_timeout_is_not_stalled() {
+    run_lazy_test(async |host| {
+        let Fixture { runtime, store, .. } = &host.fixture;
+        let stall_timeout = Duration::from_secs(2);
+        let config = EngineConfig { stall_timeout, prefetch_concurrency: 1, ..create_config() };
+        let engine = Fixture::new(runtime.clone(), store.clone(), config).engine;
+        let (_, loader) = host.restore_lazily(&engine).await;
+        host.remove_objects(".pack");
+        let start_time = runtime.now();
+        let result = loader.load_pages(LoadScope::All).await;
+        assert!(matches!(result, Err(RestoreError::Corrupt(_))), "{result:?}");
+        assert!(runtime.now() - start_time > stall_timeout);
+    });
+}
