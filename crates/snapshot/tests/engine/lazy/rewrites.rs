@@ -111,11 +111,13 @@ fn host_whose_reads_are_all_corrupt_stores_an_intact_snapshot() {
 fn load_that_confirms_damage_for_longer_than_the_stall_timeout_is_not_stalled() {
     run_lazy_test(async |host| {
         let Fixture { runtime, store, .. } = &host.fixture;
-        let stall_timeout = Duration::from_secs(2);
-        let config = EngineConfig { stall_timeout, prefetch_concurrency: 1, ..create_config() };
-        let engine = Fixture::new(runtime.clone(), store.clone(), config).engine;
+        let stall_timeout = create_config().stall_timeout;
+        // The ranges share one request, so none is confirmed within `stall_timeout`.
+        let config = EngineConfig { max_requests: 1, ..create_config() };
+        let engine = host.fixture.restart_engine(config).engine;
         let (_, loader) = host.restore_lazily(&engine).await;
         host.remove_objects(".pack");
+        store.set_faults(move |_, _| Some(Fault::Delay(stall_timeout / 10)));
         let start_time = runtime.now();
         let result = loader.load_pages(LoadScope::All).await;
         assert!(matches!(result, Err(RestoreError::Corrupt(_))), "{result:?}");
