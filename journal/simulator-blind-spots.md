@@ -78,4 +78,7 @@ fails without its fix.
 | Seed | Cause | Fix |
 |---|---|---|
 | 20215086 | A late duplicate of `Unassigned` retired a VM again just after its destruction was recorded. The host applied that assignment to the old slot and then forgot the slot, so the record stayed for ever. 0dd6cdd has the same code, but nothing checked that drains end. | The host keeps a slot that was assigned since its report was sent. |
-| 20243457 | With every pack damaged, confirming the ranges took longer than `stall_timeout`. The load ended as an outage and was retried without end, so the eviction never finished. | The first five invalid answers to a read count as progress. |
+| 20243457 | With every pack damaged and the ranges sharing few requests, confirming the first took longer than `stall_timeout`. The load ended as an outage and was retried without end, so the eviction never finished. | The first five invalid answers to a read count as progress. |
+
+The first test for the second bug read the ranges one at a time, and passed without the fix: each confirmation
+already counted as progress. After both fixes, 250,000 other seeds passed.
