@@ -1,8 +1,6 @@
 //! Page faults of concurrent accesses, storage failures, and the planted bugs of lazy restore.
 
-use std::rc::Rc;
-
-use sandplane_testpoint::{Observer, set_observer};
+use sandplane_testpoint::run_with_planted_bug;
 use sandplane_vm::{Device, MissingPages, PageFault, RoaringBitmap};
 
 use super::*;
@@ -73,26 +71,10 @@ fn device_access_outside_the_device_is_refused() {
     assert_eq!(result.unwrap_err().kind(), io::ErrorKind::InvalidInput);
 }
 
-struct PlantedBug(&'static str);
-
-impl Observer for PlantedBug {
-    fn should_take_branch(&self, _name: &'static str) -> bool {
-        false
-    }
-
-    fn record_coverage(&self, _name: &'static str) {}
-
-    fn is_bug_enabled(&self, name: &'static str) -> bool {
-        name == self.0
-    }
-}
-
 /// Asserts that `is_correct` holds, and does not hold with the bug `name`.
 fn assert_bug_is_caught(name: &'static str, is_correct: impl Fn(&Guest<TestMachine>) -> bool) {
     assert!(is_correct(&create_lazy_guest()));
-    set_observer(Some(Rc::new(PlantedBug(name))));
-    let is_correct_with_bug = is_correct(&create_lazy_guest());
-    set_observer(None);
+    let is_correct_with_bug = run_with_planted_bug(name, || is_correct(&create_lazy_guest()));
     assert!(!is_correct_with_bug, "{name} was not caught");
 }
 
