@@ -58,7 +58,7 @@ as an unprivileged user on two cores that it shared with two busy loops.
   the VM before it runs it.
 - **Why the simulator missed it.** It paused VMs only together with their agent, and any injected fault
   excuses a lease expiry. `swarm` now has the fault `StoppedVms`, which exercises the new path but, for
-  the second reason, would not report this bug. The scripted `crates/sim/tests/stopped_vm.rs` does:
+  the second reason, would not report this bug. The scripted `crates/testing/sim/tests/stopped_vm.rs` does:
   without the fix it fails with P4 `needless_expiry`.
 
 ## Does it catch a broken guard?

@@ -5,7 +5,7 @@ The reviewer wrote none of the reviewed code. Versions: `object_store` 0.14.3, `
 ## Panics in the replicated state machine
 
 A panic in `ClusterState::apply` stops every replica, and again at each replay. Each of the first
-four was reproduced by a test in `crates/lifecycle/tests/machines/bad_input.rs` before its fix.
+four was reproduced by a test in `crates/core/lifecycle/tests/machines/bad_input.rs` before its fix.
 
 | Input | Effect | Fix |
 |---|---|---|
@@ -21,7 +21,7 @@ and has not been taught to: it needs a client that repeats a failed create with 
 
 ## S3 and `object_store`
 
-The tests are in `crates/runtime-tokio/tests`. These mismatches were found by reading.
+The tests are in `crates/core/runtime-tokio/tests`. These mismatches were found by reading.
 
 | Mismatch | Fix |
 |---|---|

@@ -29,7 +29,7 @@ timer loses no bandwidth. The cost: a client that stops reading keeps its share 
 paid for, and can then receive them in a burst.
 
 Achieved rate as a share of the configured one, 2 s of traffic in objects of up to 8 MB
-(`cargo run -p sandplane-store --example measure_rates`):
+(`cargo run -p sandplane-local-store --example measure_rates`):
 
 | Configured | Connections | Upload, 256 KiB write-ahead | Upload, 8 MiB write-ahead | Download |
 |---|---|---|---|---|
@@ -87,7 +87,7 @@ flight can wait about as long again. With a 3 s stall timeout, 20 uploads and 20
 
 - The five `ObjectStore` contract tests pass against MinIO RELEASE.2025-01-20, started on loopback
   with the bucket `contract` and the key `contract-key` / `contract-secret`:
-  `SANDPLANE_CONTRACT_S3_ENDPOINT=http://127.0.0.1:PORT cargo test -p sandplane-runtime-contract object_store`.
+  `SANDPLANE_CONTRACT_S3_ENDPOINT=http://127.0.0.1:PORT cargo test -p sandplane-contract-tests object_store`.
 - restic 0.18.1 ran `init`, `backup` (201 MiB), `restore` (identical by `diff -r`),
   `check --read-data` and `forget --prune` against the local store.
 - Amazon S3 and HTTPS were not tested.

@@ -38,7 +38,7 @@ The first version failed its own test: the link's byte counter only advances at 
 minutes have few. The check now advances it.
 
 The audit now applies this bound to a session that it finds unsettled. With an idle store that is about 30 s, where it was
-15 minutes. The tests are in `crates/sim/tests/congestion.rs`.
+15 minutes. The tests are in `crates/testing/sim/tests/congestion.rs`.
 
 ## The sweep
 

@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use sandplane_local_store::{Store, StoreConfig};
 use sandplane_runtime_tokio::create_runtime;
-use sandplane_store::{Store, StoreConfig};
 
 use crate::arguments::{BucketArguments, STORE_ADMIN_TOKEN, ThrottleArguments};
 use crate::network_arguments::NetworkArguments;

@@ -7,9 +7,9 @@ use async_trait::async_trait;
 use futures::future::try_join_all;
 use sandplane_client::Client;
 use sandplane_local_cluster::{ClusterDescription, LocalCluster};
+use sandplane_local_store::AdminClient;
 use sandplane_protocol::Token;
 use sandplane_runtime_tokio::create_runtime;
-use sandplane_store::AdminClient;
 use sandplane_throttle::StoreProfile;
 use sandplane_workload::file::{Action, Fault, FaultKind, FaultTarget};
 use sandplane_workload::{

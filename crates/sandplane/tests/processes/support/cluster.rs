@@ -9,10 +9,10 @@ use bytesize::ByteSize;
 use sandplane_client::{Client, ClientConfig};
 use sandplane_lifecycle::{CheckpointPolicy, HostId};
 use sandplane_local_cluster::{BUCKET, ClusterOptions, LocalCluster, find_vm_pids};
+use sandplane_local_store::{AdminClient, get_object_path};
 use sandplane_protocol::json::read_body;
 use sandplane_runtime::{Body, ObjectStore};
 use sandplane_runtime_tokio::{S3Store, create_runtime};
-use sandplane_store::{AdminClient, get_object_path};
 use sandplane_throttle::StoreProfile;
 use tempfile::TempDir;
 

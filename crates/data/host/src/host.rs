@@ -1,0 +1,236 @@
+//! The state that an incarnation's tasks share.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::histogram::Histogram;
+use sandplane_lifecycle::{
+    AssignmentUpdate, HostLease, HostView, Instant, Intent, LogIndex, Observation, SessionId,
+    Timeouts, VmId, VmKey, VmMachine,
+};
+use sandplane_protocol::RequestLimit;
+use sandplane_protocol::node::HostIdentity;
+use sandplane_runtime::Runtime;
+use sandplane_snapshot::{SnapshotEngine, UploadHandle};
+use sandplane_vm::{Vm, VmDriver};
+use tokio::sync::Notify;
+
+use crate::HostConfig;
+use crate::coordinator::client::Coordinators;
+use crate::coordinator::report_schedule::ChangedVms;
+use crate::metrics::restores::RestoreMetrics;
+use crate::metrics::uploads::create_pause_histogram;
+use crate::vm::access_sampler::AccessSampler;
+use crate::vm::paging::Paging;
+use crate::vm::task::run_vm_task;
+
+const MIN_CALL_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// A registered incarnation of the agent.
+pub(crate) struct Host {
+    pub(crate) config: HostConfig,
+    pub(crate) runtime: Runtime,
+    pub(crate) driver: Arc<dyn VmDriver>,
+    pub(crate) engine: SnapshotEngine,
+    pub(crate) restore_metrics: RestoreMetrics,
+    pub(crate) coordinators: Coordinators,
+    pub(crate) identity: HostIdentity,
+    pub(crate) request_limit: RequestLimit,
+    /// Lock order: this, then one [`VmSlot::machine`].
+    pub(crate) state: Mutex<HostState>,
+    /// The VMs that may have a new report.
+    pub(crate) changed_vms: ChangedVms,
+    /// Signals that a new lease period has started.
+    pub(crate) lease_signal: Notify,
+    pub(crate) eviction_pauses: Histogram,
+}
+
+pub(crate) struct HostState {
+    pub(crate) lease: HostLease,
+    pub(crate) timeouts: Timeouts,
+    /// Whether the latest heartbeat got no reply.
+    pub(crate) is_heartbeat_failing: bool,
+    /// Index of the latest applied assignment update.
+    pub(crate) applied_index: LogIndex,
+    pub(crate) vms: BTreeMap<(SessionId, VmId), Arc<VmSlot>>,
+}
+
+/// One VM that is assigned to the host or was found on it.
+pub(crate) struct VmSlot {
+    pub(crate) key: VmKey,
+    pub(crate) machine: Mutex<VmMachine>,
+    /// The index of the latest update that had an assignment for the VM.
+    pub(crate) assigned_index: Mutex<LogIndex>,
+    /// Set before the machine observes that the VM is alive.
+    pub(crate) vm: Mutex<Option<Arc<dyn Vm>>>,
+    /// Alive while the VM may lack a page.
+    pub(crate) paging: Mutex<Weak<Paging>>,
+    /// Signals the VM's task that its next action may have changed.
+    pub(crate) task_signal: Notify,
+    /// Signals open requests that they may have been aborted.
+    pub(crate) request_signal: Notify,
+    pub(crate) access_sampler: AccessSampler,
+    /// Shared by the VM's uploads, of which there is one at a time.
+    pub(crate) upload_handle: UploadHandle,
+    /// Keeps one VM that hangs or is flooded from taking all of the host's requests.
+    pub(crate) request_limit: RequestLimit,
+}
+
+impl Host {
+    pub(crate) fn new(
+        config: HostConfig,
+        runtime: Runtime,
+        driver: Arc<dyn VmDriver>,
+        engine: SnapshotEngine,
+        coordinators: Coordinators,
+        identity: HostIdentity,
+        timeouts: Timeouts,
+    ) -> Self {
+        let state = HostState {
+            lease: HostLease::default(),
+            timeouts,
+            is_heartbeat_failing: false,
+            applied_index: LogIndex::default(),
+            vms: BTreeMap::new(),
+        };
+        Self {
+            engine,
+            restore_metrics: RestoreMetrics::default(),
+            request_limit: RequestLimit::new(config.max_requests, "guest requests on this host"),
+            state: Mutex::new(state),
+            changed_vms: ChangedVms::default(),
+            lease_signal: Notify::new(),
+            eviction_pauses: create_pause_histogram(),
+            config,
+            runtime,
+            driver,
+            coordinators,
+            identity,
+        }
+    }
+
+    /// Starts a task for each listed or assigned VM. No task acts before the assignments apply.
+    pub(crate) fn load_vms(self: &Arc<Self>, listed_vms: Vec<VmKey>, update: AssignmentUpdate) {
+        let mut state = self.state.lock();
+        for key in listed_vms {
+            state.vms.insert((key.session.clone(), key.vm), self.start_vm_task(key, true));
+        }
+        self.apply_update(&mut state, update);
+    }
+
+    /// Applies `update` unless it is outdated.
+    pub(crate) fn apply_update(self: &Arc<Self>, state: &mut HostState, update: AssignmentUpdate) {
+        if !update.follows(state.applied_index) {
+            return;
+        }
+        state.applied_index = update.index;
+        let now = self.runtime.now();
+        for assignment in update.assignments {
+            let (session, vm) = (assignment.session.clone(), assignment.vm);
+            tracing::debug!(%session, %vm, epoch = %assignment.epoch, intent = ?assignment.intent, "assignment applied");
+            let slot = state.vms.entry((session.clone(), vm)).or_insert_with(|| {
+                self.start_vm_task(
+                    VmKey { cluster: self.identity.cluster.clone(), session, vm },
+                    false,
+                )
+            });
+            slot.machine.lock().assign(assignment, now);
+            *slot.assigned_index.lock() = update.index;
+            slot.task_signal.notify_one();
+            self.changed_vms.insert(&slot.key);
+        }
+    }
+
+    /// Extends the lease. The caller has applied the assignments that came with the grant.
+    pub(crate) fn extend_lease(&self, state: &mut HostState, sent_at: Instant) {
+        let now = self.runtime.now();
+        let previous_period = state.lease.valid_period(now);
+        state.lease.extend(now, sent_at, state.timeouts.lease_duration);
+        let Some(period) = state.lease.valid_period(now) else { return };
+        self.driver.set_lease(period, state.lease.deadline());
+        if previous_period != Some(period) {
+            tracing::info!(%period, "lease granted");
+            self.lease_signal.notify_one();
+            state.wake_vm_tasks();
+            self.changed_vms.extend(state.vms.keys().cloned());
+        }
+    }
+
+    pub(crate) fn create_view(&self, state: &HostState) -> HostView {
+        HostView {
+            now: self.runtime.now(),
+            incarnation: self.identity.incarnation,
+            lease: state.lease,
+            idle_timeout: state.timeouts.idle_timeout,
+            eviction_grace_period: self.config.eviction_grace_period,
+            checkpoints: self.config.checkpoints,
+        }
+    }
+
+    /// Calls `access` atomically with respect to assignment updates and lease changes.
+    pub(crate) fn with_machine<T>(
+        &self,
+        slot: &VmSlot,
+        access: impl FnOnce(&mut VmMachine, &HostView) -> T,
+    ) -> T {
+        let state = self.state.lock();
+        access(&mut slot.machine.lock(), &self.create_view(&state))
+    }
+
+    /// Passes `observation` to the VM's machine, and wakes the VM's task and the reporter.
+    pub(crate) fn observe(&self, slot: &VmSlot, observation: Observation) {
+        slot.observe(observation, self.runtime.now());
+        slot.task_signal.notify_one();
+        self.changed_vms.insert(&slot.key);
+    }
+
+    fn start_vm_task(self: &Arc<Self>, key: VmKey, was_listed: bool) -> Arc<VmSlot> {
+        let slot = Arc::new(VmSlot {
+            machine: Mutex::new(VmMachine::new(key.clone(), was_listed, self.runtime.now())),
+            key,
+            assigned_index: Mutex::default(),
+            vm: Mutex::new(None),
+            paging: Mutex::default(),
+            task_signal: Notify::new(),
+            request_signal: Notify::new(),
+            access_sampler: AccessSampler::default(),
+            upload_handle: UploadHandle::default(),
+            request_limit: RequestLimit::new(
+                self.config.max_requests.div_ceil(4),
+                "guest requests to this VM",
+            ),
+        });
+        self.runtime.spawn_detached(run_vm_task(self.clone(), slot.clone()));
+        slot
+    }
+}
+
+impl VmSlot {
+    pub(crate) fn observe(&self, observation: Observation, now: Instant) {
+        tracing::debug!(session = %self.key.session, vm = %self.key.vm, ?observation, "VM observed");
+        self.machine.lock().observe(observation, now);
+    }
+}
+
+impl HostState {
+    /// Returns the VM that answers `session`'s guest requests: its newest unretired one, if any.
+    pub(crate) fn find_session_vm(&self, session: &SessionId) -> Option<&Arc<VmSlot>> {
+        let slots = self.vms.range((session.clone(), VmId(0))..=(session.clone(), VmId(u64::MAX)));
+        slots.map(|(_, slot)| slot).max_by_key(|slot| {
+            slot.machine.lock().assignment().map(|assignment| assignment.intent != Intent::Retire)
+        })
+    }
+
+    /// Returns the timeout of a call to a coordinator.
+    pub(crate) fn call_timeout(&self) -> Duration {
+        self.timeouts.heartbeat_interval().max(MIN_CALL_TIMEOUT)
+    }
+
+    pub(crate) fn wake_vm_tasks(&self) {
+        for slot in self.vms.values() {
+            slot.task_signal.notify_one();
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! The host agent: it drives its VMs toward their assignments, reports what it observes, and
+//! proxies guest requests.
+//!
+//! Every decision is made by [`sandplane_lifecycle::VmMachine`]. This crate performs the actions,
+//! with one task for heartbeats, one for reports and one for each VM. The agent stores only a
+//! cache: after a restart it learns its state from the coordinator and from the VMs.
+
+mod cache_purge;
+mod coordinator;
+mod host;
+mod metrics;
+mod proxy;
+mod server;
+mod vm;
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use axum::Router;
+use futures::FutureExt;
+use futures::future::Shared;
+use sandplane_lifecycle::{Capacity, CheckpointPolicy, HostId, VmPlatform};
+use sandplane_protocol::TokenSet;
+use sandplane_protocol::node::Fenced;
+use sandplane_runtime::{Disk, ObjectStore, Runtime, Task};
+use sandplane_snapshot::{EngineConfig, ObjectCache};
+use sandplane_vm::{VmDriver, VmError};
+
+pub use crate::coordinator::client::{Coordinators, create_backoff};
+use crate::coordinator::{heartbeat, registration, reporter};
+use crate::host::Host;
+
+/// Default of [`HostConfig::eviction_grace_period`].
+pub const DEFAULT_EVICTION_GRACE_PERIOD: Duration = Duration::from_secs(5);
+
+/// Default of [`HostConfig::max_requests`].
+pub const DEFAULT_MAX_REQUESTS: usize = 4096;
+
+/// Default of [`HostConfig::cache_bytes`].
+pub const DEFAULT_CACHE_BYTES: u64 = 10 << 30;
+
+/// Default of [`HostConfig::cache_purge_interval`].
+pub const DEFAULT_CACHE_PURGE_INTERVAL: Duration = Duration::from_secs(20);
+
+/// When a restored VM is activated.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RestoreMode {
+    /// Once its predicted working set is installed. Other pages are loaded while it runs.
+    #[default]
+    Lazy,
+    /// Once every page is installed, so that it never waits for the object store.
+    Eager,
+}
+
+/// Settings of a host agent.
+#[derive(Clone, Debug)]
+pub struct HostConfig {
+    /// The host's name, unique in the cluster.
+    pub id: HostId,
+    /// Base URL at which coordinators and clients reach the agent, without a trailing slash.
+    pub url: String,
+    /// Base URLs of the coordinators, without trailing slashes.
+    pub coordinator_urls: Vec<String>,
+    /// The host's own tokens. They authenticate messages to and from the coordinators, and verify
+    /// binding tokens.
+    pub host_tokens: TokenSet,
+    /// Open `/metrics`, as `host_tokens` do.
+    pub metrics_tokens: TokenSet,
+    /// Limits on the host's VMs.
+    pub capacity: Capacity,
+    /// The platform of its VMs, or `None` for stand-in VMs.
+    pub platform: Option<VmPlatform>,
+    /// How long a forced eviction waits for open guest requests.
+    pub eviction_grace_period: Duration,
+    /// When running VMs are saved without a request.
+    pub checkpoints: CheckpointPolicy,
+    /// Settings of uploads and restores.
+    pub snapshot: EngineConfig,
+    /// When a restored VM is activated.
+    pub restore_mode: RestoreMode,
+    /// Limit on the cache of templates and snapshots. 0 disables the cache.
+    pub cache_bytes: u64,
+    /// Maximum time between two removals of deleted sessions from the cache.
+    pub cache_purge_interval: Duration,
+    /// Open guest requests beyond this many get 429, as do those beyond a quarter of it to one VM.
+    pub max_requests: usize,
+}
+
+/// The agent cannot continue. Its VMs are kept, and freeze when its lease ends.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AgentError {
+    /// `coordinator_urls` is empty.
+    #[error("at least one coordinator URL is required")]
+    NoCoordinators,
+    /// The driver cannot list the host's VMs.
+    #[error("cannot list the host's VMs: {0}")]
+    ListVms(VmError),
+    /// The coordinators no longer accept this agent.
+    #[error(transparent)]
+    Fenced(#[from] Fenced),
+}
+
+/// A running host agent.
+#[derive(Clone)]
+pub struct Agent {
+    router: Router,
+    task: Shared<Task<AgentError>>,
+}
+
+impl Agent {
+    /// Starts the agent. It registers in the background, and retries until a coordinator answers.
+    pub fn start(
+        config: HostConfig,
+        runtime: Runtime,
+        driver: Arc<dyn VmDriver>,
+        store: Arc<dyn ObjectStore>,
+        cache_disk: Arc<dyn Disk>,
+    ) -> Self {
+        let registered = Arc::new(OnceLock::new());
+        let router = server::create_router(&config, &runtime, registered.clone());
+        let task = runtime.spawn(run_agent(
+            config,
+            runtime.clone(),
+            driver,
+            store,
+            cache_disk,
+            registered,
+        ));
+        Self { router, task: task.shared() }
+    }
+
+    /// Returns the agent's HTTP routes.
+    pub fn router(&self) -> Router {
+        self.router.clone()
+    }
+
+    /// Completes when the agent cannot continue. The process should then exit.
+    pub async fn wait_for_failure(&self) -> AgentError {
+        self.task.clone().await
+    }
+}
+
+async fn run_agent(
+    config: HostConfig,
+    runtime: Runtime,
+    driver: Arc<dyn VmDriver>,
+    store: Arc<dyn ObjectStore>,
+    cache_disk: Arc<dyn Disk>,
+    registered: Arc<OnceLock<Arc<Host>>>,
+) -> AgentError {
+    let cache = ObjectCache::open(runtime.clone(), cache_disk, config.cache_bytes).await;
+    let _space_task = runtime.spawn(cache.clone().watch_free_space());
+    let registration = registration::register_host(config, runtime, driver, store, cache.clone());
+    let host = match registration.await {
+        Ok(host) => registered.get_or_init(|| host),
+        Err(error) => return error,
+    };
+    // Heartbeats have a task of their own, so that no other work delays them.
+    let heartbeats = host.runtime.spawn(heartbeat::send_heartbeats(host.clone()));
+    let reports = host.runtime.spawn(reporter::send_reports(host.clone()));
+    let _lease_task = host.runtime.spawn(heartbeat::watch_lease(host.clone()));
+    let _purge_task = host.runtime.spawn(cache_purge::run_cache_purges(host.clone(), cache));
+    let (fenced, _) = futures::future::select(heartbeats, reports).await.factor_first();
+    fenced.into()
+}

@@ -1,0 +1,51 @@
+//! The agent's metrics, read at the time of each scrape.
+
+pub(crate) mod restores;
+pub(crate) mod uploads;
+
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+use crate::host::Host;
+use crate::metrics::uploads::register_upload_metrics;
+
+pub(crate) fn collect_metrics(host: &Host) -> Registry {
+    let mut registry = Registry::with_prefix("sandplane_host");
+    let stats = host.engine.stats();
+    let state = host.state.lock();
+    let upload_count =
+        state.vms.values().filter(|slot| slot.machine.lock().has_upload_in_flight()).count();
+    register_upload_metrics(&mut registry, host, &state);
+    let lease_remaining = state.lease.deadline() - host.runtime.now();
+    for (name, help, value) in [
+        ("vms", "VMs that are assigned to the host or were found on it", state.vms.len() as f64),
+        (
+            "uploads_in_flight",
+            "Snapshots between their capture and their record",
+            upload_count as f64,
+        ),
+        ("restores_in_flight", "VMs that are being restored", stats.restores_in_flight as f64),
+        (
+            "lease_remaining_seconds",
+            "Time until the VMs freeze without a heartbeat",
+            lease_remaining.as_secs_f64(),
+        ),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    for (name, help, value) in [
+        ("captured_bytes", "Bytes that uploads read from captures", stats.captured_bytes),
+        ("uploaded_bytes", "Bytes written to the object store", stats.uploaded_bytes),
+        ("downloaded_bytes", "Bytes read from the object store", stats.downloaded_bytes),
+        ("store_requests", "Object store requests, retries included", stats.requests),
+        ("store_retries", "Object store requests that failed and were retried", stats.retries),
+        ("hedged_reads", "Object store reads that were sent a second time", stats.hedged_reads),
+        ("cached_bytes", "Bytes that restores read from the cache", stats.cached_bytes),
+        ("invalid_reads", "Object store reads that failed verification", stats.invalid_reads),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    host.restore_metrics.register_histograms(&mut registry);
+    registry
+}

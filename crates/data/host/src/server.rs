@@ -1,0 +1,107 @@
+//! The agent's HTTP routes.
+
+use std::sync::{Arc, OnceLock};
+
+use axum::Router;
+use axum::extract::{Path, State};
+use axum::middleware::from_fn_with_state;
+use axum::routing::{any, get, post};
+use sandplane_lifecycle::{LogIndex, VmKey};
+use sandplane_protocol::json::Checked;
+use sandplane_protocol::node::{
+    GUEST_PATH_PREFIX, HostIdentity, ListUploads, ListVms, PushAssignments, UploadProgress,
+};
+use sandplane_protocol::proxy::GuestPath;
+use sandplane_protocol::rpc::{Message, Rpc};
+use sandplane_protocol::server::{encode_metrics, finish_router};
+use sandplane_protocol::{ApiError, ErrorCode, require_any_token, require_token};
+use sandplane_runtime::{Request, Response, Runtime};
+
+use crate::host::Host;
+use crate::{HostConfig, metrics, proxy};
+
+/// The host, once it is registered.
+type Registered = Arc<OnceLock<Arc<Host>>>;
+
+pub(crate) fn create_router(
+    config: &HostConfig,
+    runtime: &Runtime,
+    registered: Registered,
+) -> Router {
+    let metrics_tokens = [config.metrics_tokens.clone(), config.host_tokens.clone()];
+    let require_metrics_token = from_fn_with_state(metrics_tokens, require_any_token);
+    let router = Router::new()
+        .route(PushAssignments::PATH, post(apply_assignments))
+        .route(ListVms::PATH, post(list_vms))
+        .route(ListUploads::PATH, post(list_uploads))
+        .route_layer(from_fn_with_state(config.host_tokens.clone(), require_token))
+        .route("/metrics", get(get_metrics).route_layer(require_metrics_token))
+        .route("/readyz", get(check_ready))
+        .route(&format!("{GUEST_PATH_PREFIX}/{{id}}/"), any(proxy_guest_request))
+        .route(&format!("{GUEST_PATH_PREFIX}/{{id}}/{{*path}}"), any(proxy_guest_request))
+        .with_state(registered);
+    finish_router(router, runtime.clone())
+}
+
+fn get_host(registered: &Registered, code: ErrorCode) -> Result<&Arc<Host>, ApiError> {
+    registered.get().ok_or_else(|| code.with_message("the host agent has not registered yet"))
+}
+
+fn get_recipient<'a>(
+    registered: &'a Registered,
+    recipient: &HostIdentity,
+) -> Result<&'a Arc<Host>, ApiError> {
+    let host = get_host(registered, ErrorCode::Unavailable)?;
+    if *recipient != host.identity {
+        return Err(
+            ErrorCode::StaleEpoch.with_message("the message is for another host or incarnation")
+        );
+    }
+    Ok(host)
+}
+
+async fn list_vms(
+    State(registered): State<Registered>,
+    Message(request): Message<ListVms>,
+) -> Result<Message<Vec<VmKey>>, ApiError> {
+    let vms = get_recipient(&registered, &request.recipient)?.driver.list_vms().await;
+    vms.map(Message).map_err(|error| ErrorCode::Unavailable.with_message(error))
+}
+
+async fn list_uploads(
+    State(registered): State<Registered>,
+    Message(request): Message<ListUploads>,
+) -> Result<Message<Vec<UploadProgress>>, ApiError> {
+    Ok(Message(metrics::uploads::list_uploads(get_recipient(&registered, &request.recipient)?)))
+}
+
+async fn apply_assignments(
+    State(registered): State<Registered>,
+    Message(push): Message<PushAssignments>,
+) -> Result<Message<LogIndex>, ApiError> {
+    let host = get_recipient(&registered, &push.recipient)?;
+    let mut state = host.state.lock();
+    host.apply_update(&mut state, push.update);
+    Ok(Message(state.applied_index))
+}
+
+async fn get_metrics(State(registered): State<Registered>) -> Result<Response, ApiError> {
+    encode_metrics(&metrics::collect_metrics(get_host(&registered, ErrorCode::Unavailable)?))
+}
+
+async fn check_ready(State(registered): State<Registered>) -> Result<&'static str, ApiError> {
+    let host = get_host(&registered, ErrorCode::Unavailable)?;
+    let period = host.state.lock().lease.valid_period(host.runtime.now());
+    period
+        .map(|_| "ok\n")
+        .ok_or_else(|| ErrorCode::Unavailable.with_message("the host has no valid lease"))
+}
+
+async fn proxy_guest_request(
+    State(registered): State<Registered>,
+    Checked(Path(path)): Checked<Path<GuestPath>>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let host = get_host(&registered, ErrorCode::NotServing)?;
+    proxy::proxy_request(host.clone(), &path.id, request).await
+}

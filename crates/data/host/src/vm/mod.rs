@@ -1,0 +1,7 @@
+//! The tasks that restore, page and save one VM.
+
+pub(crate) mod access_sampler;
+pub(crate) mod paging;
+pub(crate) mod restore;
+pub(crate) mod task;
+pub(crate) mod transfers;

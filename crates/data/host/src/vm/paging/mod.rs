@@ -1,0 +1,215 @@
+//! Supplying the missing pages of a lazily restored VM, for as long as it has any.
+//!
+//! Pages come from the VM's base, the snapshot from which it was restored. If that is damaged they
+//! come from the snapshot that the VM has saved since, which may have compacted them into new packs.
+
+mod faults;
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use futures::future::{self, select};
+use parking_lot::Mutex;
+use sandplane_lifecycle::{Observation, SnapshotRef};
+use sandplane_runtime::Backoff;
+use sandplane_snapshot::{LoadScope, PageLoader, PageSource, RestoreError};
+use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
+use sandplane_vm::{Geometry, Pager, Vm, VmError};
+use tokio::sync::{Notify, OnceCell};
+
+use crate::host::{Host, VmSlot};
+use crate::metrics::restores::RestorePhase;
+
+/// How long simulations can delay the background load, to keep small VMs partly loaded.
+const BUGGIFY_DELAY: Duration = Duration::from_secs(30);
+const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Limit on the delay between retries for which a guest or an upload waits.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+const MAX_BACKGROUND_RETRY_DELAY: Duration = Duration::from_secs(20);
+
+/// The page supply of one VM.
+pub(crate) struct Paging {
+    host: Arc<Host>,
+    slot: Arc<VmSlot>,
+    pager: Arc<dyn Pager>,
+    geometry: Geometry,
+    /// Reads the VM's base. It holds `None` if an adopted VM lacks no page.
+    base_loader: OnceCell<Option<Arc<PageLoader>>>,
+    /// Held while missing pages are loaded in bulk, so that none is downloaded twice.
+    load_lock: tokio::sync::Mutex<()>,
+    /// Signals that the VM lacks no page.
+    completion_signal: Notify,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Reads a snapshot that the VM has saved.
+    saved_loader: Option<Arc<PageLoader>>,
+    /// Whether damage was observed since the last complete load. Retries are not new findings.
+    is_damage_observed: bool,
+    /// Number of loads that failed for another cause since the last complete load.
+    failure_count: u64,
+    fault_error_sender: Option<oneshot::Sender<RestoreError>>,
+}
+
+/// Pages `vm` until it exits or lacks no page. `loader` is `None` for an adopted VM.
+///
+/// The returned future completes with the error of the first page fault that fails.
+pub(crate) fn start_paging(
+    host: &Arc<Host>,
+    slot: &Arc<VmSlot>,
+    vm: &Arc<dyn Vm>,
+    loader: Option<PageLoader>,
+) -> impl Future<Output = RestoreError> + use<> {
+    let (sender, receiver) = oneshot::channel();
+    let is_skipped = loader.is_none() && is_bug_planted("r15_adopted_vm_is_not_paged");
+    if let Some(pager) = vm.get_pager().filter(|_| !is_skipped) {
+        let paging = Arc::new(Paging {
+            host: host.clone(),
+            slot: slot.clone(),
+            pager,
+            geometry: vm.geometry(),
+            base_loader: OnceCell::new_with(loader.map(|loader| Some(loader.into()))),
+            load_lock: tokio::sync::Mutex::default(),
+            completion_signal: Notify::new(),
+            state: State { fault_error_sender: Some(sender), ..State::default() }.into(),
+        });
+        *slot.paging.lock() = Arc::downgrade(&paging);
+        let vm = vm.clone();
+        host.runtime.spawn_detached(async move {
+            let completion = pin!(paging.completion_signal.notified());
+            let work = pin!(future::join(paging.serve_faults(), paging.load_in_background()));
+            select(select(vm.wait_for_exit(), completion), work).await;
+        });
+    }
+    async {
+        let Ok(error) = receiver.await else { return future::pending().await };
+        error
+    }
+}
+
+impl Paging {
+    /// Installs every missing page that is intact in the cache or the store, and waits for as long
+    /// as the store or an install fails. Returns where the other pages are, if there are any.
+    pub(crate) async fn load_readable_pages(&self) -> Option<Arc<PageSource>> {
+        record_coverage("all_pages_requested");
+        if is_bug_planted("r15_full_capture_lacks_pages") {
+            return future::pending().await;
+        }
+        let mut backoff = Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY);
+        loop {
+            let error = self.load_pages(LoadScope::All).await.err()?;
+            // Without a manifest no snapshot can name the missing pages, so the VM must be kept.
+            let loader = self.get_saved_loader().or_else(|| self.base_loader.get()?.clone());
+            if let (RestoreError::Corrupt(_), Some(loader)) = (error, loader) {
+                return Some(loader.get_source());
+            }
+            backoff.wait(&self.host.runtime).await;
+        }
+    }
+
+    /// Makes the VM independent of the store.
+    async fn load_in_background(&self) {
+        if buggify("background_load_delayed") {
+            self.host.runtime.sleep(BUGGIFY_DELAY).await;
+        }
+        let load = async {
+            self.load_with_retries(LoadScope::Session).await;
+            Ok::<_, RestoreError>(())
+        };
+        self.host.measure_phase(RestorePhase::Background, load).await.ok();
+        if let Some(Some(loader)) = self.base_loader.get() {
+            loader.wait_for_template_eviction().await;
+        }
+        self.load_with_retries(LoadScope::All).await;
+    }
+
+    async fn load_with_retries(&self, scope: LoadScope) {
+        let mut backoff = Backoff::new(INITIAL_RETRY_DELAY, MAX_BACKGROUND_RETRY_DELAY);
+        while self.load_pages(scope).await.is_err() {
+            backoff.wait(&self.host.runtime).await;
+        }
+        let state = &mut *self.state.lock();
+        (state.is_damage_observed, state.failure_count) = (false, 0);
+    }
+
+    async fn load_pages(&self, scope: LoadScope) -> Result<(), RestoreError> {
+        let _guard = self.load_lock.lock().await;
+        self.use_loaders(|loader| async move { loader.load_pages(scope).await }).await
+    }
+
+    /// Runs `load` on the base, and on the saved snapshot if the base is damaged. Logs any error.
+    async fn use_loaders<F: Future<Output = Result<(), RestoreError>>>(
+        &self,
+        load: impl Fn(Arc<PageLoader>) -> F,
+    ) -> Result<(), RestoreError> {
+        let mut result = match self.open_base_loader().await {
+            Ok(Some(loader)) => load(loader.clone()).await.map(|()| loader.has_missing_pages()),
+            result => result.map(|_| false),
+        };
+        let vm = &self.slot.key;
+        if let Err(error @ RestoreError::Corrupt(_)) = &result {
+            if !std::mem::replace(&mut self.state.lock().is_damage_observed, true) {
+                self.host.observe(&self.slot, Observation::DamageFound);
+            }
+            if let Some(saved) = self.get_own_snapshot() {
+                tracing::warn!(%vm, %error, "reading missing pages from the saved snapshot instead");
+                result = match self.open_saved_loader(&saved).await {
+                    Ok(loader) => load(loader.clone()).await.map(|()| loader.has_missing_pages()),
+                    Err(error) => Err(error),
+                };
+            }
+        }
+        match &result {
+            Ok(has_missing_pages) if !has_missing_pages => self.completion_signal.notify_one(),
+            Ok(_) | Err(RestoreError::Writer(VmError::Exited)) => {}
+            Err(error @ RestoreError::Corrupt(_)) => {
+                tracing::error!(%vm, %error, "cannot load missing pages; accesses to them block");
+            }
+            Err(error) => {
+                let failure_count = &mut self.state.lock().failure_count;
+                *failure_count += 1;
+                if failure_count.is_power_of_two() {
+                    tracing::warn!(%vm, %error, failure_count, "cannot load missing pages; retrying");
+                }
+            }
+        }
+        result.map(drop)
+    }
+
+    async fn open_base_loader(&self) -> Result<Option<Arc<PageLoader>>, RestoreError> {
+        let recover_loader = || async {
+            let loader =
+                self.host.engine.continue_restore(self.pager.clone(), self.geometry).await?;
+            Ok(loader.inspect(|_| record_coverage("partly_loaded_vm_adopted")).map(Arc::new))
+        };
+        self.base_loader.get_or_try_init(recover_loader).await.cloned()
+    }
+
+    async fn open_saved_loader(
+        &self,
+        saved: &SnapshotRef,
+    ) -> Result<Arc<PageLoader>, RestoreError> {
+        if let Some(loader) = self.get_saved_loader() {
+            return Ok(loader);
+        }
+        let loader =
+            self.host.engine.create_loader(saved, self.pager.clone(), self.geometry).await?;
+        Ok(self.state.lock().saved_loader.insert(loader.into()).clone())
+    }
+
+    /// Returns `saved_loader` unless a later save has made its packs collectable.
+    fn get_saved_loader(&self) -> Option<Arc<PageLoader>> {
+        let saved = self.get_own_snapshot()?;
+        self.state.lock().saved_loader.clone().filter(|loader| *loader.get_snapshot() == saved)
+    }
+
+    /// Returns the saved snapshot if this VM wrote it.
+    fn get_own_snapshot(&self) -> Option<SnapshotRef> {
+        let saved = self.slot.machine.lock().assignment()?.saved.clone()?;
+        (saved.snapshot_id()?.vm == self.slot.key.vm).then_some(saved)
+    }
+}

@@ -1,0 +1,113 @@
+//! Creating a VM from its session's snapshot or template.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{select, try_join};
+use futures::{FutureExt, TryFutureExt};
+use sandplane_lifecycle::{
+    Assignment, Observation, RestoreFailure, RestoreFailureKind, SnapshotRef,
+};
+use sandplane_snapshot::RestoreError;
+use sandplane_vm::Vm;
+
+use crate::RestoreMode;
+use crate::host::{Host, VmSlot};
+use crate::metrics::restores::RestorePhase;
+use crate::vm::paging::start_paging;
+
+/// Creates the VM and restores the snapshot that its assignment names.
+pub(crate) async fn restore_vm(
+    host: Arc<Host>,
+    slot: Arc<VmSlot>,
+    assignment: Arc<Assignment>,
+) -> Observation {
+    let started_at = host.runtime.now();
+    let (session, epoch) = (&assignment.session, assignment.epoch);
+    let restore = create_restored_vm(&host, &slot, &assignment);
+    match host.measure_phase(RestorePhase::Total, restore).await {
+        Ok(vm) => {
+            tracing::info!(%session, %epoch, elapsed = ?(host.runtime.now() - started_at), "VM restored");
+            *slot.vm.lock() = Some(vm);
+            Observation::Restored
+        }
+        Err(error) => {
+            tracing::warn!(%session, %epoch, %error, "restore failed");
+            let kind = match error {
+                RestoreError::Corrupt(_) => RestoreFailureKind::DamagedRead,
+                _ => RestoreFailureKind::Other,
+            };
+            Observation::RestoreFailed(RestoreFailure::new(kind, error.to_string()))
+        }
+    }
+}
+
+async fn create_restored_vm(
+    host: &Arc<Host>,
+    slot: &Arc<VmSlot>,
+    assignment: &Assignment,
+) -> Result<Arc<dyn Vm>, RestoreError> {
+    match (assignment.parent(), host.config.restore_mode) {
+        (Some(snapshot), RestoreMode::Lazy) => {
+            restore_lazily(host, slot, assignment, snapshot).await
+        }
+        _ => restore_eagerly(host, create_vm(host, slot, assignment).await?, assignment).await,
+    }
+}
+
+async fn finish_restore(
+    host: &Host,
+    vm: &dyn Vm,
+    device_state: Bytes,
+    assignment: &Assignment,
+) -> Result<(), RestoreError> {
+    let finish = vm.finish_restore(device_state, assignment.saved_id());
+    host.measure_phase(RestorePhase::DeviceState, finish).await.map_err(RestoreError::Writer)
+}
+
+async fn create_vm(
+    host: &Host,
+    slot: &VmSlot,
+    assignment: &Assignment,
+) -> Result<Arc<dyn Vm>, RestoreError> {
+    let create = host.driver.create_vm(&slot.key, assignment.size).map_err(RestoreError::Writer);
+    host.measure_phase(RestorePhase::CreateVm, create).await
+}
+
+async fn restore_eagerly(
+    host: &Host,
+    vm: Arc<dyn Vm>,
+    assignment: &Assignment,
+) -> Result<Arc<dyn Vm>, RestoreError> {
+    let device_state = match assignment.parent() {
+        Some(snapshot) => host.engine.restore(snapshot, vm.geometry(), vm.clone()).await?,
+        None => Bytes::new(),
+    };
+    finish_restore(host, &*vm, device_state, assignment).await?;
+    Ok(vm)
+}
+
+async fn restore_lazily(
+    host: &Arc<Host>,
+    slot: &Arc<VmSlot>,
+    assignment: &Assignment,
+    snapshot: &SnapshotRef,
+) -> Result<Arc<dyn Vm>, RestoreError> {
+    let open = host.engine.open_snapshot(snapshot, assignment.template.as_ref());
+    let open = host.measure_phase(RestorePhase::Manifest, open);
+    let (open_snapshot, vm) = try_join(open, create_vm(host, slot, assignment)).await?;
+    let Some(pager) = vm.get_pager() else {
+        drop(open_snapshot);
+        return restore_eagerly(host, vm, assignment).await;
+    };
+    let install = open_snapshot.install_working_set(pager, vm.geometry());
+    let (loader, device_state) = host.measure_phase(RestorePhase::WorkingSet, install).await?;
+    // Loading the device state can fault, and would wait forever for a page that cannot be loaded.
+    let fault_error = pin!(start_paging(host, slot, &vm, Some(loader)).map(Err));
+    select(pin!(finish_restore(host, &*vm, device_state, assignment)), fault_error)
+        .await
+        .factor_first()
+        .0?;
+    Ok(vm)
+}

@@ -1,0 +1,87 @@
+//! Moving a VM's contents to the object store.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::future::{Either, select};
+use sandplane_lifecycle::{ManifestDigest, Observation, SnapshotOrigin, UploadPlan};
+use sandplane_snapshot::{Rewrite, UploadError, UploadOptions, UploadRequest};
+use sandplane_vm::{Vm, VmError};
+
+use crate::host::{Host, VmSlot};
+use crate::vm::access_sampler::create_hint;
+
+/// Captures `vm` and uploads the capture. No timeout applies: a capture takes time in proportion to
+/// the VM's size, and the engine retries for as long as the store fails.
+pub(crate) async fn save_vm(
+    host: Arc<Host>,
+    slot: Arc<VmSlot>,
+    vm: Arc<dyn Vm>,
+    plan: UploadPlan,
+) -> Observation {
+    let started_at = host.runtime.now();
+    let (session, epoch, id) = (&plan.assignment.session, plan.assignment.epoch, plan.id);
+    match capture_and_upload(&host, &slot, &*vm, &plan).await {
+        Ok(manifest) => {
+            tracing::info!(%session, %epoch, snapshot = %id, elapsed = ?(host.runtime.now() - started_at), "snapshot stored");
+            Observation::Uploaded(manifest)
+        }
+        Err(error) => {
+            tracing::warn!(%session, %epoch, snapshot = %id, %error, "upload failed; the VM is kept");
+            match error {
+                UploadError::ParentCorrupt(_) => host.observe(&slot, Observation::DamageFound),
+                UploadError::Capture(VmError::MissingPages { .. }) => {
+                    host.observe(&slot, Observation::CaptureLacksPages);
+                }
+                UploadError::Capture(_) | UploadError::Invalid(_) => {}
+            }
+            Observation::UploadFailed
+        }
+    }
+}
+
+async fn capture_and_upload(
+    host: &Host,
+    slot: &VmSlot,
+    vm: &dyn Vm,
+    plan: &UploadPlan,
+) -> Result<ManifestDigest, UploadError> {
+    let UploadPlan { id, ref assignment, is_rewrite, reuse_stored_packs, .. } = *plan;
+    let rewrite = match select(pin!(prepare_capture(host, slot, plan)), vm.wait_for_exit()).await {
+        Either::Left((rewrite, _)) => rewrite,
+        Either::Right(_) => return Err(UploadError::Capture(VmError::Exited)),
+    };
+    let capture = vm.capture(id, assignment.saved_id(), is_rewrite);
+    let capture = capture.await.map_err(UploadError::Capture)?;
+    let is_incremental = capture.info().is_incremental;
+    if is_rewrite && is_incremental {
+        tracing::error!(vm = %slot.key, snapshot = %id, "the snapshot inherits pages that this host cannot read");
+    }
+    host.observe(slot, Observation::Captured { is_incremental });
+    let request = UploadRequest {
+        origin: SnapshotOrigin::Session { session: assignment.session.clone(), id },
+        capture,
+        parent: assignment.parent().cloned(),
+        template: assignment.template.clone(),
+        reuse_stored_packs,
+    };
+    let options = UploadOptions {
+        working_set: create_hint(host, slot).await,
+        handle: slot.upload_handle.clone(),
+        rewrite,
+    };
+    Ok(host.engine.upload_with_options(request, options).await?.manifest)
+}
+
+/// Waits for `plan.delay`, and loads the missing pages if `plan` is a rewrite.
+async fn prepare_capture(host: &Host, slot: &VmSlot, plan: &UploadPlan) -> Option<Rewrite> {
+    slot.upload_handle.reset_progress(0);
+    if !plan.delay.is_zero() {
+        host.runtime.sleep(plan.delay).await;
+    }
+    if !plan.is_rewrite {
+        return None;
+    }
+    let Some(paging) = slot.paging.lock().upgrade() else { return Some(Rewrite::default()) };
+    Some(Rewrite { page_source: paging.load_readable_pages().await })
+}

@@ -1,0 +1,35 @@
+//! Stores VM captures in an object store, and restores them.
+//!
+//! A snapshot is one manifest and the immutable packs that it names, layered over an optional
+//! template. `docs/snapshot-format.md` specifies the format and the rules for callers.
+
+mod cache;
+mod collection;
+mod config;
+mod corruption;
+mod discovery;
+mod engine;
+mod error;
+mod format;
+mod restore;
+mod stats;
+mod store;
+mod template_image;
+mod upload;
+mod verification;
+
+pub use cache::{ObjectCache, format_cache_file_name};
+pub use collection::StoredObject;
+pub use config::{EngineConfig, UploadOrder};
+pub use discovery::ListedSession;
+pub use engine::SnapshotEngine;
+pub use error::{DeleteError, RestoreError, StallError, UploadError};
+pub use format::keys::format_session_prefix;
+pub use format::pack::{count_pack_pages, measure_pack_range};
+pub use restore::{LoadScope, OpenSnapshot, PageLoader, PageSource};
+pub use stats::EngineStats;
+pub use template_image::{ImageCapture, ImageError};
+pub use upload::{
+    AccessLog, Rewrite, UploadHandle, UploadOptions, UploadRequest, UploadStatus, VmStart,
+    WorkingSetHint,
+};

@@ -1,0 +1,81 @@
+//! Eager restore and verification.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use sandplane_lifecycle::SnapshotRef;
+use sandplane_testpoint::is_bug_planted;
+use sandplane_vm::{Geometry, PageWriter};
+
+use crate::format::address::split_devices;
+use crate::format::manifest::Manifest;
+use crate::format::pack::FrameRead;
+use crate::stats::GaugeGuard;
+use crate::store::reader::PackPages;
+use crate::store::requests::Operation;
+use crate::{RestoreError, SnapshotEngine};
+
+impl SnapshotEngine {
+    /// Writes each non-zero page of `snapshot` to `writer` once, and returns the device state.
+    ///
+    /// The devices of `geometry` may be larger than the snapshot's. After an error, `writer` holds
+    /// a subset of the correct pages.
+    pub async fn restore(
+        &self,
+        snapshot: &SnapshotRef,
+        geometry: Geometry,
+        writer: Arc<dyn PageWriter>,
+    ) -> Result<Bytes, RestoreError> {
+        let _gauge = GaugeGuard::new(&self.shared.stats, |stats| &mut stats.restores_in_flight);
+        self.shared.remove_outdated_cache_files(snapshot);
+        let operation = Operation::for_urgent_read(&self.shared);
+        let manifest = operation.read_manifest(snapshot, Some(geometry)).await?;
+        operation.copy_snapshot(snapshot, &manifest, Some(&*writer)).await?;
+        Ok(manifest.device_state)
+    }
+
+    /// Reads and checks everything that a restore of `snapshot` needs, template data included.
+    pub async fn verify(&self, snapshot: &SnapshotRef) -> Result<(), RestoreError> {
+        let operation = Operation::new(&self.shared);
+        let manifest = operation.read_manifest(snapshot, None).await?;
+        operation.copy_snapshot(snapshot, &manifest, None).await
+    }
+}
+
+impl Operation<'_> {
+    async fn copy_snapshot(
+        &self,
+        snapshot: &SnapshotRef,
+        manifest: &Manifest,
+        writer: Option<&dyn PageWriter>,
+    ) -> Result<(), RestoreError> {
+        let overridden_pages = manifest.compute_overridden_pages(&manifest.compute_stored_pages());
+        let mut sources =
+            self.read_template_packs(manifest.template.as_ref(), manifest.geometry).await?;
+        sources.iter_mut().for_each(|source| source.pages -= &overridden_pages);
+        sources.extend(PackPages::from_manifest(manifest, &snapshot.origin));
+        let copy_range = |(source, read)| self.copy_range(source, read, writer);
+        let copies = self.run_concurrently(self.plan_reads(&sources).map(copy_range));
+        copies.await.map(drop)
+    }
+
+    async fn copy_range(
+        &self,
+        source: &PackPages,
+        read: FrameRead,
+        writer: Option<&dyn PageWriter>,
+    ) -> Result<(), RestoreError> {
+        let (mut data, _reservation) = match self.read_pages(source, &read).await {
+            Err(_) if is_bug_planted("r15_unreadable_frame_reads_as_zeros") => return Ok(()),
+            result => result?,
+        };
+        let Some(writer) = writer else { return Ok(()) };
+        for (device, pages) in split_devices(&read.pages) {
+            let length = pages.len() * u64::from(source.pack.layout.page_bytes);
+            let device_data = data.split_to(length as usize);
+            writer.write_pages(device, &pages, device_data).await.map_err(RestoreError::Writer)?;
+            self.engine.stats.lock().restored_bytes += length;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,124 @@
+//! Lazy restore: the working set before the VM starts, and the other pages while it runs.
+//!
+//! `docs/restore.md` describes the phases and why each is safe.
+
+mod eager;
+mod loader;
+mod salvage;
+mod source;
+mod template_copy;
+mod working_set;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{self, Either};
+use sandplane_lifecycle::SnapshotRef;
+use sandplane_vm::{Geometry, MissingPages, Pager};
+
+pub use self::loader::{LoadScope, PageLoader};
+pub use self::source::PageSource;
+pub(crate) use self::source::TemplateCache;
+use self::working_set::WorkingSetFetch;
+use crate::format::address::split_page_sets;
+use crate::format::manifest::Manifest;
+use crate::stats::GaugeGuard;
+use crate::store::requests::Operation;
+use crate::{RestoreError, SnapshotEngine};
+
+/// A snapshot whose manifest has been read, and whose working set is on its way.
+pub struct OpenSnapshot {
+    engine: SnapshotEngine,
+    manifest: Manifest,
+    source: PageSource,
+    fetch: WorkingSetFetch,
+}
+
+impl SnapshotEngine {
+    /// Requests the manifest and the working set of `snapshot` at once, and returns when the
+    /// manifest has arrived. `expected_template` is read in the same round, and ignored if the
+    /// manifest names another.
+    pub async fn open_snapshot(
+        &self,
+        snapshot: &SnapshotRef,
+        expected_template: Option<&SnapshotRef>,
+    ) -> Result<OpenSnapshot, RestoreError> {
+        let _gauge = GaugeGuard::new(&self.shared.stats, |stats| &mut stats.restores_in_flight);
+        self.shared.remove_outdated_cache_files(snapshot);
+        let fetch = WorkingSetFetch::start(&self.shared, snapshot);
+        let operation = Operation::for_urgent_read(&self.shared);
+        let manifest = std::pin::pin!(operation.read_source_manifest(snapshot));
+        let template = std::pin::pin!(operation.read_template(expected_template));
+        let manifest = match future::select(manifest, template).await {
+            Either::Left((manifest, template)) => {
+                let manifest = manifest?;
+                if manifest.template.as_ref() == expected_template {
+                    template.await?;
+                }
+                manifest
+            }
+            Either::Right((_, manifest)) => manifest.await?,
+        };
+        let source = operation.create_page_source(snapshot, &manifest).await?;
+        Ok(OpenSnapshot { engine: self.clone(), manifest, source, fetch })
+    }
+
+    /// Continues the restore of a VM that an earlier agent started, from the snapshot that the VM
+    /// names. Returns `None` if no page is missing.
+    pub async fn continue_restore(
+        &self,
+        pager: Arc<dyn Pager>,
+        geometry: Geometry,
+    ) -> Result<Option<PageLoader>, RestoreError> {
+        let missing = pager.get_missing_pages().await.map_err(RestoreError::Writer)?;
+        if missing.pages.iter().all(|pages| pages.is_empty()) {
+            return Ok(None);
+        }
+        let snapshot = postcard::from_bytes(&missing.source).map_err(|error| {
+            RestoreError::Incompatible(format!("the VM's page source is invalid: {error}"))
+        })?;
+        self.create_loader(&snapshot, pager, geometry).await.map(Some)
+    }
+
+    /// Returns a loader that reads the VM's missing pages from `snapshot`, which is the snapshot
+    /// from which the VM was restored or one that this VM saved. A missing page was never written,
+    /// so it is the same in all of those.
+    pub async fn create_loader(
+        &self,
+        snapshot: &SnapshotRef,
+        pager: Arc<dyn Pager>,
+        geometry: Geometry,
+    ) -> Result<PageLoader, RestoreError> {
+        let operation = Operation::for_urgent_read(&self.shared);
+        let manifest = operation.read_source_manifest(snapshot).await?;
+        let source = operation.create_page_source(snapshot, &manifest).await?;
+        let loader = PageLoader::new(self.shared.clone(), source, pager, geometry);
+        loader.refresh_missing_pages().await?;
+        Ok(loader)
+    }
+}
+
+impl OpenSnapshot {
+    /// Marks the snapshot's pages as missing in a new VM and installs the working set. Returns the
+    /// loader of the other pages, and the device state.
+    pub async fn install_working_set(
+        self,
+        pager: Arc<dyn Pager>,
+        geometry: Geometry,
+    ) -> Result<(PageLoader, Bytes), RestoreError> {
+        let Self { engine: SnapshotEngine { shared }, manifest, source, fetch } = self;
+        let _gauge = GaugeGuard::new(&shared.stats, |stats| &mut stats.restores_in_flight);
+        manifest.check_fit(geometry).map_err(|cause| {
+            let key = shared.keys.format_manifest_key(&source.snapshot);
+            RestoreError::Incompatible(format!("manifest {key}: {cause}"))
+        })?;
+        let encoded_snapshot =
+            postcard::to_vec(&source.snapshot).expect("a reference has no fallible serializer");
+        let pages = split_page_sets(&(&source.own_pages | &source.template_pages));
+        let missing = MissingPages { pages, source: encoded_snapshot.into() };
+        pager.mark_missing(missing).await.map_err(RestoreError::Writer)?;
+        let loader = PageLoader::new(shared.clone(), source, pager, geometry);
+        loader.load_working_set(&fetch).await?;
+        Ok((loader, manifest.device_state))
+    }
+}

@@ -1,0 +1,53 @@
+//! Installing the intact frames of a damaged range.
+
+use bytes::Bytes;
+use sandplane_runtime::{CpuWork, StoreError};
+use sandplane_testpoint::record_coverage;
+
+use crate::format::address::split_batches;
+use crate::format::pack::FrameRead;
+use crate::store::reader::PackPages;
+use crate::store::requests::Operation;
+use crate::{PageLoader, RestoreError};
+
+impl PageLoader {
+    /// Installs the pages of `read` whose frames are intact in the store or in the cache.
+    pub(super) async fn salvage_frames(
+        &self,
+        operation: &Operation<'_>,
+        source: &PackPages,
+        read: &FrameRead,
+    ) -> Result<(), RestoreError> {
+        let (key, range) = (operation.format_pack_key(source), &read.byte_range);
+        let _reservation = operation.reserve_read_buffer(range.end - range.start).await;
+        let read_remainder = || async {
+            match operation.get_range(&key, range.clone()).await {
+                Err(StoreError::NotFound | StoreError::InvalidRange) => Ok(Bytes::new()),
+                result => result,
+            }
+        };
+        let stored_data = operation.retry(&key, read_remainder).await?;
+        let to_index = |offset: u64| stored_data.len().min((offset - range.start) as usize);
+        let layout = &source.pack.layout;
+        for frame_pages in split_batches(layout.pages.clone(), layout.pages_per_frame) {
+            let Some(frame) = source.pack.plan_reads(&(frame_pages & &read.pages), 0).pop() else {
+                continue;
+            };
+            let (pages, frame_range) = (frame.pages.clone(), frame.byte_range.clone());
+            let mut copies =
+                vec![stored_data.slice(to_index(frame_range.start)..to_index(frame_range.end))];
+            if let Some(cache) = operation.cache {
+                copies.extend(cache.read_range(&key, frame_range).await);
+            }
+            let pack = source.pack.clone();
+            let decode =
+                move || copies.iter().find_map(|copy| pack.decode_frames(&frame, copy).ok());
+            let work = CpuWork::Decompress(pages.len() * u64::from(layout.page_bytes));
+            if let Some(data) = operation.engine.runtime.compute(work, decode).await {
+                record_coverage("snapshot_frame_salvaged");
+                self.install_pages(&pages, data).await?;
+            }
+        }
+        Ok(())
+    }
+}

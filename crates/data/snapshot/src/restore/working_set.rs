@@ -1,0 +1,96 @@
+//! Range reads of the working-set packs, sent before the manifest says what the packs contain.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::Shared as SharedFuture;
+use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef};
+use sandplane_runtime::Task;
+
+use crate::engine::Shared;
+use crate::store::budget::Reservation;
+use crate::store::requests::Operation;
+
+struct RangeFetch {
+    key: String,
+    range: Range<u64>,
+    /// The unverified bytes, or `None` if the request failed.
+    data: SharedFuture<Task<Option<Bytes>>>,
+}
+
+/// Requests in flight or answered. Dropping it cancels them and frees their buffers.
+#[derive(Default)]
+pub(super) struct WorkingSetFetch {
+    /// The ranges of one pack are consecutive and ascending.
+    ranges: Vec<RangeFetch>,
+    _reservation: Option<SharedFuture<Task<Arc<Reservation>>>>,
+}
+
+impl WorkingSetFetch {
+    /// Requests the working-set packs that are not cached, at most `max_requests` ranges.
+    pub(super) fn start(engine: &Arc<Shared>, snapshot: &SnapshotRef) -> Self {
+        let SnapshotOrigin::Session { session, .. } = &snapshot.origin else {
+            return Self::default();
+        };
+        let mut ranges = Vec::new();
+        for location in &snapshot.manifest.working_set {
+            let writer = SnapshotOrigin::Session { session: session.clone(), id: location.writer };
+            let key = engine.keys.format_pack_key(&writer, &location.id);
+            let (start, end) = (u64::from(location.start), u64::from(location.end));
+            if engine.cache.as_ref().is_some_and(|cache| cache.contains_object(&key, end)) {
+                continue;
+            }
+            let length = end.saturating_sub(start);
+            let count = length.div_ceil(engine.config.range_bytes.max(1).into());
+            let get_offset = |index| start + length * index / count;
+            let create_range = |index| (key.clone(), get_offset(index)..get_offset(index + 1));
+            let free_count = (engine.config.max_requests as usize).saturating_sub(ranges.len());
+            ranges.extend((0..count).map(create_range).take(free_count));
+        }
+        if ranges.is_empty() {
+            return Self::default();
+        }
+        let total_bytes = ranges.iter().map(|(_, range)| range.end - range.start).sum();
+        let reserve_buffer = {
+            let engine = engine.clone();
+            async move { Arc::new(engine.working_set_budget.reserve(total_bytes).await) }
+        };
+        let reservation = engine.runtime.spawn(reserve_buffer).shared();
+        let start_range = |(key, range): (String, Range<u64>)| {
+            let fetch = {
+                let (engine, reservation) = (engine.clone(), reservation.clone());
+                let (key, range) = (key.clone(), range.clone());
+                async move {
+                    reservation.await;
+                    let length = range.end - range.start;
+                    let result = Operation::for_urgent_read(&engine).get_range(&key, range).await;
+                    result.ok().filter(|data| data.len() as u64 == length)
+                }
+            };
+            RangeFetch { key, range, data: engine.runtime.spawn(fetch).shared() }
+        };
+        let ranges = ranges.into_iter().map(start_range).collect();
+        Self { ranges, _reservation: Some(reservation) }
+    }
+
+    /// Returns the unverified bytes of `range` of the object `key`, if they were all fetched.
+    pub(super) async fn get_bytes(&self, key: &str, range: &Range<u64>) -> Option<Bytes> {
+        let mut parts = Vec::new();
+        let mut offset = range.start;
+        for fetch in self.ranges.iter().filter(|fetch| fetch.key == key) {
+            if offset < range.end && fetch.range.contains(&offset) {
+                let end = range.end.min(fetch.range.end);
+                let part =
+                    (offset - fetch.range.start) as usize..(end - fetch.range.start) as usize;
+                parts.push(fetch.data.clone().await?.slice(part));
+                offset = end;
+            }
+        }
+        (offset == range.end).then(|| match parts.len() {
+            1 => parts.remove(0),
+            _ => parts.concat().into(),
+        })
+    }
+}

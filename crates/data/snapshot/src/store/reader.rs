@@ -1,0 +1,193 @@
+//! Reads of manifests, pack indexes and pages.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef};
+use sandplane_runtime::CpuWork;
+use sandplane_vm::Geometry;
+
+use crate::RestoreError;
+use crate::corruption::ReadTarget;
+use crate::format::manifest::{Manifest, PackEntry};
+use crate::format::pack::{FrameRead, Pack, decode_index};
+use crate::format::{FormatError, Hash, MAX_MANIFEST_BYTES, ensure};
+use crate::store::budget::Reservation;
+use crate::store::requests::Operation;
+
+/// Unneeded frames between two needed ones are read too, up to this many times `frame_bytes`.
+const MAX_GAP_FRAMES: u64 = 16;
+
+/// Some of the pages of a stored pack.
+#[derive(Clone)]
+pub(crate) struct PackPages {
+    pub(crate) writer: SnapshotOrigin,
+    pub(crate) pack: Arc<Pack>,
+    pub(crate) pages: RoaringBitmap,
+    /// See [`PackEntry::is_working_set`].
+    pub(crate) is_working_set: bool,
+}
+
+impl PackPages {
+    /// Returns the live pages of each pack of `manifest`, which `owner` wrote.
+    pub(crate) fn from_manifest(manifest: &Manifest, owner: &SnapshotOrigin) -> Vec<Self> {
+        let convert_entry = |entry: &PackEntry| Self {
+            writer: entry.resolve_writer(owner),
+            pack: entry.pack.clone(),
+            pages: entry.compute_live_pages(),
+            is_working_set: entry.is_working_set,
+        };
+        manifest.packs.iter().map(convert_entry).collect()
+    }
+
+    /// Returns those of these pages that are in `pages`, if there are any.
+    pub(crate) fn select_pages(&self, pages: &RoaringBitmap) -> Option<Self> {
+        let pages = Some(&self.pages & pages).filter(|pages| !pages.is_empty())?;
+        Some(Self { pages, writer: self.writer.clone(), pack: self.pack.clone(), ..*self })
+    }
+
+    /// Returns the manifest entry in which exactly these pages are live.
+    pub(crate) fn to_entry(&self) -> PackEntry {
+        let writer = match self.writer {
+            SnapshotOrigin::Session { id, .. } => Some(id),
+            SnapshotOrigin::Template { .. } => None,
+        };
+        let mut obsolete_pages = &self.pack.layout.pages - &self.pages;
+        obsolete_pages.optimize();
+        PackEntry {
+            writer,
+            pack: self.pack.clone(),
+            obsolete_pages,
+            is_working_set: self.is_working_set,
+        }
+    }
+}
+
+impl Operation<'_> {
+    pub(crate) fn format_pack_key(&self, source: &PackPages) -> String {
+        self.engine.keys.format_pack_key(&source.writer, &source.pack.id)
+    }
+
+    /// Reads a manifest, and checks that it fits `geometry` if that is given.
+    pub(crate) async fn read_manifest(
+        &self,
+        snapshot: &SnapshotRef,
+        geometry: Option<Geometry>,
+    ) -> Result<Manifest, RestoreError> {
+        let key = self.engine.keys.format_manifest_key(snapshot);
+        let reject = |cause| RestoreError::Incompatible(format!("manifest {key}: {cause}"));
+        let (length, hash) = (snapshot.manifest.length, snapshot.manifest.hash);
+        if !(1..=MAX_MANIFEST_BYTES).contains(&length) {
+            return Err(reject(format!("length is {length}; expected 1 to {MAX_MANIFEST_BYTES}")));
+        }
+        let target = ReadTarget {
+            writer: snapshot.origin.clone(),
+            key: key.clone(),
+            range: 0..length,
+            output_bytes: length,
+            work: CpuWork::Serialize(length),
+        };
+        // Bytes that match the hash are what the writer stored, so failing to decode them is not
+        // corruption: a later version of the program may have written them.
+        let decode = move |data: &[u8]| {
+            ensure!(blake3::hash(data) == hash, "the manifest does not match its recorded hash");
+            Ok(Manifest::decode(data).and_then(|manifest| {
+                geometry.map_or(Ok(()), |geometry| manifest.check_fit(geometry))?;
+                Ok(manifest)
+            }))
+        };
+        let (manifest, _) = self.read_verified(target, decode).await?;
+        manifest.map_err(|FormatError(cause)| reject(cause))
+    }
+
+    /// Returns the packs of `template` for a VM with `geometry`.
+    pub(crate) async fn read_template_packs(
+        &self,
+        template: Option<&SnapshotRef>,
+        geometry: Geometry,
+    ) -> Result<Vec<PackPages>, RestoreError> {
+        let Some(template) = template else { return Ok(Vec::new()) };
+        let manifest = self.read_template_manifest(template, Some(geometry)).await?;
+        Ok(PackPages::from_manifest(&manifest, &template.origin))
+    }
+
+    pub(crate) async fn read_template_manifest(
+        &self,
+        template: &SnapshotRef,
+        geometry: Option<Geometry>,
+    ) -> Result<Manifest, RestoreError> {
+        let manifest = self.read_manifest(template, geometry).await?;
+        if manifest.template.is_some() {
+            let key = self.engine.keys.format_manifest_key(template);
+            return Err(RestoreError::Incompatible(format!("template {key} has a template")));
+        }
+        Ok(manifest)
+    }
+
+    /// Returns the hash of every page of `source`'s pack, in address order.
+    pub(crate) async fn read_page_hashes(
+        &self,
+        source: &PackPages,
+    ) -> Result<Vec<Hash>, RestoreError> {
+        let length = u64::from(source.pack.index_length);
+        let target = ReadTarget {
+            writer: source.writer.clone(),
+            key: self.format_pack_key(source),
+            range: 0..length,
+            output_bytes: length,
+            work: CpuWork::Serialize(length),
+        };
+        let expected = source.pack.clone();
+        let decode = move |data: &[u8]| {
+            let (pack, hashes) = decode_index(expected.id, data)?;
+            ensure!(pack == *expected, "the index differs from the manifest's description");
+            Ok(hashes)
+        };
+        Ok(self.read_verified(target, decode).await?.0)
+    }
+
+    /// Plans, one pack at a time, the range reads that fetch the pages of `sources`.
+    pub(crate) fn plan_reads<'a>(
+        &self,
+        sources: &'a [PackPages],
+    ) -> impl Iterator<Item = (&'a PackPages, FrameRead)> + Send + use<'a> {
+        let max_gap_bytes = MAX_GAP_FRAMES * u64::from(self.engine.config.frame_bytes);
+        sources.iter().flat_map(move |source| {
+            let reads = source.pack.plan_reads(&source.pages, max_gap_bytes);
+            std::iter::repeat(source).zip(reads)
+        })
+    }
+
+    /// Returns the contents of `read.pages`, concatenated.
+    pub(crate) async fn read_pages(
+        &self,
+        source: &PackPages,
+        read: &FrameRead,
+    ) -> Result<(Bytes, Reservation), RestoreError> {
+        self.read_fetched_pages(source, read, None).await
+    }
+
+    /// Like [`Self::read_pages`], but first tries `fetched_data`, an earlier read of the range.
+    pub(crate) async fn read_fetched_pages(
+        &self,
+        source: &PackPages,
+        read: &FrameRead,
+        fetched_data: Option<Bytes>,
+    ) -> Result<(Bytes, Reservation), RestoreError> {
+        let target = self.create_read_target(source, read);
+        let (pack, read) = (source.pack.clone(), read.clone());
+        self.read_fetched(target, fetched_data, move |data| pack.decode_frames(&read, data)).await
+    }
+
+    pub(crate) fn create_read_target(&self, source: &PackPages, read: &FrameRead) -> ReadTarget {
+        let output_bytes = read.pages.len() * u64::from(source.pack.layout.page_bytes);
+        ReadTarget {
+            writer: source.writer.clone(),
+            key: self.format_pack_key(source),
+            range: read.byte_range.clone(),
+            output_bytes,
+            work: CpuWork::Decompress(output_bytes),
+        }
+    }
+}

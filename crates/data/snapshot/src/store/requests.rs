@@ -1,0 +1,231 @@
+//! The object store requests of one operation: counting, retries and stall detection.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use sandplane_runtime::{Backoff, Instant, StoreError};
+use sandplane_testpoint::record_coverage;
+
+use crate::engine::Shared;
+use crate::store::budget::{Budget, Reservation};
+use crate::{ObjectCache, StallError};
+
+#[derive(Default)]
+struct Progress {
+    /// Time of the first failure since the last success.
+    failing_since: Option<Instant>,
+    /// Start times of the requests in flight, by request number and so in ascending order.
+    request_starts: BTreeMap<u64, Instant>,
+    request_count: u64,
+}
+
+/// Removes a request from [`Progress::request_starts`] when it completes or is dropped.
+struct RequestGuard<'a>(&'a Mutex<Progress>, u64);
+
+impl Drop for RequestGuard<'_> {
+    fn drop(&mut self) {
+        self.0.lock().request_starts.remove(&self.1);
+    }
+}
+
+/// One upload, restore, verification or collection step.
+pub(crate) struct Operation<'a> {
+    pub(crate) engine: &'a Shared,
+    /// Whether a VM waits for its reads, which are therefore hedged.
+    pub(crate) is_urgent: bool,
+    /// The cache through which it reads.
+    pub(crate) cache: Option<&'a Arc<ObjectCache>>,
+    read_budget: &'a Budget,
+    /// Held while waiting for `read_budget`, so that operations are served in rotation.
+    read_admission: tokio::sync::Mutex<()>,
+    stall_timeout: Duration,
+    progress: Mutex<Progress>,
+}
+
+impl<'a> Operation<'a> {
+    /// Starts an operation that fails when it stalls.
+    pub(crate) fn new(engine: &'a Shared) -> Self {
+        Self {
+            engine,
+            is_urgent: false,
+            cache: None,
+            read_budget: &engine.restore_budget,
+            read_admission: tokio::sync::Mutex::new(()),
+            stall_timeout: engine.config.stall_timeout,
+            progress: Mutex::default(),
+        }
+    }
+
+    /// Starts an operation that reads through the cache, and for which a VM waits.
+    pub(crate) fn for_urgent_read(engine: &'a Shared) -> Self {
+        Self { is_urgent: true, cache: engine.cache.as_ref(), ..Self::new(engine) }
+    }
+
+    /// Starts an operation that reads through the cache, and shares no budget with urgent reads.
+    pub(crate) fn for_prefetch(engine: &'a Shared) -> Self {
+        let read_budget = &engine.prefetch_budget;
+        Self { read_budget, cache: engine.cache.as_ref(), ..Self::new(engine) }
+    }
+
+    /// Starts an operation that retries without limit and shares no budget with restores.
+    pub(crate) fn for_upload(engine: &'a Shared) -> Self {
+        let read_budget = &engine.upload_read_budget;
+        Self { read_budget, stall_timeout: Duration::MAX, ..Self::new(engine) }
+    }
+
+    pub(crate) async fn reserve_read_buffer(&self, bytes: u64) -> Reservation {
+        let _admission = self.read_admission.lock().await;
+        self.read_budget.reserve(bytes).await
+    }
+
+    /// Runs `jobs` within the caller's task, `operation_concurrency` at a time, until one fails.
+    /// Returns their results in order of completion.
+    pub(crate) fn run_concurrently<'b, T: Send + 'b, E: Send + 'b>(
+        &self,
+        jobs: impl Iterator<Item: Future<Output = Result<T, E>> + Send> + Send + 'b,
+    ) -> BoxFuture<'b, Result<Vec<T>, E>> {
+        stream::iter(jobs).buffer_unordered(self.engine.config.concurrency()).try_collect().boxed()
+    }
+
+    /// Awaits one object store request.
+    pub(crate) async fn send<T>(&self, request: impl Future<Output = T>) -> T {
+        self.engine.stats.lock().requests += 1;
+        let _guard = {
+            let mut progress = self.progress.lock();
+            progress.request_count += 1;
+            let request_number = progress.request_count;
+            progress.request_starts.insert(request_number, self.engine.runtime.now());
+            RequestGuard(&self.progress, request_number)
+        };
+        request.await
+    }
+
+    /// Sends one PUT request.
+    pub(crate) async fn put(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
+        let length = data.len() as u64;
+        self.send(self.engine.store.put(key, data.clone())).await?;
+        self.engine.stats.lock().uploaded_bytes += length;
+        if let Some(cache) = &self.engine.cache {
+            cache.write_range(key, 0, data);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn record_progress(&self) {
+        self.progress.lock().failing_since = None;
+    }
+
+    /// Records a failed attempt on `key`, and waits for the next one unless the operation stalled.
+    ///
+    /// A request that started before the timeout and is still in flight is transferring data,
+    /// because the store fails those that do not. The operation is not stalled until it has failed.
+    pub(crate) async fn wait_for_retry(
+        &self,
+        backoff: &mut Backoff,
+        key: &str,
+        cause: &(dyn Display + Sync),
+    ) -> Result<(), StallError> {
+        let now = self.engine.runtime.now();
+        let (is_first_failure, is_stalled) = {
+            let mut progress = self.progress.lock();
+            let is_first_failure = progress.failing_since.is_none();
+            let deadline = *progress.failing_since.get_or_insert(now) + self.stall_timeout;
+            let oldest_start = progress.request_starts.values().next().copied().unwrap_or(now);
+            (is_first_failure, oldest_start > deadline)
+        };
+        if is_stalled {
+            record_coverage("snapshot_operation_stalled");
+            let (key, cause) = (key.to_owned(), cause.to_string());
+            return Err(StallError { timeout: self.stall_timeout, key, cause });
+        }
+        if is_first_failure {
+            tracing::warn!(key, %cause, "snapshot request failed; retrying");
+        }
+        self.engine.stats.lock().retries += 1;
+        backoff.wait(&self.engine.runtime).await;
+        Ok(())
+    }
+
+    /// Repeats `attempt` until it succeeds or the operation stalls.
+    pub(crate) async fn retry<T, F: Future<Output = Result<T, StoreError>>>(
+        &self,
+        key: &str,
+        attempt: impl Fn() -> F,
+    ) -> Result<T, StallError> {
+        let mut backoff = self.engine.create_backoff();
+        loop {
+            match attempt().await {
+                Ok(output) => {
+                    self.record_progress();
+                    return Ok(output);
+                }
+                Err(error) => self.wait_for_retry(&mut backoff, key, &error).await?,
+            }
+        }
+    }
+
+    /// Returns the length of every object under `prefix`, by key.
+    ///
+    /// A listed page does not count as progress: listings also check failing reads.
+    pub(crate) async fn list_objects(
+        &self,
+        prefix: &str,
+    ) -> Result<BTreeMap<String, u64>, StallError> {
+        let mut backoff = self.engine.create_backoff();
+        let mut lengths = BTreeMap::new();
+        let mut token = None;
+        loop {
+            match self.send(self.engine.store.list(prefix, token.clone())).await {
+                Ok(page) => {
+                    lengths.extend(page.objects.into_iter().map(|it| (it.key, it.length)));
+                    token = page.next_token;
+                    if token.is_none() {
+                        return Ok(lengths);
+                    }
+                    self.record_progress();
+                }
+                Err(error) => self.wait_for_retry(&mut backoff, prefix, &error).await?,
+            }
+        }
+    }
+
+    /// Asks once whether the cluster marker exists. Its key identifies the cluster, so its contents
+    /// are not used.
+    pub(crate) async fn probe_marker(&self) -> Result<bool, StoreError> {
+        let key = self.engine.keys.format_marker_key();
+        match self.send(self.engine.store.get(&key, None)).await {
+            Ok(_) => Ok(true),
+            Err(StoreError::NotFound) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns whether the cluster marker exists, and logs the cause if it does not.
+    pub(crate) async fn read_marker(&self) -> Result<bool, StallError> {
+        let key = self.engine.keys.format_marker_key();
+        let mut backoff = self.engine.create_backoff();
+        let is_present = loop {
+            match self.probe_marker().await {
+                Ok(is_present) => break is_present,
+                Err(error) => self.wait_for_retry(&mut backoff, &key, &error).await?,
+            }
+        };
+        self.engine.is_marker_present.store(is_present, Ordering::Relaxed);
+        if !is_present {
+            record_coverage("snapshot_cluster_marker_missing");
+            tracing::error!(key, "{MISSING_MARKER}");
+        }
+        Ok(is_present)
+    }
+}
+
+/// Why nothing that the store says about snapshots is believed.
+pub(crate) const MISSING_MARKER: &str = "the cluster marker is missing: this node is configured \
+    with the wrong endpoint or bucket, or the object store has lost its contents";

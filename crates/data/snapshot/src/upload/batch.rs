@@ -1,0 +1,246 @@
+//! One batch of pages: read, compare, compress and store as at most one pack.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+use sandplane_lifecycle::SnapshotOrigin;
+use sandplane_runtime::{Backoff, CpuWork};
+use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
+use sandplane_vm::VmError;
+
+use super::base::{Base, Overlap};
+use super::scheduler::Permit;
+use super::{AttemptError, Upload};
+use crate::UploadError;
+use crate::format::address::split_devices;
+use crate::format::hash_bytes;
+use crate::format::pack::encode_pack;
+use crate::store::reader::PackPages;
+
+/// After this many failed PUTs a batch releases its memory and later rebuilds its pack, so that an
+/// upload whose requests keep failing does not block the others.
+const PUTS_PER_PERMIT: u32 = 3;
+/// A batch whose pages take longer to read lets other uploads use its slot of the window.
+const SLOT_READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// A failed PUT keeps its slot for this many times `initial_retry_delay`. That limits the engine's
+/// request rate during an outage, however many packs wait.
+const FAILURE_PAUSE_FACTOR: u32 = 2;
+
+/// Where the pages of a batch are read from.
+pub(super) enum PageSource<'a> {
+    Capture,
+    /// Stored packs that are being compacted.
+    Packs(&'a [PackPages]),
+}
+
+/// What became of each page of a batch.
+#[derive(Default)]
+pub(super) struct Outcome {
+    pub(super) zero_pages: RoaringBitmap,
+    /// Pages that equal a candidate's, with the index of that candidate.
+    pub(super) equal_pages: Vec<(usize, RoaringBitmap)>,
+    /// The remaining pages.
+    pub(super) new_pack: Option<PackPages>,
+}
+
+/// The input of the CPU-bound part of a batch.
+struct Encoder {
+    writer: SnapshotOrigin,
+    pages: RoaringBitmap,
+    overlaps: Vec<Overlap>,
+    page_bytes: u32,
+    pages_per_frame: u32,
+    compression_level: i32,
+}
+
+impl Encoder {
+    /// Classifies the pages in `chunks`, and returns the bytes of the new pack, if there is one.
+    fn encode(&self, chunks: Vec<Bytes>) -> (Outcome, Bytes) {
+        let zero_page = vec![0; self.page_bytes as usize];
+        let mut outcome = Outcome::default();
+        let mut contents = Vec::new();
+        let page_data = chunks.iter().flat_map(|chunk| chunk.chunks_exact(zero_page.len()));
+        for (address, data) in self.pages.iter().zip(page_data) {
+            if data == zero_page {
+                outcome.zero_pages.insert(address);
+            } else {
+                contents.push((address, hash_bytes(data), data));
+            }
+        }
+        let mut matched_pages = RoaringBitmap::new();
+        for overlap in &self.overlaps {
+            let mut equal_pages = RoaringBitmap::new();
+            for (address, hash) in &overlap.hashes {
+                let index = contents.binary_search_by_key(address, |(address, ..)| *address);
+                let is_equal = index.is_ok_and(|index| contents[index].1 == *hash);
+                if is_equal && matched_pages.insert(*address) {
+                    equal_pages.insert(*address);
+                }
+            }
+            equal_pages.optimize();
+            outcome.equal_pages.push((overlap.candidate_index, equal_pages));
+        }
+        contents.retain(|(address, ..)| !matched_pages.contains(*address));
+        outcome.zero_pages.optimize();
+        if contents.is_empty() {
+            return (outcome, Bytes::new());
+        }
+        let (pack, data) =
+            encode_pack(&contents, self.page_bytes, self.pages_per_frame, self.compression_level);
+        let (writer, pages) = (self.writer.clone(), pack.layout.pages.clone());
+        outcome.new_pack =
+            Some(PackPages { writer, pack: Arc::new(pack), pages, is_working_set: false });
+        (outcome, data)
+    }
+}
+
+impl Upload<'_> {
+    pub(super) async fn store_batch(
+        &self,
+        pages: RoaringBitmap,
+        source: &PageSource<'_>,
+        base: &Base,
+    ) -> Result<Outcome, AttemptError> {
+        let engine = self.operation.engine;
+        let page_bytes = self.geometry.page_bytes;
+        let batch_bytes = pages.len() * u64::from(page_bytes);
+        let encoder = Arc::new(Encoder {
+            writer: self.request.origin.clone(),
+            overlaps: self.read_overlaps(base, &pages).await?,
+            pages,
+            page_bytes,
+            pages_per_frame: engine.config.pages_per_frame(page_bytes),
+            compression_level: engine.config.compression_level,
+        });
+        let mut backoff = engine.create_backoff();
+        loop {
+            let (chunks, mut permit) = self.read_batch(&encoder.pages, source).await?;
+            let encoder = encoder.clone();
+            let job = move || {
+                let (outcome, data) = encoder.encode(chunks);
+                permit.shrink_to(data.len());
+                (outcome, data, permit)
+            };
+            let (outcome, data, permit) =
+                engine.runtime.compute(CpuWork::Compress(batch_bytes), job).await;
+            if let Some(pack) = &outcome.new_pack
+                && !self.put_pack(pack, data, permit, &mut backoff).await?
+            {
+                record_coverage("snapshot_pack_rebuilt");
+                continue;
+            }
+            match source {
+                PageSource::Capture => {
+                    engine.stats.lock().captured_bytes += batch_bytes;
+                    self.queued.handle.add_stored_bytes(batch_bytes);
+                }
+                PageSource::Packs(_) => engine.stats.lock().compacted_bytes += batch_bytes,
+            }
+            return Ok(outcome);
+        }
+    }
+
+    /// Returns whether the pack was stored within [`PUTS_PER_PERMIT`] attempts.
+    async fn put_pack(
+        &self,
+        pack: &PackPages,
+        data: Bytes,
+        permit: Permit,
+        backoff: &mut Backoff,
+    ) -> Result<bool, AttemptError> {
+        let key = self.operation.format_pack_key(pack);
+        let engine = self.operation.engine;
+        let mut buffer = Some((data, permit));
+        let mut failure_count = 0;
+        while let Some((data, mut permit)) = buffer.take() {
+            permit.acquire_slot().await;
+            let start_time = engine.runtime.now();
+            match self.operation.put(&key, data.clone()).await {
+                Err(error) if !is_bug_planted("r8_failed_put_counts_as_stored") => {
+                    failure_count += 1;
+                    permit.record_failure();
+                    let pause = engine.config.initial_retry_delay * FAILURE_PAUSE_FACTOR;
+                    engine.runtime.sleep(pause).await;
+                    if is_bug_planted("r8_failed_put_leaks_slot") {
+                        std::mem::forget(permit);
+                        return Ok(false);
+                    }
+                    permit.release_slot();
+                    let is_kept =
+                        failure_count < PUTS_PER_PERMIT && !buggify("snapshot_release_pack");
+                    buffer = Some((data, permit)).filter(|_| is_kept);
+                    self.operation.wait_for_retry(backoff, &key, &error).await?;
+                }
+                _ => {
+                    permit.record_success(data.len(), engine.runtime.now() - start_time);
+                    self.operation.record_progress();
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the contents of `pages` in address order, and memory for them and for their pack.
+    async fn read_batch(
+        &self,
+        pages: &RoaringBitmap,
+        source: &PageSource<'_>,
+    ) -> Result<(Vec<Bytes>, Permit), AttemptError> {
+        let engine = self.operation.engine;
+        let batch_bytes = pages.len() * u64::from(self.geometry.page_bytes);
+        let is_template = matches!(self.request.origin, SnapshotOrigin::Template { .. });
+        let mut backoff = engine.create_backoff();
+        let _admission = self.admission.lock().await;
+        loop {
+            let mut permit =
+                engine.upload_scheduler.acquire_permit(&self.queued, 2 * batch_bytes).await;
+            let mut read = pin!(async {
+                Ok::<_, AttemptError>(match source {
+                    PageSource::Capture => self.read_capture(pages).await,
+                    PageSource::Packs(packs) => {
+                        Ok(vec![self.read_stored_pages(pages, packs).await?])
+                    }
+                })
+            });
+            let result = match engine.runtime.timeout(SLOT_READ_TIMEOUT, &mut read).await {
+                Ok(result) => result?,
+                Err(_) => {
+                    permit.release_slot();
+                    read.await?
+                }
+            };
+            match result {
+                Ok(chunks) => return Ok((chunks, permit)),
+                Err(error) if error == VmError::Exited || is_template => {
+                    return Err(AttemptError::Fatal(UploadError::Capture(error)));
+                }
+                Err(error) => {
+                    record_coverage("snapshot_capture_read_retried");
+                    drop(permit);
+                    let prefix = engine.keys.format_writer_prefix(&self.request.origin);
+                    let cause = UploadError::Capture(error);
+                    self.operation.wait_for_retry(&mut backoff, &prefix, &cause).await?;
+                }
+            }
+        }
+    }
+
+    async fn read_capture(&self, addresses: &RoaringBitmap) -> Result<Vec<Bytes>, VmError> {
+        let mut chunks = Vec::new();
+        for (device, pages) in split_devices(addresses) {
+            let data = self.request.capture.read_pages(device, &pages).await?;
+            let (actual, expected) =
+                (data.len(), pages.len() * u64::from(self.geometry.page_bytes));
+            if actual as u64 != expected {
+                let cause = format!("read {actual} bytes of {device:?} pages; expected {expected}");
+                return Err(VmError::Failed(cause));
+            }
+            chunks.push(data);
+        }
+        Ok(chunks)
+    }
+}

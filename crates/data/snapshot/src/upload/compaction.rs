@@ -1,0 +1,116 @@
+//! Rewriting older packs, so that stored bytes and restore requests do not grow with the number of
+//! snapshots.
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use roaring::RoaringBitmap;
+use sandplane_testpoint::{buggify, record_coverage};
+
+use super::base::Base;
+use super::batch::PageSource;
+use super::{AttemptError, Upload};
+use crate::RestoreError;
+use crate::format::address::find_index;
+use crate::format::pack::FrameRead;
+use crate::store::reader::PackPages;
+
+/// Limit on a snapshot's stored bytes relative to its live bytes. Live bytes are estimated, and the
+/// margin keeps the true figure below 200.
+const MAX_STORED_PERCENT: u64 = 190;
+/// A pack is small if its live pages fill less than one in this many of a full pack's.
+const SMALL_PACK_DIVISOR: u64 = 8;
+/// Small packs are merged when a snapshot inherits more than this many.
+const MAX_SMALL_PACKS: usize = 32;
+
+/// Estimates the stored size of the live pages, assuming that a pack's pages compress equally.
+fn estimate_live_bytes(source: &PackPages) -> u64 {
+    source.pack.length() * source.pages.len() / source.pack.layout.pages.len()
+}
+
+/// Returns whether the pack by itself exceeds [`MAX_STORED_PERCENT`].
+pub(super) fn is_sparse(source: &PackPages) -> bool {
+    source.pack.layout.pages.len() * 100 > source.pages.len() * MAX_STORED_PERCENT
+}
+
+impl Upload<'_> {
+    /// Copies pages from the older packs in `packs` into new ones: the scattered part of
+    /// `working_set`, and the live pages of packs that are mostly obsolete or too small.
+    pub(super) async fn compact_packs(
+        &self,
+        packs: &mut Vec<PackPages>,
+        working_set: &RoaringBitmap,
+    ) -> Result<(), AttemptError> {
+        let mut sources = self.select_working_set_packs(packs, working_set);
+        for victim in self.take_victims(packs) {
+            record_coverage("snapshot_packs_compacted");
+            sources.push(victim);
+        }
+        let mut pages = RoaringBitmap::new();
+        sources.iter().for_each(|source| pages |= &source.pages);
+        let source = PageSource::Packs(&sources);
+        // Stored pages are never zero and the base is empty, so every page enters a new pack.
+        let outcomes = self.store_pages(&pages, working_set, &source, &Base::default()).await?;
+        for mut new_pack in outcomes.into_iter().filter_map(|outcome| outcome.new_pack) {
+            new_pack.is_working_set = new_pack.pages.is_subset(working_set);
+            packs.push(new_pack);
+        }
+        Ok(())
+    }
+
+    /// Removes the packs to rewrite: the emptiest, until [`MAX_STORED_PERCENT`] is met,
+    /// and the small ones if there are too many.
+    fn take_victims(&self, packs: &mut Vec<PackPages>) -> Vec<PackPages> {
+        let live_bytes: u64 = packs.iter().map(estimate_live_bytes).sum();
+        let max_stored_bytes = live_bytes * MAX_STORED_PERCENT / 100;
+        let mut stored_bytes: u64 = packs.iter().map(|source| source.pack.length()).sum();
+        packs.sort_by_cached_key(|it| (it.pages.len() << 32) / it.pack.layout.pages.len());
+        let is_candidate =
+            |source: &PackPages| source.writer != self.request.origin && !source.is_working_set;
+        let select_victim = |source: &mut PackPages| {
+            let is_victim = is_candidate(source)
+                && (stored_bytes > max_stored_bytes || buggify("snapshot_compact_pack"));
+            if is_victim {
+                stored_bytes -= source.pack.length() - estimate_live_bytes(source);
+            }
+            is_victim
+        };
+        let mut victims: Vec<PackPages> = packs.extract_if(.., select_victim).collect();
+
+        let full_pages = self.operation.engine.config.pages_per_pack(self.geometry.page_bytes);
+        let is_small = |source: &PackPages| {
+            is_candidate(source) && source.pages.len() * SMALL_PACK_DIVISOR < full_pages.into()
+        };
+        if packs.iter().filter(|source| is_small(source)).count() > MAX_SMALL_PACKS {
+            victims.extend(packs.extract_if(.., |source| is_small(source)));
+        }
+        victims
+    }
+
+    /// Returns the contents of `pages`, which are live in `packs`, in address order.
+    pub(super) async fn read_stored_pages(
+        &self,
+        pages: &RoaringBitmap,
+        packs: &[PackPages],
+    ) -> Result<Bytes, RestoreError> {
+        let page_bytes = self.geometry.page_bytes as usize;
+        let sources: Vec<PackPages> =
+            packs.iter().map(|it| PackPages { pages: &it.pages & pages, ..it.clone() }).collect();
+        let output = Mutex::new(vec![0; pages.len() as usize * page_bytes]);
+        let copy_range = |(source, read): (_, FrameRead)| {
+            let output = &output;
+            async move {
+                let (data, _reservation) = self.operation.read_pages(source, &read).await?;
+                let mut output = output.lock();
+                for (address, page) in read.pages.iter().zip(data.chunks_exact(page_bytes)) {
+                    let offset = find_index(pages, address) * page_bytes;
+                    output[offset..offset + page_bytes].copy_from_slice(page);
+                }
+                Ok::<_, RestoreError>(())
+            }
+        };
+        let jobs =
+            self.operation.run_concurrently(self.operation.plan_reads(&sources).map(copy_range));
+        jobs.await?;
+        Ok(output.into_inner().into())
+    }
+}

@@ -1,0 +1,324 @@
+//! Uploads: packs, then the manifest, then a check that the store holds everything it names.
+
+mod access_log;
+mod base;
+mod batch;
+mod compaction;
+mod handle;
+mod rewrite;
+mod scheduler;
+mod window;
+mod working_set;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use roaring::RoaringBitmap;
+use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef, UploadPriority};
+use sandplane_runtime::CpuWork;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
+use sandplane_vm::{Capture, Geometry};
+
+pub use self::access_log::{AccessLog, VmStart, WorkingSetHint};
+use self::base::Base;
+use self::batch::PageSource;
+pub use self::handle::{UploadHandle, UploadStatus};
+pub use self::rewrite::Rewrite;
+use self::scheduler::QueuedUpload;
+pub(crate) use self::scheduler::UploadScheduler;
+use crate::format::MAX_MANIFEST_BYTES;
+use crate::format::address::{join_devices, split_batches};
+use crate::format::manifest::Manifest;
+use crate::stats::GaugeGuard;
+use crate::store::reader::PackPages;
+use crate::store::requests::{MISSING_MARKER, Operation};
+use crate::{RestoreError, SnapshotEngine, StallError, UploadError};
+
+/// What to upload. A VM has at most one upload at a time.
+#[derive(Clone)]
+pub struct UploadRequest {
+    /// The new snapshot's writer.
+    pub origin: SnapshotOrigin,
+    /// The contents.
+    pub capture: Arc<dyn Capture>,
+    /// The session's saved snapshot, or its template before the first save. It is read only if the
+    /// capture is incremental.
+    pub parent: Option<SnapshotRef>,
+    /// The session's template. Pages equal to its pages are not stored again.
+    pub template: Option<SnapshotRef>,
+    /// Whether to look for packs that an interrupted upload of the same VM has already stored.
+    pub reuse_stored_packs: bool,
+}
+
+/// How to upload. No option changes the snapshot's contents.
+#[derive(Clone, Debug, Default)]
+pub struct UploadOptions {
+    /// The pages to store where a resume fetches them first.
+    pub working_set: WorkingSetHint,
+    /// Carries the upload's priority and progress.
+    pub handle: UploadHandle,
+    /// Set if the parent or the template may be damaged. The capture must then hold every page
+    /// that its VM holds.
+    pub rewrite: Option<Rewrite>,
+}
+
+/// Why one attempt at an upload ended.
+enum AttemptError {
+    Fatal(UploadError),
+    /// An object that the new snapshot would depend on is unusable.
+    Dependency(RestoreError),
+    /// The store acknowledged objects and may not hold them.
+    Unconfirmed(String),
+}
+
+impl From<RestoreError> for AttemptError {
+    fn from(error: RestoreError) -> Self {
+        Self::Dependency(error)
+    }
+}
+
+impl From<StallError> for AttemptError {
+    fn from(error: StallError) -> Self {
+        Self::Unconfirmed(error.to_string())
+    }
+}
+
+struct Upload<'a> {
+    operation: Operation<'a>,
+    request: UploadRequest,
+    geometry: Geometry,
+    /// Addresses of the captured pages.
+    pages: RoaringBitmap,
+    working_set_hint: WorkingSetHint,
+    rewrite: Option<Rewrite>,
+    /// Whether an earlier attempt could not read an object that it would have depended on.
+    has_unusable_dependency: bool,
+    queued: QueuedUpload,
+    /// Held while a batch waits for memory and reads its pages, so that an upload whose capture does
+    /// not answer holds the memory of only one batch.
+    admission: tokio::sync::Mutex<()>,
+}
+
+impl SnapshotEngine {
+    /// Stores a capture, and returns once an empty host could restore it.
+    ///
+    /// Store failures and transient failures of a session's capture are retried without limit.
+    /// Dropping the future stops the upload, though a PUT already sent may still be applied.
+    pub async fn upload(&self, request: UploadRequest) -> Result<SnapshotRef, UploadError> {
+        self.upload_with_options(request, UploadOptions::default()).await
+    }
+
+    /// Sets the priority of the upload that has, or will be given, `handle`.
+    pub fn set_upload_priority(&self, handle: &UploadHandle, priority: UploadPriority) {
+        self.shared.upload_scheduler.set_priority(handle, priority);
+    }
+
+    /// Returns how many packs of ordinary priority the engine currently uploads at a time.
+    pub fn get_upload_window(&self) -> u32 {
+        self.shared.upload_scheduler.get_window_size()
+    }
+
+    /// Like [`upload`](Self::upload), with a working set and a handle.
+    pub async fn upload_with_options(
+        &self,
+        request: UploadRequest,
+        options: UploadOptions,
+    ) -> Result<SnapshotRef, UploadError> {
+        let _gauge = GaugeGuard::new(&self.shared.stats, |stats| &mut stats.uploads_in_flight);
+        validate_lineage(&request).map_err(|cause| UploadError::Invalid(cause.to_owned()))?;
+        let info = request.capture.info();
+        let pages = join_devices(&info.pages, info.geometry)
+            .map_err(|error| UploadError::Invalid(error.to_string()))?;
+        let upload = Upload {
+            operation: Operation::for_upload(&self.shared),
+            geometry: info.geometry,
+            pages,
+            request,
+            working_set_hint: options.working_set,
+            rewrite: options.rewrite,
+            has_unusable_dependency: false,
+            queued: self.shared.upload_scheduler.add_upload(options.handle),
+            admission: tokio::sync::Mutex::new(()),
+        };
+        upload.run().await
+    }
+}
+
+/// Checks that the snapshot would refer only to its own session and to a template.
+fn validate_lineage(request: &UploadRequest) -> Result<(), &'static str> {
+    use SnapshotOrigin::{Session, Template};
+    if request.template.as_ref().is_some_and(|template| template.snapshot_id().is_some()) {
+        return Err("template is a session's snapshot");
+    }
+    let parent = request.parent.as_ref().or(request.template.as_ref());
+    match (&request.origin, parent.map(|parent| &parent.origin)) {
+        (Template { .. }, Some(_)) => Err("a template cannot have a parent or a template"),
+        (Session { session, .. }, Some(Session { session: other, .. })) if session != other => {
+            Err("parent belongs to another session")
+        }
+        _ => Ok(()),
+    }
+}
+
+impl Upload<'_> {
+    async fn run(mut self) -> Result<SnapshotRef, UploadError> {
+        let mut backoff = self.operation.engine.create_backoff();
+        loop {
+            let cause = match self.store_snapshot().await {
+                Ok(snapshot) => return Ok(snapshot),
+                Err(AttemptError::Fatal(error)) => return Err(error),
+                Err(AttemptError::Unconfirmed(cause)) => {
+                    self.request.reuse_stored_packs = true;
+                    cause
+                }
+                Err(AttemptError::Dependency(error)) => {
+                    if self.request.capture.info().is_incremental && self.rewrite.is_none() {
+                        record_coverage("snapshot_parent_corrupt");
+                        return Err(UploadError::ParentCorrupt(error.to_string()));
+                    }
+                    // The capture replaces all that can be replaced, so no object has to be read.
+                    record_coverage("snapshot_upload_without_template");
+                    self.has_unusable_dependency = true;
+                    self.request.reuse_stored_packs = false;
+                    error.to_string()
+                }
+            };
+            tracing::warn!(origin = ?self.request.origin, cause, "restarting a snapshot upload");
+            backoff.wait(&self.operation.engine.runtime).await;
+        }
+    }
+
+    async fn store_snapshot(&self) -> Result<SnapshotRef, AttemptError> {
+        self.queued.handle.reset_progress(self.pages.len() * u64::from(self.geometry.page_bytes));
+        if !self.operation.engine.is_marker_present.load(Ordering::Relaxed) {
+            self.require_marker().await?;
+        }
+        let base = self.load_base().await?;
+        let mut working_set = self.predict_working_set(&base);
+        let outcomes =
+            self.store_pages(&self.pages, &working_set, &PageSource::Capture, &base).await?;
+        outcomes.iter().for_each(|outcome| working_set -= &outcome.zero_pages);
+        let template = base.template.clone();
+        let (mut zero_pages, mut packs) = base.apply_outcomes(&self.pages, outcomes);
+        let is_unreadable =
+            |pack: &mut PackPages| self.rewrite.is_some() && !self.is_unrecorded(&pack.writer);
+        let unreadable_packs: Vec<_> = packs.extract_if(.., is_unreadable).collect();
+        self.compact_packs(&mut packs, &working_set).await?;
+        packs.extend(unreadable_packs);
+        zero_pages.optimize();
+        // The order of completion must not change the manifest.
+        packs.sort_by_key(|source| (source.writer.clone(), source.pack.layout.pages.min()));
+
+        let manifest = Manifest {
+            geometry: self.geometry,
+            template,
+            zero_pages,
+            working_set,
+            packs: packs.iter().map(PackPages::to_entry).collect(),
+            device_state: self.request.capture.info().device_state.clone(),
+        };
+        let snapshot = self.store_manifest(manifest).await?;
+        if !is_bug_planted("r8_failed_put_counts_as_stored") {
+            self.confirm_storage(&snapshot, &packs).await?;
+        }
+        let engine = self.operation.engine;
+        if let Some(cache) = &engine.cache {
+            let pack_keys = packs.iter().map(|pack| self.operation.format_pack_key(pack));
+            cache.retain_packs(&engine.keys.format_manifest_key(&snapshot), pack_keys);
+        }
+        Ok(snapshot)
+    }
+
+    /// Processes `pages` in batches of one pack each. Those in `working_set` get their own packs.
+    async fn store_pages(
+        &self,
+        pages: &RoaringBitmap,
+        working_set: &RoaringBitmap,
+        source: &PageSource<'_>,
+        base: &Base,
+    ) -> Result<Vec<batch::Outcome>, AttemptError> {
+        let batch_size = self.operation.engine.config.pages_per_pack(self.geometry.page_bytes);
+        let store_batch = |batch| self.store_batch(batch, source, base);
+        let batches = split_batches(pages & working_set, batch_size)
+            .chain(split_batches(pages - working_set, batch_size));
+        let jobs = self.operation.run_concurrently(batches.map(store_batch));
+        jobs.await
+    }
+
+    async fn store_manifest(&self, manifest: Manifest) -> Result<SnapshotRef, AttemptError> {
+        let engine = self.operation.engine;
+        let frame_count: usize =
+            manifest.packs.iter().map(|entry| entry.pack.layout.frame_lengths.len()).sum();
+        let work = CpuWork::Serialize((4 * frame_count + manifest.device_state.len()) as u64);
+        let encode = move || {
+            let data = manifest.encode();
+            (manifest.create_digest(&data), data)
+        };
+        let (digest, data) = engine.runtime.compute(work, encode).await;
+        let length = data.len() as u64;
+        if length > MAX_MANIFEST_BYTES {
+            let cause = format!("manifest length is {length}; the limit is {MAX_MANIFEST_BYTES}");
+            return Err(AttemptError::Fatal(UploadError::Invalid(cause)));
+        }
+        let origin = self.request.origin.clone();
+        let snapshot = SnapshotRef { origin, manifest: digest };
+        let key = engine.keys.format_manifest_key(&snapshot);
+        self.operation.retry(&key, || self.operation.put(&key, data.clone())).await?;
+        Ok(snapshot)
+    }
+
+    async fn require_marker(&self) -> Result<(), AttemptError> {
+        if self.operation.read_marker().await? {
+            return Ok(());
+        }
+        Err(AttemptError::Unconfirmed(MISSING_MARKER.to_owned()))
+    }
+
+    /// Checks that the cluster's store lists the manifest and every pack at its full length. This
+    /// is the last moment at which the VM can still replace a pack that the store has lost.
+    async fn confirm_storage(
+        &self,
+        snapshot: &SnapshotRef,
+        packs: &[PackPages],
+    ) -> Result<(), AttemptError> {
+        let keys = &self.operation.engine.keys;
+        let lengths =
+            self.operation.list_objects(&keys.format_owner_prefix(&snapshot.origin)).await?;
+        self.require_marker().await?;
+        let is_stored = |key: &str, length| lengths.get(key).is_some_and(|it| *it >= length);
+        let report_loss = |key: &str| {
+            record_coverage("snapshot_acknowledged_object_lost");
+            Err(AttemptError::Unconfirmed(format!("object {key} was stored and is now incomplete")))
+        };
+        let manifest_key = keys.format_manifest_key(snapshot);
+        if !is_stored(&manifest_key, snapshot.manifest.length) {
+            return report_loss(&manifest_key);
+        }
+        for source in packs {
+            let key = self.operation.format_pack_key(source);
+            if is_stored(&key, source.pack.length()) {
+                continue;
+            }
+            if self.is_unrecorded(&source.writer) {
+                return report_loss(&key);
+            }
+            if self.rewrite.is_none() {
+                let cause = "it is missing or truncated";
+                return Err(RestoreError::from_corruption(&source.writer, &key, cause).into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether `writer` is this upload, or an earlier upload of the same VM that is newer
+    /// than the saved snapshot. Collection never deletes the objects of such a writer.
+    fn is_unrecorded(&self, writer: &SnapshotOrigin) -> bool {
+        match (writer, &self.request.origin) {
+            (SnapshotOrigin::Session { id, .. }, SnapshotOrigin::Session { id: own_id, .. }) => {
+                let saved_id = self.request.parent.as_ref().and_then(SnapshotRef::snapshot_id);
+                id == own_id || (id.vm == own_id.vm && Some(*id) > saved_id && id < own_id)
+            }
+            (writer, own) => writer == own,
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! The catalog of deliberate bugs. `docs/planted-bugs.md` describes each.
+
+use sandplane_testpoint::HAS_PLANTED_BUGS;
+
+use crate::Invariant::{self, P1, P2, P3, P4, P5, Process};
+
+/// A guard of the production code that `RunOptions::planted_bug` can disable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PlantedBug {
+    /// The argument of `is_bug_planted`. A prefix such as `r4_` names the rule that it breaks.
+    pub name: &'static str,
+    /// What must catch it.
+    pub detection: Detection,
+}
+
+/// What must catch a [`PlantedBug`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Detection {
+    /// The `swarm` scenario.
+    Swarm {
+        /// The invariant of the first violation.
+        invariant: Invariant,
+        /// Its `Violation::rule`.
+        check: &'static str,
+        /// One of the seeds below this bound has that violation.
+        seed_bound: u64,
+    },
+    /// The scripted test in this file, relative to `crates`.
+    Test(&'static str),
+}
+
+/// Every planted bug in this build: none without the `planted-bugs` feature.
+pub const PLANTED_BUGS: &[PlantedBug] = if HAS_PLANTED_BUGS { CATALOG } else { &[] };
+
+const CONSENSUS_TEST: &str = "control/consensus/tests/simulated/planted.rs";
+const PAGING_TEST: &str = "vm/vm-stand-in/src/tests/paging.rs";
+const RESTORE_TEST: &str = "testing/sim/tests/restore.rs";
+
+const fn expect_swarm(
+    name: &'static str,
+    invariant: Invariant,
+    check: &'static str,
+    seed_bound: u64,
+) -> PlantedBug {
+    PlantedBug { name, detection: Detection::Swarm { invariant, check, seed_bound } }
+}
+
+const fn expect_test(name: &'static str, path: &'static str) -> PlantedBug {
+    PlantedBug { name, detection: Detection::Test(path) }
+}
+
+/// Any change of the simulated code changes what each seed does. So a bound is at least 20 times the
+/// mean number of seeds per catch, which `journal/planted-bugs.md` lists.
+const CATALOG: &[PlantedBug] = &[
+    expect_swarm("r1_evict_ignores_epoch", P3, "stale_epoch_accepted", 100),
+    expect_swarm("r1_host_accepts_old_token", P3, "stale_token_accepted", 100),
+    expect_swarm("r1_replacement_keeps_epoch", P3, "epoch_not_raised", 200),
+    expect_swarm("r2_accepts_stale_completion", P3, "unbound_vm_can_run", 200),
+    expect_swarm("r2_capture_stays_final_after_run", P5, "answered_writes_not_saved", 500),
+    expect_swarm("r2_records_older_snapshot", P1, "saved_snapshot_regressed", 1500),
+    expect_swarm("r3_restores_missing_vm", P5, "vm_recreated", 1000),
+    expect_swarm("r3_runs_before_activation", P3, "ran_before_activation", 100),
+    expect_swarm("r4_destroy_ignores_upload", P2, "destroyed_during_upload", 200),
+    expect_swarm("r4_silence_retires_vm", P4, "needless_loss", 200),
+    expect_swarm("r5_eviction_ignores_activity", P2, "evicted_while_in_use", 1000),
+    expect_swarm("r5_precopy_counts_as_final", P3, "unbound_vm_can_run", 1000),
+    expect_swarm("r6_applies_outdated_update", P5, "vm_recreated", 1500),
+    expect_test("r7_appends_batch_twice", CONSENSUS_TEST),
+    expect_swarm("r7_late_idle_timeout_applies", P5, "idle_timeout_reverted", 2000),
+    expect_swarm("r7_late_registration_applies", Process, "unexpected_exit", 500),
+    expect_swarm("r7_repeated_drain_refused", P4, "drain_not_idempotent", 200),
+    expect_swarm("r7_retry_unknown_guest_request", P5, "unexplained_write", 200),
+    expect_swarm("r7_rollback_ignores_epoch", P5, "unrequested_rollback", 1500),
+    expect_swarm("r8_capture_cleans_pages", P1, "saved_contents_differ", 1000),
+    expect_swarm("r8_failed_put_counts_as_stored", P1, "saved_snapshot_not_restorable", 1000),
+    expect_swarm("r8_failed_put_leaks_slot", P4, "not_settled", 500),
+    expect_swarm("r8_working_set_copies_obsolete_pages", P1, "saved_snapshot_not_restorable", 100),
+    expect_swarm("r8_write_during_upload_is_clean", P1, "saved_contents_differ", 100),
+    expect_swarm("r9_suspect_host_is_unreachable", P3, "unbound_vm_can_run", 200),
+    expect_swarm("r10_expiry_ignores_drift", P3, "unbound_vm_can_run", 2000),
+    expect_swarm("r10_grant_during_expiry", P3, "unbound_vm_can_run", 1500),
+    expect_swarm("r10_grant_unfreezes_all_vms", P3, "unbound_vm_can_run", 3000),
+    expect_swarm("r10_grant_without_quorum", P3, "unbound_vm_can_run", 2000),
+    expect_test("r10_joins_started_round", CONSENSUS_TEST),
+    expect_swarm("r10_lease_counts_from_reply", P3, "unbound_vm_can_run", 1500),
+    expect_swarm("r11_no_check_before_response", P3, "answered_while_frozen", 300),
+    expect_swarm("r11_vm_ignores_deadline", P3, "unbound_vm_can_run", 300),
+    expect_swarm("r12_absence_is_exit", P4, "needless_loss", 1500),
+    expect_swarm("r12_drained_before_search", P2, "drained_with_unsaved_vm", 2000),
+    expect_swarm("r12_lost_vm_blocks_drain", P4, "drain_not_ended", 2000),
+    expect_swarm("r12_trust_unverified_dirty_tracking", P1, "saved_contents_differ", 3000),
+    expect_test("r13_campaigns_below_floor", CONSENSUS_TEST),
+    expect_test("r13_ignores_term_floor", CONSENSUS_TEST),
+    expect_swarm("r13_skips_silent_peer", Process, "panic", 1000),
+    expect_test("r13_votes_below_log_floor", CONSENSUS_TEST),
+    expect_test("r14_accepts_foreign_replica", CONSENSUS_TEST),
+    expect_swarm("r14_adopts_foreign_vms", P2, "foreign_vm_changed", 500),
+    expect_test("r14_restore_ignores_old_leases", RESTORE_TEST),
+    expect_test("r14_restored_session_is_current", RESTORE_TEST),
+    expect_test("r15_adopted_vm_is_not_paged", "testing/sim/tests/paging.rs"),
+    expect_swarm("r15_full_capture_lacks_pages", P4, "not_settled", 1000),
+    expect_test("r15_late_install_overwrites_write", PAGING_TEST),
+    expect_test("r15_missing_page_reads_as_zeros", PAGING_TEST),
+    expect_test("r15_partial_write_skips_load", PAGING_TEST),
+    expect_swarm("r15_one_invalid_read_is_corruption", P4, "needless_corruption", 1000),
+    expect_swarm("r15_read_around_ignores_overrides", P1, "restored_contents_differ", 5000),
+    expect_swarm("r15_skip_frame_checksum", P1, "restored_contents_differ", 1000),
+    expect_swarm("r15_unreadable_frame_reads_as_zeros", P1, "restored_contents_differ", 5000),
+    expect_swarm("r15_zero_page_reads_template", P1, "restored_contents_differ", 500),
+    expect_swarm("r16_cache_forgets_sessions_at_restart", P4, "cached_data_leaked", 1000),
+    expect_swarm("r16_cache_keeps_deleted_session", P4, "cached_data_leaked", 200),
+    expect_swarm("r16_collects_from_stale_state", P1, "saved_object_deleted", 1500),
+    expect_swarm("r16_collects_page_source", P1, "page_source_deleted", 1000),
+    expect_swarm("r16_collects_unrecorded_packs", P1, "saved_snapshot_not_restorable", 100),
+    expect_swarm("r16_delete_keeps_metadata", P4, "metadata_leaked", 100),
+    expect_swarm("r16_references_omit_older_packs", P1, "saved_object_deleted", 100),
+    expect_swarm("r20_host_read_is_verdict", P4, "needless_corruption", 500),
+    expect_swarm("r20_resume_skips_verification", P4, "not_settled", 1000),
+    expect_swarm("r21_counts_silence_without_quorum", P4, "unexplained_expiry", 2000),
+    expect_swarm("r21_discards_late_grant", P4, "unexplained_expiry", 1000),
+    expect_swarm("r21_forgets_proposed_expiry", P3, "unbound_vm_can_run", 2000),
+    expect_swarm("r22_host_ignores_damage", P4, "not_settled", 2000),
+    expect_swarm("r22_partial_reported_as_full", P1, "damage_not_reported", 2000),
+    expect_swarm("r22_rewrite_skips_clean_pages", P2, "good_copy_not_saved", 2000),
+    expect_swarm("r22_rewrite_trusts_template", P2, "good_copy_not_saved", 2000),
+    expect_swarm("r22_verdict_ignored_while_active", P1, "damage_overlooked", 1000),
+    expect_swarm("r23_only_requests_are_unsaved", P1, "unsaved_age_too_low", 500),
+    expect_swarm("r23_unknown_count_is_clean", P1, "unsaved_age_too_low", 1000),
+    expect_test("raft_log_skips_fsync", CONSENSUS_TEST),
+];

@@ -1,0 +1,144 @@
+//! The driver instance of one agent process.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use sandplane_lifecycle::{DestroyPermit, Instant, LeasePeriod, VmKey, VmSize};
+use sandplane_runtime::Runtime;
+use sandplane_vm::{Vm, VmDriver, VmError, VmLookup};
+use sandplane_vm_stand_in::{DriverInstance, Lease};
+
+use crate::handle::VmHandle;
+use crate::machine::OperationPlan;
+use crate::{SimVm, VmEvent, VmMachine};
+
+#[derive(Default)]
+struct SimLease(Mutex<Option<(LeasePeriod, Instant)>>);
+
+impl Lease for SimLease {
+    fn get_deadline(&self, period: LeasePeriod) -> Option<Instant> {
+        self.0.lock().filter(|(current, _)| *current == period).map(|(_, deadline)| deadline)
+    }
+}
+
+pub(crate) struct SimDriver {
+    machine: VmMachine,
+    agent_runtime: Runtime,
+    instance: DriverInstance,
+    lease: Arc<SimLease>,
+}
+
+impl SimDriver {
+    pub(crate) fn new(
+        machine: VmMachine,
+        agent_runtime: Runtime,
+        instance: DriverInstance,
+    ) -> Self {
+        Self { machine, agent_runtime, instance, lease: Arc::default() }
+    }
+
+    fn create_handle(&self, vm: Arc<SimVm>) -> VmHandle {
+        let (agent_runtime, lease) = (self.agent_runtime.clone(), self.lease.clone());
+        VmHandle {
+            vm,
+            agent_runtime,
+            instance: self.instance,
+            lease,
+            latest_run: Default::default(),
+        }
+    }
+
+    /// Draws the outcome of an operation and waits for its latency.
+    async fn begin_operation(&self, latencies: &RangeInclusive<Duration>) -> OperationPlan {
+        let plan = self.machine.environment.plan_operation(&self.agent_runtime, latencies);
+        self.agent_runtime.sleep(plan.latency).await;
+        plan
+    }
+
+    fn start_process(&self, key: &VmKey, size: VmSize) -> Result<Arc<SimVm>, VmError> {
+        let environment = self.machine.environment.clone();
+        if environment.faults.lock().is_disk_full {
+            return Err(VmError::Failed("cannot create the VM's files: the disk is full".into()));
+        }
+        let mut state = self.machine.state.lock();
+        let vm = SimVm::create(state.runtime.clone(), environment, key.clone(), size)?;
+        state.files.insert(key.clone());
+        state.processes.insert(key.clone(), vm.clone());
+        drop(state);
+        vm.emit_event(VmEvent::Created);
+        Ok(vm)
+    }
+}
+
+#[async_trait]
+impl VmDriver for SimDriver {
+    async fn list_vms(&self) -> Result<Vec<VmKey>, VmError> {
+        self.begin_operation(&self.machine.environment.config.latencies.control).await.apply(|| {
+            let state = self.machine.state.lock();
+            let mut keys = state.files.clone();
+            keys.extend(state.processes.keys().filter(|key| !state.hidden.contains(key)).cloned());
+            Ok(keys.into_iter().collect())
+        })
+    }
+
+    async fn find_vm(&self, key: &VmKey) -> Result<VmLookup, VmError> {
+        self.begin_operation(&self.machine.environment.config.latencies.control).await.apply(|| {
+            let state = &mut *self.machine.state.lock();
+            Ok(match state.processes.get(key) {
+                Some(_) if state.hidden.contains(key) => VmLookup::Unknown,
+                Some(vm) => {
+                    state.files.insert(key.clone());
+                    VmLookup::Alive(Arc::new(self.create_handle(vm.clone())))
+                }
+                None if state.files.contains(key) => VmLookup::Exited,
+                None => VmLookup::Unknown,
+            })
+        })
+    }
+
+    async fn create_vm(&self, key: &VmKey, size: VmSize) -> Result<Arc<dyn Vm>, VmError> {
+        if let Some(vm) = self.machine.get_vm(key) {
+            let handle = self.create_handle(vm);
+            handle.reset(size).await?;
+            return Ok(Arc::new(handle));
+        }
+        // The process exists before the latency has passed, so a cancellation leaves it behind.
+        let environment = &self.machine.environment;
+        let plan =
+            environment.plan_operation(&self.agent_runtime, &environment.config.latencies.create);
+        let vm = plan.apply(|| self.start_process(key, size));
+        self.agent_runtime.sleep(plan.latency).await;
+        Ok(Arc::new(self.create_handle(vm?)))
+    }
+
+    async fn destroy_vm(&self, permit: &DestroyPermit) -> Result<bool, VmError> {
+        let key = permit.key();
+        self.begin_operation(&self.machine.environment.config.latencies.destroy).await.apply(|| {
+            let mut state = self.machine.state.lock();
+            let had_files = state.files.remove(key);
+            if state.hidden.contains(key) {
+                return Ok(false);
+            }
+            let vm = state.processes.remove(key);
+            drop(state);
+            if let Some(vm) = &vm {
+                vm.end_process(VmEvent::Destroyed {
+                    open_capture: vm.get_open_capture(),
+                    open_request_count: vm.get_open_request_count(),
+                    could_run: vm.can_run(),
+                });
+            }
+            Ok(had_files || vm.is_some())
+        })
+    }
+
+    fn set_lease(&self, period: LeasePeriod, deadline: Instant) {
+        *self.lease.0.lock() = Some((period, deadline));
+        if let Some(observer) = self.machine.environment.lease_observer.get() {
+            observer(deadline - self.agent_runtime.now());
+        }
+    }
+}

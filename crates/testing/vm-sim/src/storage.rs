@@ -1,0 +1,121 @@
+//! Sparse in-memory storage.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use sandplane_vm::{Device, PageSets};
+use sandplane_vm_stand_in::{Area, Storage};
+
+use crate::Faults;
+
+/// Smaller pages share a block, which limits the overhead of the index.
+const MIN_BLOCK_BYTES: u32 = 256;
+
+pub(crate) struct MemoryStorage {
+    /// Blocks by index, for each area.
+    areas: [BTreeMap<u64, Box<[u8]>>; Area::ALL.len()],
+    page_bytes: u64,
+    block_bytes: u64,
+    faults: Arc<Mutex<Faults>>,
+    /// Number of changes of the live areas.
+    pub(crate) change_count: u64,
+}
+
+impl MemoryStorage {
+    pub(crate) fn new(page_bytes: u32, faults: Arc<Mutex<Faults>>) -> Self {
+        let block_bytes = page_bytes.max(MIN_BLOCK_BYTES).into();
+        Self {
+            areas: Default::default(),
+            page_bytes: page_bytes.into(),
+            block_bytes,
+            faults,
+            change_count: 0,
+        }
+    }
+
+    /// Hashes the live contents. A block of zeros hashes like a missing one.
+    pub(crate) fn hash_contents(&self) -> [u8; 32] {
+        let mut hasher = blake3::Hasher::new();
+        for device in Device::ALL {
+            for (index, block) in &self.areas[Area::Live(device).index()] {
+                hash_block(&mut hasher, device, *index, block);
+            }
+        }
+        hasher.finalize().into()
+    }
+
+    /// Returns what `hash_contents` would after `missing` pages were copied from `reference`.
+    pub(crate) fn hash_merged_contents(&self, missing: &PageSets, reference: &Self) -> [u8; 32] {
+        let mut hasher = blake3::Hasher::new();
+        let mut block = vec![0; self.block_bytes as usize];
+        for (device, missing) in Device::ALL.into_iter().zip(missing) {
+            let area = Area::Live(device);
+            let [own_blocks, reference_blocks] =
+                [self, reference].map(|it| &it.areas[area.index()]);
+            let indexes: BTreeSet<_> = own_blocks.keys().chain(reference_blocks.keys()).collect();
+            for &index in indexes {
+                let (start, end) = (index * self.block_bytes, (index + 1) * self.block_bytes);
+                self.copy_bytes(area, start, &mut block);
+                let pages = (start / self.page_bytes) as u32..end.div_ceil(self.page_bytes) as u32;
+                for page in missing.range(pages).map(u64::from) {
+                    let offset = start.max(page * self.page_bytes);
+                    let page_end = end.min((page + 1) * self.page_bytes);
+                    let span = (offset - start) as usize..(page_end - start) as usize;
+                    reference.copy_bytes(area, offset, &mut block[span]);
+                }
+                hash_block(&mut hasher, device, index, &block);
+            }
+        }
+        hasher.finalize().into()
+    }
+
+    pub(crate) fn copy_bytes(&self, area: Area, offset: u64, buffer: &mut [u8]) {
+        buffer.fill(0);
+        let end = offset + buffer.len() as u64;
+        let indexes = offset / self.block_bytes..end.div_ceil(self.block_bytes);
+        for (index, block) in self.areas[area.index()].range(indexes) {
+            let block_offset = index * self.block_bytes;
+            let start = block_offset.max(offset);
+            let length = ((block_offset + self.block_bytes).min(end) - start) as usize;
+            buffer[(start - offset) as usize..][..length]
+                .copy_from_slice(&block[(start - block_offset) as usize..][..length]);
+        }
+    }
+}
+
+fn hash_block(hasher: &mut blake3::Hasher, device: Device, index: u64, block: &[u8]) {
+    if block.iter().any(|&byte| byte != 0) {
+        hasher.update(&[device as u8]).update(&index.to_le_bytes()).update(block);
+    }
+}
+
+impl Storage for MemoryStorage {
+    fn read_at(&self, area: Area, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.copy_bytes(area, offset, buffer);
+        Ok(())
+    }
+
+    fn write_at(&mut self, area: Area, offset: u64, data: &[u8]) -> io::Result<usize> {
+        let block = match self.areas[area.index()].entry(offset / self.block_bytes) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(_) if self.faults.lock().is_disk_full => {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            Entry::Vacant(entry) => entry.insert(vec![0; self.block_bytes as usize].into()),
+        };
+        let destination = &mut block[(offset % self.block_bytes) as usize..];
+        let length = destination.len().min(data.len());
+        destination[..length].copy_from_slice(&data[..length]);
+        self.change_count += u64::from(matches!(area, Area::Live(_)));
+        Ok(length)
+    }
+
+    fn clear(&mut self, area: Area) -> io::Result<()> {
+        self.areas[area.index()].clear();
+        self.change_count += u64::from(matches!(area, Area::Live(_)));
+        Ok(())
+    }
+}

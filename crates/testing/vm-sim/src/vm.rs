@@ -1,0 +1,211 @@
+//! One simulated VM process, and queries about its true state.
+
+use std::pin::pin;
+use std::sync::{Arc, Weak};
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::{self, Either};
+use parking_lot::Mutex;
+use sandplane_lifecycle::{Instant, SnapshotId, VmKey, VmSize};
+use sandplane_runtime::Runtime;
+use sandplane_vm::{Device, Geometry, PageFault, PageSets, VmError};
+use sandplane_vm_stand_in::{AppliedWrite, Area, CaptureNumber, Guest, Platform};
+use tokio::sync::Notify;
+
+use crate::VmEvent;
+use crate::machine::Environment;
+use crate::storage::MemoryStorage;
+
+/// A simulated VM. No query changes it or draws a random number.
+pub struct SimVm {
+    key: VmKey,
+    pub(crate) guest: Guest<SimPlatform>,
+    pub(crate) open_capture: Mutex<Option<(CaptureNumber, SnapshotId)>>,
+    /// Completes when the most recently submitted control operation has been applied.
+    pub(crate) last_operation: Mutex<Option<oneshot::Receiver<()>>>,
+    reference: Mutex<Option<Arc<Self>>>,
+    exited: Notify,
+}
+
+pub(crate) struct SimPlatform {
+    pub(crate) runtime: Runtime,
+    pub(crate) environment: Arc<Environment>,
+    vm: Weak<SimVm>,
+}
+
+impl Platform for SimPlatform {
+    type Storage = MemoryStorage;
+
+    fn now(&self) -> Instant {
+        self.runtime.now()
+    }
+
+    async fn yield_after_io(&self, byte_count: u64) {
+        // The guest transfers at most 64 MiB in one step.
+        let duration = self.environment.config.guest_time_per_mib * byte_count as u32 / (1 << 20);
+        if !duration.is_zero() {
+            self.runtime.sleep(duration).await;
+        }
+    }
+
+    fn observe_write(&self, write: AppliedWrite, data: &[u8]) {
+        if let Some(vm) = self.vm.upgrade() {
+            vm.emit_event(VmEvent::Wrote { write, data });
+        }
+    }
+}
+
+impl SimVm {
+    pub(crate) fn create(
+        runtime: Runtime,
+        environment: Arc<Environment>,
+        key: VmKey,
+        size: VmSize,
+    ) -> Result<Arc<Self>, VmError> {
+        let geometry = Geometry { size, page_bytes: environment.config.page_bytes };
+        sandplane_vm_stand_in::validate_geometry(geometry)?;
+        let storage = MemoryStorage::new(geometry.page_bytes, environment.faults.clone());
+        Ok(Arc::new_cyclic(|vm| Self {
+            key,
+            guest: Guest::new(
+                SimPlatform { runtime, environment, vm: vm.clone() },
+                storage,
+                geometry,
+            ),
+            open_capture: Mutex::default(),
+            last_operation: Mutex::default(),
+            reference: Mutex::default(),
+            exited: Notify::new(),
+        }))
+    }
+
+    /// Returns the VM's key.
+    pub fn key(&self) -> &VmKey {
+        &self.key
+    }
+
+    /// Returns the VM's geometry.
+    pub fn geometry(&self) -> Geometry {
+        self.guest.geometry()
+    }
+
+    /// Returns whether the VM can change its contents or answer a request now.
+    pub fn can_run(&self) -> bool {
+        self.guest.can_run()
+    }
+
+    /// Returns whether the last of `run` and `freeze` was not `run`.
+    pub fn is_frozen(&self) -> bool {
+        self.guest.is_frozen()
+    }
+
+    /// Returns whether the VM has crashed or was destroyed.
+    pub fn has_exited(&self) -> bool {
+        self.guest.has_exited()
+    }
+
+    /// Returns the number of write requests applied.
+    pub fn get_write_sequence(&self) -> u64 {
+        self.guest.get_write_sequence()
+    }
+
+    /// Returns the capture that has not been released.
+    pub fn get_open_capture(&self) -> Option<SnapshotId> {
+        self.open_capture.lock().map(|(_, id)| id)
+    }
+
+    /// Returns the number of requests that the guest has admitted and not answered.
+    pub fn get_open_request_count(&self) -> usize {
+        self.guest.get_open_request_count()
+    }
+
+    /// Returns the pages that the VM has yet to load.
+    pub fn get_missing_pages(&self) -> PageSets {
+        self.guest.get_missing_pages().pages
+    }
+
+    /// Returns the missing pages on which an access is blocked.
+    pub fn list_page_faults(&self) -> Vec<PageFault> {
+        let find_next = |previous| self.guest.wait_for_fault(previous).now_or_never();
+        std::iter::successors(find_next(None), |&fault| find_next(Some(fault))).collect()
+    }
+
+    /// Hashes memory and disk. Equal contents at an equal page size give an equal hash. Missing
+    /// pages are taken from the [reference](Self::set_reference), and are undefined without one.
+    pub fn hash_contents(&self) -> [u8; 32] {
+        let Some(reference) = self.reference.lock().clone() else {
+            return self.guest.inspect_storage(MemoryStorage::hash_contents);
+        };
+        let missing = self.get_missing_pages();
+        reference.guest.inspect_storage(|reference| {
+            self.guest.inspect_storage(|it| it.hash_merged_contents(&missing, reference))
+        })
+    }
+
+    /// Makes the guest's background writes that are due, as the timer of a VM process does. Without
+    /// this call they are made before the next request or control operation.
+    pub fn make_background_writes(&self) {
+        self.guest.make_background_writes();
+    }
+
+    /// Sets another VM, fully restored from this VM's base, from which [`Self::hash_contents`]
+    /// takes the missing pages.
+    pub fn set_reference(&self, reference: Arc<Self>) {
+        *self.reference.lock() = Some(reference);
+    }
+
+    /// Returns `length` bytes of `device` at `offset`.
+    pub fn read_bytes(&self, device: Device, offset: u64, length: usize) -> Vec<u8> {
+        let mut data = vec![0; length];
+        self.guest.inspect_storage(|it| it.copy_bytes(Area::Live(device), offset, &mut data));
+        data
+    }
+
+    pub(crate) fn emit_event(&self, event: VmEvent<'_>) {
+        (self.guest.platform().environment.observer)(self, event);
+    }
+
+    pub(crate) fn get_change_count(&self) -> u64 {
+        self.guest.inspect_storage(|storage| storage.change_count)
+    }
+
+    /// Ends the VM's process and reports `event`, unless it has already ended.
+    pub(crate) fn end_process(&self, event: VmEvent<'_>) {
+        if !self.has_exited() {
+            self.guest.exit();
+            self.exited.notify_waiters();
+            self.emit_event(event);
+        }
+    }
+
+    pub(crate) fn release_capture(&self, number: CaptureNumber) {
+        let released = self.open_capture.lock().take_if(|(open_number, _)| *open_number == number);
+        if let Some((_, id)) = released {
+            self.guest.release_capture(number);
+            self.emit_event(VmEvent::CaptureReleased { id });
+        }
+    }
+
+    pub(crate) async fn wait_for_exit(&self) {
+        let exited = self.exited.notified();
+        if !self.has_exited() {
+            exited.await;
+        }
+    }
+
+    /// Waits for the reply of a task in the VM's process, or for the end of that process.
+    pub(crate) async fn wait_for_reply<T>(
+        &self,
+        reply: oneshot::Receiver<Result<T, VmError>>,
+    ) -> Result<T, VmError> {
+        match future::select(reply, pin!(self.wait_for_exit())).await {
+            Either::Left((Ok(result), _)) => result,
+            Either::Left((Err(oneshot::Canceled), exited)) => {
+                exited.await;
+                Err(VmError::Exited)
+            }
+            Either::Right(_) => Err(VmError::Exited),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Reading a capture.
+//!
+//! While the VM has changed nothing since the capture, the agent reads the VM's files itself, in
+//! parallel and even if the VM is stopped or has crashed. Afterwards the VM reads for it, because
+//! only the VM knows which pages it has preserved.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::{self, Ordering::SeqCst};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use sandplane_runtime_tokio::run_blocking;
+use sandplane_vm::{Capture, CaptureInfo, Device, PAGE_BYTES, RoaringBitmap, VmError};
+use sandplane_vm_stand_in::{CaptureNumber, read_page_runs};
+
+use crate::connection::Connection;
+use crate::shared_page::SharedPage;
+use crate::wire::{Command, FileStamp, Frame, Reply};
+
+/// Ends a capture in the VM when it is dropped.
+struct CaptureGuard {
+    connection: Connection,
+    number: CaptureNumber,
+}
+
+impl Drop for CaptureGuard {
+    fn drop(&mut self) {
+        drop(self.connection.submit(Command::ReleaseCapture(self.number), Bytes::new()));
+    }
+}
+
+pub(crate) struct ProcessCapture {
+    guard: CaptureGuard,
+    files: Arc<CapturedFiles>,
+}
+
+struct CapturedFiles {
+    info: CaptureInfo,
+    files: [File; 2],
+    stamps: [FileStamp; 2],
+    change_counter: SharedPage,
+    change_count: u64,
+}
+
+impl ProcessCapture {
+    pub(crate) fn new(connection: Connection, frame: Frame<Reply>) -> io::Result<Self> {
+        let Reply::Captured(reply) = frame.message else {
+            return Err(io::Error::other("the VM's reply is not a capture"));
+        };
+        let info = CaptureInfo {
+            geometry: connection.endpoint.name.geometry(),
+            device_state: frame.payload,
+            pages: reply.pages,
+            is_incremental: reply.is_incremental,
+        };
+        let guard = CaptureGuard { connection, number: reply.number };
+        let [memory, disk, change_counter] = <[_; 3]>::try_from(frame.descriptors)
+            .map_err(|it| io::Error::other(format!("received {} of 3 descriptors", it.len())))?;
+        let files = CapturedFiles {
+            info,
+            files: [memory.into(), disk.into()],
+            stamps: reply.stamps,
+            change_counter: SharedPage::map(change_counter)?,
+            change_count: reply.change_count,
+        };
+        Ok(Self { guard, files: Arc::new(files) })
+    }
+}
+
+impl CapturedFiles {
+    /// The VM raises its change count before each write, so a read that is followed by a `true`
+    /// result saw the captured contents.
+    fn is_unchanged_by_vm(&self) -> bool {
+        atomic::fence(SeqCst);
+        self.change_counter.words()[0].load(SeqCst) == self.change_count
+    }
+
+    /// Returns `None` if the file may no longer hold the captured contents.
+    fn read_pages(&self, device: Device, pages: &RoaringBitmap) -> io::Result<Option<Bytes>> {
+        let (file, captured) = (&self.files[device as usize], &self.info.pages[device as usize]);
+        let data = read_page_runs(captured, pages, PAGE_BYTES, |offset, buffer| {
+            file.read_exact_at(buffer, offset)
+        });
+        let is_unchanged =
+            self.is_unchanged_by_vm() && FileStamp::read(file)? == self.stamps[device as usize];
+        is_unchanged.then(|| data.map(Bytes::from)).transpose()
+    }
+}
+
+#[async_trait]
+impl Capture for ProcessCapture {
+    fn info(&self) -> &CaptureInfo {
+        &self.files.info
+    }
+
+    async fn read_pages(&self, device: Device, pages: &RoaringBitmap) -> Result<Bytes, VmError> {
+        if self.files.is_unchanged_by_vm() {
+            let (files, pages) = (self.files.clone(), pages.clone());
+            let data = run_blocking(move || files.read_pages(device, &pages))
+                .await
+                .map_err(|error| VmError::Failed(format!("cannot read captured pages: {error}")))?;
+            if let Some(data) = data {
+                return Ok(data);
+            }
+        }
+        let command = Command::ReadCapture(self.guard.number, device, pages.clone());
+        Ok(self.guard.connection.submit(command, Bytes::new()).await?.payload)
+    }
+}

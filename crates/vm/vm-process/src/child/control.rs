@@ -1,0 +1,182 @@
+//! Applies a driver's commands to the guest.
+
+use std::io;
+use std::os::fd::AsFd;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use bytes::Bytes;
+use futures::future::{self, Either};
+use sandplane_vm::{CaptureInfo, Device, MissingPages, VmError};
+use sandplane_vm_stand_in::{Area, CaptureNumber};
+use tokio::io::AsyncReadExt;
+use tokio::net::UnixStream;
+
+use super::VmServer;
+use crate::shared_page::{LeasePage, SharedPage};
+use crate::wire::{CaptureReply, Command, CommandMessage, Frame, Reply, receive_frame, send_frame};
+
+/// Serves one connection. Its capture ends with it, so a dead agent leaves none open.
+pub(super) async fn serve_connection(server: Arc<VmServer>, mut stream: UnixStream) {
+    let mut capture = None;
+    while let Ok(frame) = receive_frame(&mut stream).await {
+        let reply = apply_command(&server, &mut stream, frame, &mut capture)
+            .await
+            .unwrap_or_else(|error| Frame::new(describe_error(error), Bytes::new()));
+        server.activity.notify_one();
+        let descriptors: Vec<_> = reply.descriptors.iter().map(AsFd::as_fd).collect();
+        if send_frame(&mut stream, &reply.message, &reply.payload, &descriptors).await.is_err() {
+            break;
+        }
+    }
+    if let Some(number) = capture {
+        server.guest.release_capture(number);
+    }
+}
+
+fn describe_error(error: VmError) -> Reply {
+    match error {
+        VmError::MissingPages { page_count } => Reply::LacksPages(page_count),
+        error => Reply::Failed(error.to_string()),
+    }
+}
+
+async fn apply_command(
+    server: &VmServer,
+    stream: &mut UnixStream,
+    frame: Frame<CommandMessage>,
+    capture: &mut Option<CaptureNumber>,
+) -> Result<Frame<Reply>, VmError> {
+    let Frame { message: CommandMessage { instance, command }, payload, mut descriptors } = frame;
+    let lock_control = || server.guest.lock_control(instance);
+    let lock_for_restore = || {
+        if let (false, Some(monitor)) = (lock_control()?.has_run(), &server.monitor) {
+            monitor.unload_guest();
+        }
+        lock_control()
+    };
+    match command {
+        Command::Reset(size) => lock_for_restore()?.reset(size)?,
+        Command::WritePages(device, pages) => {
+            lock_for_restore()?.write_pages(device, &pages, &payload)?;
+        }
+        Command::FinishRestore { base } => match &server.monitor {
+            None => lock_control()?.finish_restore(&payload, base)?,
+            Some(monitor) => {
+                // Dirty tracking starts first, because loading a device can write guest memory.
+                lock_for_restore()?.finish_restore(&[], base)?;
+                monitor.load_guest(payload).await?;
+            }
+        },
+        Command::Run(period) => {
+            server.get_monitored_guest()?;
+            let descriptor = descriptors.pop().ok_or_else(|| io::Error::other("no descriptor"));
+            let page = descriptor
+                .and_then(SharedPage::map)
+                .map_err(|error| VmError::Failed(format!("cannot map the lease: {error}")))?;
+            let run_number = lock_control()?.run(Arc::new(LeasePage::new(page)), period)?;
+            apply_run_state(server).await;
+            return Ok(Frame::new(Reply::Running(run_number), Bytes::new()));
+        }
+        Command::Freeze => {
+            lock_control()?.freeze();
+            apply_run_state(server).await;
+        }
+        Command::HasRun => {
+            return Ok(Frame::new(Reply::HasRun(lock_control()?.has_run()), Bytes::new()));
+        }
+        Command::IsFrozen => {
+            return Ok(Frame::new(Reply::IsFrozen(lock_control()?.is_frozen()), Bytes::new()));
+        }
+        Command::Capture { id, parent, force_full } => {
+            let paused = match server.get_monitored_guest()? {
+                Some(guest) => Some(guest.pause_guest().await?),
+                None => None,
+            };
+            let (number, mut info) = lock_control()?.capture(id, parent, force_full)?;
+            if let Some(paused) = &paused {
+                info.device_state = paused.device_state.clone();
+            }
+            *capture = Some(number);
+            return describe_capture(server, number, info).map_err(|error| {
+                server.guest.release_capture(number);
+                VmError::Failed(format!("cannot share the VM's files: {error}"))
+            });
+        }
+        Command::ReadCapture(number, device, pages) => {
+            return Ok(Frame::new(Reply::Done, server.guest.read_capture(number, device, &pages)?));
+        }
+        Command::ReleaseCapture(number) => server.guest.release_capture(number),
+        Command::MarkMissing(pages) => {
+            lock_for_restore()?.mark_missing(MissingPages { pages, source: payload })?;
+        }
+        Command::InstallPages(device, pages) => {
+            lock_control()?.install_pages(device, &pages, &payload)?;
+        }
+        Command::GetMissingPages => {
+            let MissingPages { pages, source } = lock_control()?.get_missing_pages();
+            return Ok(Frame::new(Reply::MissingPages(pages), source));
+        }
+        Command::WaitForFault { previous } => {
+            let fault = wait_while_connected(stream, server.guest.wait_for_fault(previous)).await?;
+            return Ok(Frame::new(Reply::Fault(fault), Bytes::new()));
+        }
+        Command::WaitForReboot { known_count } => {
+            if let Some(monitor) = &server.monitor {
+                let count =
+                    wait_while_connected(stream, monitor.wait_for_reboot(known_count)).await?;
+                return Ok(Frame::new(Reply::RebootCount(count), Bytes::new()));
+            }
+        }
+        Command::TakeAccessedPages => {
+            let pages = lock_control()?.take_accessed_pages();
+            return Ok(Frame::new(Reply::AccessedPages(pages), Bytes::new()));
+        }
+        Command::CountDirtyPages { parent } => {
+            let guest = server.get_monitored_guest()?;
+            let is_exact = guest.is_none_or(|guest| !guest.has_unflushed_changes());
+            let page_count = is_exact.then_some(lock_control()?.count_dirty_pages(parent));
+            return Ok(Frame::new(Reply::DirtyPageCount(page_count), Bytes::new()));
+        }
+    }
+    Ok(Frame::new(Reply::Done, Bytes::new()))
+}
+
+/// Runs `wait` until the driver closes `stream`.
+async fn wait_while_connected<T>(
+    stream: &mut UnixStream,
+    wait: impl Future<Output = T>,
+) -> Result<T, VmError> {
+    match future::select(pin!(wait), pin!(stream.read_u8())).await {
+        Either::Left((output, _)) => Ok(output),
+        Either::Right(_) => Err(VmError::Failed("the wait was cancelled".into())),
+    }
+}
+
+async fn apply_run_state(server: &VmServer) {
+    if let Ok(Some(guest)) = server.get_monitored_guest() {
+        guest.apply_run_state().await;
+    }
+}
+
+/// The guest has not changed since it made capture `number`: a stand-in runs on this thread, and a
+/// monitor is paused.
+fn describe_capture(
+    server: &VmServer,
+    number: CaptureNumber,
+    info: CaptureInfo,
+) -> io::Result<Frame<Reply>> {
+    // Raising the count also ends direct reads of the previous capture.
+    let change_count = server.change_counter.words()[0].fetch_add(1, SeqCst) + 1;
+    server.guest.inspect_storage(|storage| {
+        let [memory, disk] = Device::ALL.map(|device| &storage.files[Area::Live(device).index()]);
+        let shared = [memory.file.as_fd(), disk.file.as_fd(), server.change_counter.as_fd()];
+        let descriptors =
+            shared.iter().map(|it| it.try_clone_to_owned()).collect::<Result<_, _>>()?;
+        let CaptureInfo { device_state, pages, is_incremental, .. } = info;
+        let stamps = [memory.stamp, disk.stamp];
+        let reply = CaptureReply { number, pages, is_incremental, change_count, stamps };
+        Ok(Frame { message: Reply::Captured(reply), payload: device_state, descriptors })
+    })
+}

@@ -1,0 +1,195 @@
+//! The VM process: one thread that serves control commands and guest requests.
+
+mod control;
+mod http;
+mod monitor;
+mod storage;
+
+use std::fmt::Display;
+use std::fs;
+use std::io::{self, Write};
+use std::os::fd::{AsFd, RawFd};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sandplane_lifecycle::Instant;
+use sandplane_runtime_tokio::read_boot_clock;
+use sandplane_vm::{Device, VmError};
+use sandplane_vm_stand_in::{Area, Guest, Platform, validate_geometry};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::Notify;
+
+pub use self::monitor::{Monitor, MonitoredGuest, MonitoredVm, PausedGuest, ProcessGuest};
+use self::storage::FileStorage;
+use crate::directory::VmDirectory;
+use crate::identity::{Service, VmName, require_same_user};
+use crate::shared_page::SharedPage;
+use crate::wire::{CommandMessage, Reply, receive_frame, send_frame};
+
+const BACKGROUND_WRITE_INTERVAL: Duration = Duration::from_millis(100);
+/// Without it, background installs would take most of the thread from a long request.
+const GUEST_TIME_SLICE: Duration = Duration::from_millis(4);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// The machine of a VM process.
+#[derive(Default)]
+pub struct ProcessPlatform {
+    /// When a guest request next lets other tasks run.
+    time_slice_end: Mutex<Instant>,
+}
+
+impl Platform for ProcessPlatform {
+    type Storage = FileStorage;
+
+    fn now(&self) -> Instant {
+        read_boot_clock()
+    }
+
+    async fn yield_after_io(&self, _byte_count: u64) {
+        if self.now() >= *self.time_slice_end.lock() {
+            tokio::task::yield_now().await;
+            *self.time_slice_end.lock() = self.now() + GUEST_TIME_SLICE;
+        }
+    }
+}
+
+struct VmServer {
+    guest: Arc<ProcessGuest>,
+    /// Without one, the stand-in guest serves requests.
+    monitor: Option<Arc<dyn Monitor>>,
+    /// Its first word rises before each change of the memory or disk file, and with each capture.
+    change_counter: Arc<SharedPage>,
+    /// Notified after each command and request, which may have started background writes.
+    activity: Notify,
+}
+
+impl VmServer {
+    /// Returns `None` for a stand-in, and fails if the monitor has not loaded its guest.
+    fn get_monitored_guest(&self) -> Result<Option<Arc<dyn MonitoredGuest>>, VmError> {
+        let describe = || VmError::Failed("the VM's restore has not finished".into());
+        self.monitor.as_ref().map(|monitor| monitor.get_guest().ok_or_else(describe)).transpose()
+    }
+}
+
+/// Runs this process as the VM that a [`ProcessDriver`](crate::ProcessDriver) started, until it is
+/// killed. The last two arguments of the process are its host's data directory and its name.
+///
+/// Call this outside any tokio runtime. It returns only if the VM cannot start.
+pub fn run_vm_process() -> io::Result<()> {
+    run_monitored_vm_process(|_| Ok(None))
+}
+
+/// Like [`run_vm_process`], with the monitor that `start_monitor` returns inside the runtime.
+pub fn run_monitored_vm_process(
+    start_monitor: impl FnOnce(MonitoredVm) -> io::Result<Option<Arc<dyn Monitor>>>,
+) -> io::Result<()> {
+    let arguments: Vec<_> = std::env::args_os().collect();
+    let identity = arguments
+        .last_chunk()
+        .and_then(|[data_dir, name]| Some((Path::new(data_dir), VmName::parse(name.to_str()?)?)));
+    let (data_dir, name) = identity.ok_or_else(|| {
+        io::Error::other("expected a data directory and a VM name; only a host agent starts VMs")
+    })?;
+    detach_from_agent()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        let stream =
+            std::os::unix::net::UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+        // Standard input would otherwise keep the connection open after the VM has dropped it.
+        rustix::stdio::dup2_stdin(fs::File::open("/dev/null")?)?;
+        stream.set_nonblocking(true)?;
+        let mut stream = UnixStream::from_std(stream)?;
+        match start_server(data_dir, &name, start_monitor) {
+            Ok(server) => {
+                tokio::spawn(control::serve_connection(server.clone(), stream));
+                make_background_writes(&server).await
+            }
+            Err(error) => {
+                receive_frame::<CommandMessage>(&mut stream).await?;
+                let reply = Reply::Failed(format!("cannot start VM {}: {error}", name.key));
+                send_frame(&mut stream, &reply, &[], &[]).await.and(Err(error))
+            }
+        }
+    })
+}
+
+/// Ends this VM process. The driver reports `reason` as the cause of its exit.
+pub fn exit_vm_process(exit_code: i32, reason: impl Display) -> ! {
+    writeln!(io::stderr(), "{reason}").ok();
+    std::process::exit(exit_code)
+}
+
+/// Leaves the agent's session and closes the descriptors that the agent itself had inherited.
+fn detach_from_agent() -> io::Result<()> {
+    rustix::process::setsid()?;
+    // SAFETY: ignoring a signal installs no handler. A file size limit now fails the write instead
+    // of killing the VM.
+    unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+    for entry in fs::read_dir("/proc/self/fd")? {
+        let descriptor = entry?.file_name().to_str().and_then(|name| name.parse::<RawFd>().ok());
+        let Some(descriptor) = descriptor.filter(|&it| it > libc::STDERR_FILENO) else { continue };
+        // SAFETY: Rust opens every descriptor with `FD_CLOEXEC`, so one without that flag was
+        // inherited, and nothing in this process owns it.
+        unsafe {
+            if libc::fcntl(descriptor, libc::F_GETFD) == 0 {
+                libc::close(descriptor);
+            }
+        }
+    }
+    Ok(())
+}
+
+fn start_server(
+    data_dir: &Path,
+    name: &VmName,
+    start_monitor: impl FnOnce(MonitoredVm) -> io::Result<Option<Arc<dyn Monitor>>>,
+) -> io::Result<Arc<VmServer>> {
+    // Binding fails if another process is this VM.
+    let control_listener = UnixListener::bind_addr(&name.get_socket_address(Service::Control)?)?;
+    let guest_listener = UnixListener::bind_addr(&name.get_socket_address(Service::Guest)?)?;
+    let geometry = name.geometry();
+    validate_geometry(geometry).map_err(io::Error::other)?;
+    let change_counter = Arc::new(SharedPage::create()?);
+    let directory = VmDirectory::new(data_dir, &name.key);
+    let storage = FileStorage::create(&directory, geometry, change_counter.clone())?;
+    let [memory, disk] =
+        Device::ALL.map(|it| storage.files[Area::Live(it).index()].file.try_clone());
+    let guest = Arc::new(Guest::new(ProcessPlatform::default(), storage, geometry));
+    let monitor = start_monitor(MonitoredVm {
+        guest: guest.clone(),
+        files: [memory?, disk?],
+        directory: directory.path,
+    })?;
+    let server = Arc::new(VmServer { guest, monitor, change_counter, activity: Notify::new() });
+    tokio::spawn(accept_connections(control_listener, server.clone(), control::serve_connection));
+    tokio::spawn(accept_connections(guest_listener, server.clone(), http::serve_connection));
+    Ok(server)
+}
+
+async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
+    listener: UnixListener,
+    server: Arc<VmServer>,
+    serve_connection: fn(Arc<VmServer>, UnixStream) -> F,
+) {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) if require_same_user(&stream).is_ok() => {
+                tokio::spawn(serve_connection(server.clone(), stream));
+            }
+            Ok(_) => {}
+            // The process is out of descriptors or memory until a connection closes.
+            Err(_) => tokio::time::sleep(ACCEPT_RETRY_DELAY).await,
+        }
+    }
+}
+
+async fn make_background_writes(server: &VmServer) -> ! {
+    loop {
+        server.activity.notified().await;
+        while server.guest.make_background_writes() {
+            tokio::time::sleep(BACKGROUND_WRITE_INTERVAL).await;
+        }
+    }
+}

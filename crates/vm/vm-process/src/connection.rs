@@ -1,0 +1,189 @@
+//! The driver's connection to one VM process, which sends commands one at a time, in order.
+
+use std::fmt::Display;
+use std::io;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use sandplane_vm::VmError;
+use sandplane_vm_stand_in::{DriverInstance, LatestRun};
+use tokio::io::AsyncWriteExt;
+use tokio::net::UnixStream;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::identity::{Service, VmName, require_same_user};
+use crate::pager::InstallSockets;
+use crate::process::Process;
+use crate::shared_page::LeasePage;
+use crate::wire::{Command, CommandMessage, Frame, Reply, receive_frame, send_frame};
+
+const MAX_QUEUED_COMMANDS: usize = 256;
+/// A dying process closes its sockets before it has ended. A failed operation waits this long for
+/// evidence of the exit, and otherwise reports `Failed`.
+const EXIT_EVIDENCE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A VM process and its name.
+pub(crate) struct Endpoint {
+    pub(crate) name: VmName,
+    pub(crate) process: Process,
+}
+
+impl Endpoint {
+    pub(crate) async fn connect(&self, service: Service) -> io::Result<UnixStream> {
+        let stream = UnixStream::connect_addr(&self.name.get_socket_address(service)?).await?;
+        require_same_user(&stream)?;
+        // After a destroy, another process can listen on the same address.
+        if stream.peer_cred()?.pid() != Some(self.process.pid.as_raw_pid()) {
+            return Err(io::Error::other("another process listens on the VM's socket"));
+        }
+        Ok(stream)
+    }
+
+    /// Converts a communication failure to `Exited` if there is evidence of an exit.
+    pub(crate) async fn classify_failure(&self, error: impl Display) -> VmError {
+        match tokio::time::timeout(EXIT_EVIDENCE_TIMEOUT, self.process.wait_for_exit()).await {
+            Ok(()) => VmError::Exited,
+            Err(_) => VmError::Failed(format!("cannot reach VM {}: {error}", self.name.key)),
+        }
+    }
+}
+
+struct Job {
+    command: Command,
+    payload: Bytes,
+    reply: oneshot::Sender<Result<Frame<Reply>, VmError>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Connection {
+    pub(crate) endpoint: Arc<Endpoint>,
+    pub(crate) latest_run: LatestRun,
+    pub(crate) install_sockets: Arc<InstallSockets>,
+    pub(crate) has_pager: bool,
+    instance: DriverInstance,
+    jobs: mpsc::Sender<Job>,
+}
+
+impl Connection {
+    /// Starts the task that sends commands and reaps the process. Without a `stream`, the first
+    /// command connects.
+    pub(crate) fn start(
+        endpoint: Endpoint,
+        stream: Option<UnixStream>,
+        instance: DriverInstance,
+        lease: Arc<LeasePage>,
+    ) -> Self {
+        let endpoint = Arc::new(endpoint);
+        let (jobs, queue) = mpsc::channel(MAX_QUEUED_COMMANDS);
+        let sender = CommandSender { endpoint: endpoint.clone(), stream, instance, lease };
+        let watched = endpoint.clone();
+        tokio::spawn(
+            async move { tokio::join!(sender.run(queue), watched.process.wait_for_exit()) },
+        );
+        Self {
+            endpoint,
+            latest_run: LatestRun::default(),
+            install_sockets: Arc::default(),
+            has_pager: true,
+            instance,
+            jobs,
+        }
+    }
+
+    /// Queues `command` at once. It is sent even if the returned future is dropped.
+    pub(crate) fn submit(
+        &self,
+        command: Command,
+        payload: Bytes,
+    ) -> impl Future<Output = Result<Frame<Reply>, VmError>> + use<> {
+        let (reply, receiver) = oneshot::channel();
+        // A refused job is dropped together with its reply channel.
+        self.jobs.try_send(Job { command, payload, reply }).ok();
+        async move {
+            let frame = receiver.await.map_err(|_| {
+                VmError::Failed(format!("the VM has {MAX_QUEUED_COMMANDS} queued commands"))
+            })??;
+            check_reply(frame)
+        }
+    }
+
+    /// Sends `command` on `stream`, which is connected first if it is `None`. The command is not
+    /// ordered with those on other sockets.
+    pub(crate) async fn send_unordered(
+        &self,
+        stream: &mut Option<UnixStream>,
+        command: Command,
+        payload: &[u8],
+    ) -> Result<Frame<Reply>, VmError> {
+        match self.exchange_unordered(stream, command, payload).await {
+            Ok(frame) => check_reply(frame),
+            Err(error) => Err(self.endpoint.classify_failure(error).await),
+        }
+    }
+
+    /// Like [`Self::send_unordered`], but interprets neither the reply nor a failure.
+    pub(crate) async fn exchange_unordered(
+        &self,
+        stream: &mut Option<UnixStream>,
+        command: Command,
+        payload: &[u8],
+    ) -> io::Result<Frame<Reply>> {
+        let stream = match stream {
+            Some(stream) => stream,
+            None => stream.insert(self.endpoint.connect(Service::Control).await?),
+        };
+        let message = CommandMessage { instance: self.instance, command };
+        send_frame(stream, &message, payload, &[]).await?;
+        receive_frame(stream).await
+    }
+}
+
+fn check_reply(frame: Frame<Reply>) -> Result<Frame<Reply>, VmError> {
+    match frame.message {
+        Reply::Failed(message) => Err(VmError::Failed(message)),
+        Reply::LacksPages(page_count) => Err(VmError::MissingPages { page_count }),
+        _ => Ok(frame),
+    }
+}
+
+struct CommandSender {
+    endpoint: Arc<Endpoint>,
+    stream: Option<UnixStream>,
+    instance: DriverInstance,
+    lease: Arc<LeasePage>,
+}
+
+impl CommandSender {
+    async fn run(mut self, mut queue: mpsc::Receiver<Job>) {
+        while let Some(job) = queue.recv().await {
+            let result = match self.exchange(job.command, &job.payload).await {
+                Ok(frame) => Ok(frame),
+                Err(error) => Err(self.endpoint.classify_failure(error).await),
+            };
+            job.reply.send(result).ok();
+        }
+    }
+
+    async fn exchange(&mut self, command: Command, payload: &[u8]) -> io::Result<Frame<Reply>> {
+        let mut stream = match self.stream.take() {
+            Some(stream) => stream,
+            None => self.endpoint.connect(Service::Control).await?,
+        };
+        let lease = matches!(command, Command::Run(_)).then(|| self.lease.page.as_fd());
+        let message = CommandMessage { instance: self.instance, command };
+        let result = match send_frame(&mut stream, &message, payload, lease.as_slice()).await {
+            Ok(()) => receive_frame(&mut stream).await,
+            Err(error) => Err(error),
+        };
+        if result.is_ok() {
+            self.stream = Some(stream);
+        } else {
+            // Once the VM has closed its end, it cannot apply this command after a later one.
+            stream.shutdown().await.ok();
+            tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.ok();
+        }
+        result
+    }
+}

@@ -1,0 +1,294 @@
+//! Creating, adopting and destroying VM processes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::fmt::Display;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
+use sandplane_lifecycle::{DestroyPermit, Instant, LeasePeriod, VmKey, VmSize};
+use sandplane_runtime_tokio::{read_boot_clock, run_blocking};
+use sandplane_vm::{Vm, VmDriver, VmError, VmLookup};
+use sandplane_vm_stand_in::{DriverInstance, validate_geometry};
+
+use crate::connection::{Connection, Endpoint};
+use crate::directory::{VmDirectory, list_vm_directories};
+use crate::identity::{HostTag, VmName};
+use crate::key_lock::{KeyGuard, KeyLocks};
+use crate::process::{PidScope, Process, ProcessRecord, scan_vm_processes};
+use crate::shared_page::{LeasePage, SharedPage};
+use crate::wire::Command;
+
+/// Settings of a [`ProcessDriver`].
+#[derive(Clone, Debug)]
+pub struct ProcessDriverConfig {
+    /// The host's data directory. VM files are in its subdirectory `vms`.
+    pub data_dir: PathBuf,
+    /// Absolute path of a program that calls [`run_vm_process`](crate::run_vm_process).
+    pub program: PathBuf,
+    /// The program's first arguments. The driver appends `data_dir` and the VM's name.
+    pub leading_arguments: Vec<OsString>,
+    /// Whether a new VM can run while pages are missing.
+    pub is_restore_lazy: bool,
+}
+
+/// Runs each VM as a process that outlives the agent. Dropping the driver leaves the VMs running.
+pub struct ProcessDriver {
+    host: Arc<Host>,
+}
+
+struct Host {
+    config: ProcessDriverConfig,
+    tag: HostTag,
+    scope: PidScope,
+    instance: DriverInstance,
+    lease: Arc<LeasePage>,
+    locks: Arc<KeyLocks>,
+    /// Every VM process that this instance has seen and not destroyed, including ended ones.
+    vms: Mutex<BTreeMap<VmKey, Connection>>,
+}
+
+pub(crate) fn describe_failure(action: impl Display) -> impl FnOnce(io::Error) -> VmError {
+    move |error| VmError::Failed(format!("cannot {action}: {error}"))
+}
+
+impl ProcessDriver {
+    /// Starts a driver instance and finds the VM processes of `config.data_dir`.
+    ///
+    /// Each VM takes several descriptors, so this raises the process's soft limit to its hard limit.
+    pub async fn open(mut config: ProcessDriverConfig) -> Result<Self, VmError> {
+        let action = format!("open the VM driver in {}", config.data_dir.display());
+        let open = move || {
+            let maximum = getrlimit(Resource::Nofile).maximum;
+            setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+            config.data_dir = std::path::absolute(&config.data_dir)?;
+            let host = Host {
+                tag: HostTag::new(&config.data_dir)?,
+                config,
+                scope: PidScope::read()?,
+                // No VM survives a reboot, so the boot clock orders all instances that can meet.
+                instance: DriverInstance(read_boot_clock().as_nanos()),
+                lease: Arc::new(LeasePage::new(SharedPage::create()?)),
+                locks: Arc::default(),
+                vms: Mutex::default(),
+            };
+            host.adopt_all_vms()?;
+            Ok(Self { host: Arc::new(host) })
+        };
+        run_blocking(open).await.map_err(describe_failure(action))
+    }
+
+    /// Runs `job` on the blocking pool, where it completes even if the caller is cancelled.
+    async fn run_job<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Host) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let host = self.host.clone();
+        run_blocking(move || job(&host)).await
+    }
+
+    async fn end_vm(&self, key: &VmKey) -> io::Result<bool> {
+        let guard = self.host.locks.lock(key).await;
+        let (vm, guard) = self.run_job(|host| Ok((host.find_process(&guard)?, guard))).await?;
+        if let Some(vm) = &vm {
+            vm.endpoint.process.kill()?;
+            vm.wait_for_exit().await;
+        }
+        self.run_job(move |host| {
+            // An unreadable record is no evidence, and must not prevent the removal.
+            let is_exit_verified =
+                vm.is_some() || matches!(host.find_vm(&guard), Ok(VmLookup::Exited));
+            host.get_directory(&guard).remove()?;
+            host.vms.lock().remove(&guard.key);
+            Ok(is_exit_verified)
+        })
+        .await
+    }
+}
+
+impl Host {
+    fn get_directory(&self, guard: &KeyGuard) -> VmDirectory {
+        VmDirectory::new(&self.config.data_dir, &guard.key)
+    }
+
+    fn get_vm(&self, guard: &KeyGuard) -> Option<Connection> {
+        self.vms.lock().get(&guard.key).cloned()
+    }
+
+    fn get_live_vm(&self, guard: &KeyGuard) -> Option<Connection> {
+        self.get_vm(guard).filter(|vm| !vm.endpoint.process.has_exited())
+    }
+
+    fn adopt_all_vms(&self) -> io::Result<()> {
+        for (pid, name) in scan_vm_processes(&self.tag)? {
+            // The holder of a key's lock is already creating, adopting or destroying that VM.
+            if let Some(guard) = self.locks.try_lock(&name.key) {
+                self.adopt_vm(&guard, pid, name)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn adopt_vm(&self, guard: &KeyGuard, pid: Pid, name: VmName) -> io::Result<()> {
+        if self.get_live_vm(guard).is_none()
+            && let Some(process) = Process::open_vm(pid, &name)?
+            && let Err(error) = self.record_process(guard, &self.add_vm(name, process, None))
+        {
+            // A full disk must not prevent the adoption.
+            tracing::warn!(vm = %guard.key, %error, "cannot record an adopted VM's process");
+        }
+        Ok(())
+    }
+
+    fn add_vm(
+        &self,
+        name: VmName,
+        process: Process,
+        stream: Option<tokio::net::UnixStream>,
+    ) -> Connection {
+        let key = name.key.clone();
+        let vm = Connection::start(
+            Endpoint { name, process },
+            stream,
+            self.instance,
+            self.lease.clone(),
+        );
+        self.vms.lock().insert(key, vm.clone());
+        vm
+    }
+
+    fn record_process(&self, guard: &KeyGuard, vm: &Connection) -> io::Result<()> {
+        match ProcessRecord::describe(&vm.endpoint.process, &self.scope)? {
+            Some(record) => self.get_directory(guard).write_record(&record),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the VM's process, and searches the process table if this instance knows no live one.
+    fn find_process(&self, guard: &KeyGuard) -> io::Result<Option<Connection>> {
+        if self.get_live_vm(guard).is_none() {
+            for (pid, name) in scan_vm_processes(&self.tag)? {
+                if name.key == guard.key {
+                    self.adopt_vm(guard, pid, name)?;
+                }
+            }
+        }
+        Ok(self.get_vm(guard))
+    }
+
+    fn find_vm(&self, guard: &KeyGuard) -> io::Result<VmLookup> {
+        let mut record = None;
+        if self.get_vm(guard).is_none() {
+            record = self.get_directory(guard).read_record()?;
+            if record.is_none() {
+                return Ok(VmLookup::Unknown);
+            }
+        }
+        // An old record can describe an earlier process of a VM that is alive, so search first.
+        Ok(match (self.find_process(guard)?, record) {
+            (Some(vm), _) if vm.endpoint.process.has_exited() => VmLookup::Exited,
+            (Some(vm), _) => VmLookup::Alive(Arc::new(vm)),
+            (None, Some(record)) if record.has_ended(&self.scope)? => VmLookup::Exited,
+            (None, _) => VmLookup::Unknown,
+        })
+    }
+
+    fn spawn_vm(&self, guard: &KeyGuard, name: VmName) -> io::Result<Connection> {
+        let directory = self.get_directory(guard);
+        directory.remove()?;
+        directory.create()?;
+        // The VM's standard input is its first control connection.
+        let (stream, vm_stream) = UnixStream::pair()?;
+        stream.set_nonblocking(true)?;
+        let stream = tokio::net::UnixStream::from_std(stream)?;
+        let program = &self.config.program;
+        let mut child = std::process::Command::new(program)
+            .args(&self.config.leading_arguments)
+            .arg(&self.config.data_dir)
+            .arg(name.to_string())
+            .env_clear()
+            .current_dir("/")
+            .stdin(OwnedFd::from(vm_stream))
+            .stdout(Stdio::null())
+            .stderr(directory.create_error_log()?)
+            .spawn()
+            .map_err(|error| io::Error::other(format!("{}: {error}", program.display())))?;
+        let process = match Process::open(Pid::from_child(&child)) {
+            Ok(process) => process,
+            Err(error) => return child.kill().and_then(|()| child.wait()).and(Err(error)),
+        };
+        let vm = self.add_vm(name, process, Some(stream));
+        self.record_process(guard, &vm)?;
+        Ok(vm)
+    }
+}
+
+#[async_trait]
+impl VmDriver for ProcessDriver {
+    async fn list_vms(&self) -> Result<Vec<VmKey>, VmError> {
+        let list = |host: &Host| {
+            host.adopt_all_vms()?;
+            let mut keys = BTreeSet::from_iter(list_vm_directories(&host.config.data_dir)?);
+            keys.extend(host.vms.lock().keys().cloned());
+            Ok(keys.into_iter().collect())
+        };
+        self.run_job(list).await.map_err(describe_failure("list VMs"))
+    }
+
+    async fn find_vm(&self, key: &VmKey) -> Result<VmLookup, VmError> {
+        let guard = self.host.locks.lock(key).await;
+        let lookup = self.run_job(move |host| host.find_vm(&guard)).await;
+        lookup.map_err(describe_failure(format!("find VM {key}")))
+    }
+
+    async fn create_vm(&self, key: &VmKey, size: VmSize) -> Result<Arc<dyn Vm>, VmError> {
+        let name = VmName { host: self.host.tag.clone(), key: key.clone(), size };
+        validate_geometry(name.geometry())?;
+        let guard = self.host.locks.lock(key).await;
+        let create = move |host: &Host| match host.get_live_vm(&guard) {
+            Some(vm) => host.record_process(&guard, &vm).map(|()| (vm, Command::Reset(size))),
+            // The reply to any command shows that the process has started.
+            None => host.spawn_vm(&guard, name).map(|vm| (vm, Command::IsFrozen)),
+        };
+        let (mut vm, command) =
+            self.run_job(create).await.map_err(describe_failure(format!("create VM {key}")))?;
+        let result = vm.submit(command, Bytes::new()).await;
+        if let Err(VmError::Exited) = result
+            && let Some(reason) = self.read_exit_reason(key).await
+        {
+            return Err(VmError::Failed(format!("cannot create VM {key}: {reason}")));
+        }
+        result?;
+        vm.has_pager = self.host.config.is_restore_lazy;
+        Ok(Arc::new(vm))
+    }
+
+    async fn destroy_vm(&self, permit: &DestroyPermit) -> Result<bool, VmError> {
+        let key = permit.key();
+        self.end_vm(key).await.map_err(describe_failure(format!("destroy VM {key}")))
+    }
+
+    async fn read_exit_reason(&self, key: &VmKey) -> Option<String> {
+        let directory = VmDirectory::new(&self.host.config.data_dir, key);
+        if let Ok(Some(log)) = run_blocking(move || Ok(directory.read_error_log())).await {
+            return Some(log);
+        }
+        let vm = self.host.vms.lock().get(key).cloned();
+        let process = &vm.as_ref().filter(|vm| vm.endpoint.process.has_exited())?.endpoint.process;
+        process.wait_for_exit().await;
+        let signal = *process.terminating_signal.lock();
+        signal.map(|signal| format!("the VM's process was killed by signal {signal}"))
+    }
+
+    fn set_lease(&self, period: LeasePeriod, deadline: Instant) {
+        self.host.lease.set_lease(period, deadline);
+    }
+}

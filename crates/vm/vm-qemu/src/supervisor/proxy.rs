@@ -1,0 +1,123 @@
+//! Joins a connection from the agent, which carries one HTTP request, to a stream into the guest.
+
+use std::io;
+
+use http::{HeaderMap, HeaderName, HeaderValue};
+use sandplane_vm_process::FROZEN_HEADER;
+use sandplane_vm_stand_in::get_run_number;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy, sink};
+use tokio::net::UnixStream;
+
+use super::controller::Controller;
+use crate::channel::GuestStream;
+
+const MAX_HEAD_BYTES: usize = 1 << 20;
+const MAX_HEADER_COUNT: usize = 256;
+const BUFFER_BYTES: usize = 64 << 10;
+
+pub(super) async fn serve_connection(
+    controller: &Controller,
+    mut agent: UnixStream,
+) -> io::Result<()> {
+    let (received, headers) = read_head(&mut agent).await?;
+    controller.publish_allowed_run();
+    let run = controller
+        .allowed_run
+        .borrow()
+        .filter(|&run| get_run_number(&headers).is_none_or(|it| it == run));
+    let Some(run) = run else { return refuse_frozen(agent).await };
+    let guest = tokio::select! {
+        stream = open_stream(controller, run) => stream,
+        () = wait_for_end(controller, run) => return refuse_frozen(agent).await,
+    };
+    let guest = match guest {
+        Ok(guest) => guest,
+        Err(_) if !controller.is_run_allowed(run) => return refuse_frozen(agent).await,
+        Err(_) => return refuse_request(agent, "503 Service Unavailable\r\nretry-after: 1").await,
+    };
+
+    let (mut guest_reader, mut guest_writer) = tokio::io::split(guest);
+    let (agent_reader, mut agent_writer) = agent.split();
+    let send_request = async {
+        let mut request = AsyncReadExt::chain(&received[..], agent_reader);
+        // The guest may answer and close without reading the whole body.
+        copy_during_run(controller, run, &mut request, &mut guest_writer).await.ok();
+        copy(&mut request, &mut sink()).await.map(drop)
+    };
+    let send_response = async {
+        copy_during_run(controller, run, &mut guest_reader, &mut agent_writer).await?;
+        agent_writer.shutdown().await?;
+        std::future::pending().await
+    };
+    let result = tokio::select! {
+        result = send_request => result,
+        result = send_response => result,
+        () = wait_for_end(controller, run) => Ok(()),
+    };
+    controller.record_answer();
+    result
+}
+
+/// Returns all bytes received so far, and the request's headers.
+async fn read_head(agent: &mut UnixStream) -> io::Result<(Vec<u8>, HeaderMap)> {
+    let mut received = Vec::with_capacity(BUFFER_BYTES);
+    while received.len() < MAX_HEAD_BYTES && agent.read_buf(&mut received).await? > 0 {
+        let mut slots = [httparse::EMPTY_HEADER; MAX_HEADER_COUNT];
+        let mut request = httparse::Request::new(&mut slots);
+        if request.parse(&received).map_err(io::Error::other)?.is_complete() {
+            let headers = request.headers.iter().filter_map(|it| {
+                Some((it.name.parse::<HeaderName>().ok()?, HeaderValue::from_bytes(it.value).ok()?))
+            });
+            let headers = headers.collect();
+            return Ok((received, headers));
+        }
+    }
+    Err(io::Error::other("incomplete request head"))
+}
+
+async fn open_stream(controller: &Controller, run: u64) -> io::Result<GuestStream> {
+    let mut current_run = controller.current_run.subscribe();
+    loop {
+        let current = current_run.borrow_and_update().clone();
+        match current {
+            Some((number, opener)) if number == run && !opener.is_closed() => {
+                return opener.open_stream().await;
+            }
+            _ => current_run.changed().await.map_err(io::Error::other)?,
+        }
+    }
+}
+
+async fn wait_for_end(controller: &Controller, run: u64) {
+    controller.allowed_run.subscribe().wait_for(|it| *it != Some(run)).await.ok();
+}
+
+/// Checks the lease after each read, so that no byte passes that was read after the deadline.
+async fn copy_during_run(
+    controller: &Controller,
+    run: u64,
+    reader: &mut (impl AsyncRead + Unpin),
+    writer: &mut (impl AsyncWrite + Unpin),
+) -> io::Result<()> {
+    let mut buffer = Vec::with_capacity(BUFFER_BYTES);
+    while reader.read_buf(&mut buffer).await? > 0 {
+        if !controller.is_run_allowed(run) {
+            return Err(io::Error::other("the run has ended"));
+        }
+        writer.write_all(&buffer).await?;
+        buffer.clear();
+    }
+    Ok(())
+}
+
+async fn refuse_frozen(agent: UnixStream) -> io::Result<()> {
+    refuse_request(agent, &format!("409 Conflict\r\n{FROZEN_HEADER}: 1")).await
+}
+
+/// Answers a request of which the guest has seen nothing. The body is drained, or the agent could
+/// get a write error instead of the answer.
+async fn refuse_request(mut agent: UnixStream, status_and_header: &str) -> io::Result<()> {
+    let response = format!("HTTP/1.1 {status_and_header}\r\ncontent-length: 0\r\n\r\n");
+    agent.write_all(response.as_bytes()).await?;
+    copy(&mut agent, &mut sink()).await.map(drop)
+}
