@@ -14,7 +14,7 @@ use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore as _, PutOptions, RetryConfig};
-use sandplane_runtime::{ObjectInfo, ObjectPage, ObjectStore, StoreError};
+use sandplane_runtime::{ObjectBody, ObjectInfo, ObjectPage, ObjectStore, StoreError};
 use url::Url;
 
 use crate::s3_http::S3HttpClient;
@@ -165,14 +165,18 @@ impl ObjectStore for S3Store {
         Ok(())
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+    async fn start_get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<ObjectBody, StoreError> {
         if range.as_ref().is_some_and(|range| range.start >= MAX_OFFSET) {
             return Err(StoreError::InvalidRange);
         }
         let range = range.map(|range| range.start..range.end.min(MAX_OFFSET));
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
         let object = self.0.get_opts(&parse_key(key)?, options).await.map_err(convert_error)?;
-        object.bytes().await.map_err(convert_error)
+        Ok(Box::pin(async { object.bytes().await.map_err(convert_error) }))
     }
 
     async fn list(&self, prefix: &str, token: Option<String>) -> Result<ObjectPage, StoreError> {

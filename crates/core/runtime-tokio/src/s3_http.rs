@@ -15,20 +15,22 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::{FutureExt, TryFutureExt};
 use http::{HeaderValue, Method, Response, Uri};
-use http_body_util::BodyExt;
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::{Frame, Incoming};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::{CaptureConnection, capture_connection};
 use object_store::ClientOptions;
 use object_store::client::{
     self, HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse,
-    HttpService,
+    HttpResponseBody, HttpService,
 };
 use parking_lot::Mutex;
 use sandplane_runtime::StoreError;
 
-use crate::s3_response::check_response;
+use crate::s3_response::{check_response, classify_error_response};
 use crate::server::PROGRESS_HEADER;
 use crate::tls::{TlsError, TrustRoots, create_client_config, find_tls_error};
 use crate::transport::{
@@ -41,10 +43,9 @@ const SAMPLES_PER_TIMEOUT: u32 = 8;
 /// The stall timeout of uploads grows to at most 64 times `stall_timeout`.
 const MAX_UPLOAD_STALL_SAMPLES: u32 = 64 * SAMPLES_PER_TIMEOUT;
 
-/// The outcome of one request.
-struct Exchange {
-    /// The response, whatever its status.
-    result: Result<Response<Bytes>, StoreError>,
+/// The outcome of a request, or of its first or second half.
+struct Exchange<T> {
+    result: Result<T, StoreError>,
     /// The most consecutive samples in which its connection made no progress.
     longest_idle_samples: u32,
 }
@@ -71,15 +72,34 @@ impl S3HttpClient {
         })
     }
 
-    async fn send_request(&self, request: HttpRequest) -> Result<Response<Bytes>, StoreError> {
+    async fn send_request(&self, request: HttpRequest) -> Result<HttpResponse, StoreError> {
         let (method, uri) = (request.method().clone(), request.uri().clone());
-        let response = if method == Method::PUT {
-            self.send_upload(request).await?
-        } else {
-            self.send_until_stalled(request, SAMPLES_PER_TIMEOUT).await.result?
+        let response = match method {
+            Method::PUT => self.send_upload(request).await?,
+            // Of the GETs, only a listing has a query.
+            Method::GET if uri.query().is_none() => return self.start_download(request).await,
+            _ => self.send_until_stalled(request, SAMPLES_PER_TIMEOUT).await.result?,
         };
         check_response(&method, &uri, &response)?;
-        Ok(response)
+        Ok(response.map(Into::into))
+    }
+
+    /// Returns once the head of a successful response has arrived.
+    async fn start_download(&self, mut request: HttpRequest) -> Result<HttpResponse, StoreError> {
+        let connection = capture_connection(&mut request);
+        let head = self.read_head(request, &connection);
+        let (parts, body) =
+            self.await_progress(head, &connection, SAMPLES_PER_TIMEOUT).await.result?.into_parts();
+        let client = self.clone();
+        let body = async move {
+            client.await_progress(read_body(body), &connection, SAMPLES_PER_TIMEOUT).await.result
+        };
+        if !parts.status.is_success() {
+            return Err(classify_error_response(&Response::from_parts(parts, body.await?)));
+        }
+        // `shared` makes the future `Sync`, as `HttpResponseBody` requires.
+        let frame = body.boxed().shared().map_ok(Frame::data).map_err(convert_error);
+        Ok(Response::from_parts(parts, HttpResponseBody::new(StreamBody::new(frame.into_stream()))))
     }
 
     async fn send_upload(&self, mut request: HttpRequest) -> Result<Response<Bytes>, StoreError> {
@@ -104,20 +124,35 @@ impl S3HttpClient {
         self.send_until_stalled(request, SAMPLES_PER_TIMEOUT).await.result.is_ok()
     }
 
-    /// `max_idle_samples` applies once the request has a connection.
+    /// Returns the whole response, whatever its status.
     async fn send_until_stalled(
         &self,
         mut request: HttpRequest,
         max_idle_samples: u32,
-    ) -> Exchange {
+    ) -> Exchange<Response<Bytes>> {
         let connection = capture_connection(&mut request);
-        let mut response = pin!(self.read_response(request, &connection));
+        let response = async {
+            let (parts, body) = self.read_head(request, &connection).await?.into_parts();
+            Ok(Response::from_parts(parts, read_body(body).await?))
+        };
+        self.await_progress(response, &connection, max_idle_samples).await
+    }
+
+    /// Awaits `response` while `connection` makes progress. `max_idle_samples` applies once the
+    /// request has a connection.
+    async fn await_progress<T>(
+        &self,
+        response: impl Future<Output = Result<T, StoreError>>,
+        connection: &CaptureConnection,
+        max_idle_samples: u32,
+    ) -> Exchange<T> {
+        let mut response = pin!(response);
         let (mut last_progress, mut idle_samples, mut longest_idle_samples) = (None, 0, 0);
         loop {
             if let Ok(result) = tokio::time::timeout(self.sample_interval, &mut response).await {
                 return Exchange { result, longest_idle_samples };
             }
-            let progress = get_socket(&connection).and_then(|socket| socket.read_progress());
+            let progress = get_socket(connection).and_then(|socket| socket.read_progress());
             idle_samples = if progress == last_progress { idle_samples + 1 } else { 0 };
             last_progress = progress;
             let is_connected = progress.is_some();
@@ -138,33 +173,33 @@ impl S3HttpClient {
             (2 * idle_samples).clamp(SAMPLES_PER_TIMEOUT, MAX_UPLOAD_STALL_SAMPLES);
     }
 
-    async fn read_response(
+    async fn read_head(
         &self,
         request: HttpRequest,
         connection: &CaptureConnection,
-    ) -> Result<Response<Bytes>, StoreError> {
-        let response = await_response(self.client.request(request), connection).await;
-        let (parts, body) = response
-            .map_err(|error| {
-                let is_denied = error.is_connect() && find_tls_error(&error).is_some();
-                if is_denied {
-                    StoreError::Denied(format_causes(&error))
-                } else {
-                    StoreError::Failed(format_causes(&error))
-                }
-            })?
-            .into_parts();
-        let body = body.collect().await;
-        let body = body.map_err(|error| StoreError::Failed(format_causes(&error)))?.to_bytes();
-        Ok(Response::from_parts(parts, body))
+    ) -> Result<Response<Incoming>, StoreError> {
+        await_response(self.client.request(request), connection).await.map_err(|error| {
+            if error.is_connect() && find_tls_error(&error).is_some() {
+                StoreError::Denied(format_causes(&error))
+            } else {
+                StoreError::Failed(format_causes(&error))
+            }
+        })
     }
+}
+
+async fn read_body(body: Incoming) -> Result<Bytes, StoreError> {
+    Ok(body.collect().await.map_err(|error| StoreError::Failed(format_causes(&error)))?.to_bytes())
+}
+
+fn convert_error(error: StoreError) -> HttpError {
+    HttpError::new(HttpErrorKind::Unknown, error)
 }
 
 #[async_trait]
 impl HttpService for S3HttpClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let response = self.send_request(request).await;
-        Ok(response.map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?.map(Into::into))
+        self.send_request(request).await.map_err(convert_error)
     }
 }
 

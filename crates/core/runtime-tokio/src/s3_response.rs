@@ -34,7 +34,7 @@ pub(crate) fn check_response(
     }
 }
 
-fn classify_error_response(response: &Response<Bytes>) -> StoreError {
+pub(crate) fn classify_error_response(response: &Response<Bytes>) -> StoreError {
     let (status, body) = (response.status(), format_excerpt(response.body()));
     match status {
         // A missing bucket or a proxy also gives 404, and is no evidence that an object is lost.

@@ -12,7 +12,7 @@ mod transport;
 
 pub use backoff::Backoff;
 pub use disk::{Disk, DiskSpace, File};
-pub use object_store::{ObjectInfo, ObjectPage, ObjectStore, StoreError};
+pub use object_store::{ObjectBody, ObjectInfo, ObjectPage, ObjectStore, StoreError};
 pub use sandplane_lifecycle::Instant;
 pub use scheduler::{CpuWork, Elapsed, Runtime, Scheduler, Task};
 pub use transport::{Body, Request, Response, Transport, TransportError};

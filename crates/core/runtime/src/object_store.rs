@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 
 /// A request to the object store failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,15 +46,28 @@ pub struct ObjectPage {
     pub next_token: Option<String>,
 }
 
+/// The body of a GET whose first byte has arrived. It is transferred while it is polled. Dropping
+/// it before its end closes its connection.
+pub type ObjectBody = BoxFuture<'static, Result<Bytes, StoreError>>;
+
 /// One bucket. Each call is one request: it is not retried, and it fails when it stalls, never
 /// because of its age, so callers add no timeout.
 #[async_trait]
 pub trait ObjectStore: Send + Sync {
     /// Atomically and durably stores `data` under `key`.
     async fn put(&self, key: &str, data: Bytes) -> Result<(), StoreError>;
-    /// Reads the non-empty `range` of an object, or all of it. A range is cut at the object's end.
-    /// The result is unverified: it can be corrupt or truncated.
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError>;
+    /// Requests the non-empty `range` of an object, or all of it, and returns at the first byte of
+    /// the response. A range is cut at the object's end. The body is unverified: it can be corrupt
+    /// or truncated, and it fails only with [`StoreError::Failed`].
+    async fn start_get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<ObjectBody, StoreError>;
+    /// Calls [`Self::start_get`] and awaits the body.
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        self.start_get(key, range).await?.await
+    }
     /// Lists one page of the objects whose keys start with `prefix`, which ends in `/`.
     async fn list(&self, prefix: &str, token: Option<String>) -> Result<ObjectPage, StoreError>;
     /// Deletes up to 1,000 objects. A missing object is not an error. After an error, any subset

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sandplane_lifecycle::{Incarnation, SnapshotId, SnapshotOrigin, SnapshotRef, VmId, VmSize};
-use sandplane_runtime::{ObjectInfo, ObjectPage, ObjectStore, Runtime, StoreError};
+use sandplane_runtime::{ObjectBody, ObjectInfo, ObjectPage, ObjectStore, Runtime, StoreError};
 use sandplane_snapshot::{EngineConfig, SnapshotEngine, UploadRequest};
 use sandplane_vm::{
     Capture, CaptureInfo, Device, Geometry, PAGE_BYTES, PageSets, PageWriter, RoaringBitmap,
@@ -44,14 +44,18 @@ impl ObjectStore for MemoryStore {
         Ok(())
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+    async fn start_get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<ObjectBody, StoreError> {
         let (length, data) = self.objects.lock().get(key).cloned().ok_or(StoreError::NotFound)?;
         let range = range.unwrap_or(0..length);
         let data = Bytes::copy_from_slice(&data[range.start as usize..range.end as usize]);
         if !self.latency.is_zero() {
             self.runtime.sleep(self.latency).await;
         }
-        Ok(data)
+        Ok(Box::pin(async { Ok(data) }))
     }
 
     async fn list(&self, prefix: &str, _: Option<String>) -> Result<ObjectPage, StoreError> {

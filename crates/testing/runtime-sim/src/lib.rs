@@ -30,6 +30,7 @@ mod process;
 mod simulation;
 mod store;
 mod store_client;
+mod store_connections;
 mod store_damage;
 mod timers;
 mod transport;

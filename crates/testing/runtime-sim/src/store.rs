@@ -9,12 +9,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rand_chacha::ChaCha8Rng;
-use sandplane_runtime::{ObjectInfo, ObjectPage, ObjectStore, Runtime, StoreError};
+use sandplane_runtime::{ObjectBody, ObjectInfo, ObjectPage, ObjectStore, Runtime, StoreError};
 use sandplane_throttle::{InvalidProfile, Link, LinkLimits, RequestKind, StoreModel, StoreProfile};
 
 use crate::executor::Executor;
 use crate::network::set_membership;
 use crate::store_client::StoreClient;
+use crate::store_connections::ConnectionPool;
 use crate::{Machine, ObjectDamage, World};
 
 /// Fixed properties of a store.
@@ -26,6 +27,8 @@ pub struct StoreConfig {
     pub list_page_size: usize,
     /// Time after which a request to an unreachable store fails.
     pub stall_timeout: Duration,
+    /// Unused connections that each client keeps established, and replaces as it takes them.
+    pub spare_connections: usize,
 }
 
 impl Default for StoreConfig {
@@ -34,6 +37,7 @@ impl Default for StoreConfig {
             profile: StoreProfile::default(),
             list_page_size: 1000,
             stall_timeout: Duration::from_secs(10),
+            spare_connections: 0,
         }
     }
 }
@@ -89,7 +93,7 @@ pub struct StoreTransfer<'a> {
 /// What a [`StoreTransfer`] is charged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TransferCost {
-    /// Time between the request's admission and its first byte.
+    /// Time between the request's admission and the start of its body's transfer.
     pub delay: Duration,
     /// Bytes that pass through the links.
     pub byte_count: u64,
@@ -108,7 +112,7 @@ pub(crate) struct StoreCore {
     pub(crate) model: StoreModel,
     pub(crate) executor: Arc<Executor>,
     pub(crate) state: Mutex<StoreState>,
-    runtime: Runtime,
+    pub(crate) runtime: Runtime,
     objects: Mutex<BTreeMap<String, Bytes>>,
     /// Each key is also in `objects`, which keeps the intact bytes.
     damage: Mutex<BTreeMap<String, ObjectDamage>>,
@@ -165,7 +169,8 @@ impl SimStore {
         let interface = state.interfaces.entry(machine.0.index);
         let [outbound, inbound] =
             interface.or_insert_with(|| [create_link(), create_link()]).clone();
-        Arc::new(StoreClient { store: self.clone(), machine: machine.clone(), outbound, inbound })
+        let (store, connections) = (self.clone(), ConnectionPool::new(self.clone()));
+        Arc::new(StoreClient { store, machine: machine.clone(), connections, outbound, inbound })
     }
 
     /// Returns the timing model, whose profile can be changed.
@@ -315,8 +320,13 @@ impl ObjectStore for SimStore {
         Ok(())
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
-        self.read_with_damage(key, range, None)
+    async fn start_get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<ObjectBody, StoreError> {
+        let data = self.read_with_damage(key, range, None)?;
+        Ok(Box::pin(async { Ok(data) }))
     }
 
     async fn list(&self, prefix: &str, token: Option<String>) -> Result<ObjectPage, StoreError> {

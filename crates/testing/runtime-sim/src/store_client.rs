@@ -8,18 +8,21 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future;
 use rand::RngExt;
-use sandplane_runtime::{ObjectPage, ObjectStore, StoreError};
+use sandplane_runtime::{ObjectBody, ObjectPage, ObjectStore, StoreError};
 use sandplane_throttle::{Link, Rejection, RequestKind};
 
 use crate::store::StoreState;
+use crate::store_connections::{Connection, ConnectionPool};
 use crate::{Machine, ObjectDamage, SimStore, StoreEvent, StoreTransfer, TransferCost};
 
 /// Charged to every request, so that a caller that retries at once does not stop the clock.
 const ROUND_TRIP_TIME: Duration = Duration::from_micros(500);
 
+#[derive(Clone)]
 pub(crate) struct StoreClient {
     pub(crate) store: SimStore,
     pub(crate) machine: Machine,
+    pub(crate) connections: ConnectionPool,
     pub(crate) outbound: Link,
     pub(crate) inbound: Link,
 }
@@ -35,11 +38,16 @@ impl StoreClient {
     }
 
     /// Waits until the store has accepted or rejected a request.
-    async fn admit(&self, kind: RequestKind, key: &str) -> Result<(), StoreError> {
+    async fn admit(&self, kind: RequestKind, key: &str) -> Result<Connection, StoreError> {
         self.store.0.executor.trace_bytes(key.as_bytes());
-        self.store.0.executor.sleep(ROUND_TRIP_TIME).await;
+        let (connection, connect_delay) = self.connections.take_connection();
+        self.store.0.executor.sleep(connect_delay + ROUND_TRIP_TIME).await;
         self.check_reachable().await?;
-        self.store.0.model.admit(kind, key).await.map_err(|rejection| match rejection {
+        let Err(rejection) = self.store.0.model.admit(kind, key).await else {
+            return Ok(connection);
+        };
+        connection.release();
+        Err(match rejection {
             Rejection::Throttled => StoreError::Throttled,
             Rejection::InjectedError => StoreError::Failed(rejection.to_string()),
         })
@@ -68,11 +76,12 @@ impl StoreClient {
         let Some(key) = writes.first().map(|write| write.key.clone()) else { return Ok(()) };
         let mut request = WriteRequest { client: self, writes };
         let admission = self.admit(RequestKind::Write, &key).await;
-        if admission == Err(StoreError::Throttled) {
+        if matches!(admission, Err(StoreError::Throttled)) {
             request.writes.clear();
         }
-        admission?;
+        let connection = admission?;
         self.transfer([&self.outbound, self.store.0.model.upload_link()], cost).await?;
+        connection.release();
         for write in mem::take(&mut request.writes) {
             write.apply(&self.store, &self.machine, false);
         }
@@ -160,21 +169,36 @@ impl ObjectStore for StoreClient {
         self.write(vec![Write { key: key.to_owned(), data: Some(data) }], cost).await
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
-        self.admit(RequestKind::Read, key).await?;
+    async fn start_get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<ObjectBody, StoreError> {
+        let connection = self.admit(RequestKind::Read, key).await?;
         let is_ranged = range.is_some();
-        let (object, range) = self.store.find_range(key, range, self.store.get_damage(key))?;
+        let (object, range) = match self.store.find_range(key, range, self.store.get_damage(key)) {
+            Ok(found) => found,
+            Err(error) => {
+                connection.release();
+                return Err(error);
+            }
+        };
         let (kind, data) = (RequestKind::Read, object.slice(range.clone()));
         let cost = self.compute_cost(&StoreTransfer { kind, key, object: &object, range });
-        self.transfer([&self.inbound, self.store.0.model.download_link()], cost).await?;
-        Ok(self.damage_read(data, is_ranged))
+        let client = self.clone();
+        Ok(Box::pin(async move {
+            client.transfer([&client.inbound, client.store.0.model.download_link()], cost).await?;
+            connection.release();
+            Ok(client.damage_read(data, is_ranged))
+        }))
     }
 
     async fn list(&self, prefix: &str, token: Option<String>) -> Result<ObjectPage, StoreError> {
-        self.admit(RequestKind::Read, prefix).await?;
+        let connection = self.admit(RequestKind::Read, prefix).await?;
         let page = self.store.list_page(prefix, token);
         self.transfer([&self.inbound, self.store.0.model.download_link()], TransferCost::default())
             .await?;
+        connection.release();
         Ok(page)
     }
 

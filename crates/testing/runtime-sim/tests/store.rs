@@ -8,7 +8,7 @@ use sandplane_runtime::StoreError;
 use sandplane_runtime_sim::{
     MachineConfig, ObjectDamage, SimStore, Simulation, StoreConfig, TransferCost,
 };
-use sandplane_throttle::{ByteSize, StoreProfile};
+use sandplane_throttle::{ByteSize, Latency, StoreProfile};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -114,4 +114,31 @@ fn persistent_corruption_affects_the_ranged_reads_of_one_machine() {
         assert_eq!(faulty.get("a", None).await.unwrap(), "data");
         assert_eq!(other.get("a", Some(2..4)).await.unwrap(), "ta");
     });
+}
+
+#[test]
+fn request_waits_for_a_handshake_unless_a_connection_is_idle_or_spare() {
+    // The requests: the first, the next, after a cancelled one, and after `idle_timeout`.
+    for (spare_connections, expected_seconds) in [(0, [1, 0, 1, 1]), (1, [0, 0, 1, 0])] {
+        let simulation = Simulation::new(0);
+        let profile = StoreProfile {
+            connect_latency: Latency::Constant(SECOND),
+            idle_timeout: Some(5 * SECOND),
+            ..StoreProfile::default()
+        };
+        let config = StoreConfig { profile, spare_connections, ..StoreConfig::default() };
+        let store = SimStore::new(&simulation, config).unwrap();
+        store.insert_object("key", "data".into());
+        let client = store.connect(&simulation.add_machine("host", MachineConfig::default()));
+        let measure_get = || {
+            let started_at = simulation.now();
+            simulation.block_on(client.get("key", None)).unwrap();
+            (simulation.now() - started_at).as_secs()
+        };
+        let (first, next) = (measure_get(), measure_get());
+        drop(simulation.block_on(client.start_get("key", None)).unwrap());
+        let after_cancellation = measure_get();
+        simulation.run_for(5 * SECOND);
+        assert_eq!([first, next, after_cancellation, measure_get()], expected_seconds);
+    }
 }

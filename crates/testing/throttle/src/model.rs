@@ -1,13 +1,17 @@
 //! Applies a [`StoreProfile`] to requests.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::time::Duration;
+
 use bytesize::ByteSize;
 use parking_lot::Mutex;
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use sandplane_runtime::Runtime;
+use rand_distr::StandardNormal;
+use sandplane_runtime::{Instant, Runtime};
 
 use crate::rate_limit::PrefixLimiter;
-use crate::{InvalidProfile, Link, LinkLimits, StoreProfile};
+use crate::{InvalidProfile, Latency, Link, LinkLimits, StoreProfile};
 
 /// Selects the latency and the rate limit of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +37,7 @@ pub enum Rejection {
 /// body passes one of the two links.
 pub struct StoreModel {
     runtime: Runtime,
+    started_at: Instant,
     upload_link: Link,
     download_link: Link,
     state: Mutex<State>,
@@ -57,6 +62,7 @@ impl StoreModel {
                 read_limiter: PrefixLimiter::default(),
                 write_limiter: PrefixLimiter::default(),
             }),
+            started_at: runtime.now(),
             runtime,
         };
         model.set_profile(profile)?;
@@ -92,6 +98,17 @@ impl StoreModel {
         &self.download_link
     }
 
+    /// Returns the profile's `idle_timeout`.
+    pub fn get_idle_timeout(&self) -> Option<Duration> {
+        self.state.lock().profile.idle_timeout
+    }
+
+    /// Draws the duration of one connection's handshakes.
+    pub fn sample_connect_latency(&self) -> Duration {
+        let State { profile, rng, .. } = &mut *self.state.lock();
+        profile.connect_latency.sample(rng)
+    }
+
     /// Waits for the latency of one request on `key`, and returns whether the store accepts it.
     pub async fn admit(&self, kind: RequestKind, key: &str) -> Result<(), Rejection> {
         let (delay, outcome) = {
@@ -100,8 +117,13 @@ impl StoreModel {
                 RequestKind::Read => (profile.get_latency, profile.prefix_get_rate, read_limiter),
                 RequestKind::Write => (profile.put_latency, profile.prefix_put_rate, write_limiter),
             };
-            let mut delay = latency.sample(rng);
-            if rng.random_bool(profile.stall_probability) {
+            let (mut delay, is_stalled) = if profile.key_correlation > 0.0 {
+                let second = (self.runtime.now() - self.started_at).as_secs();
+                sample_correlated_delay(profile, latency, rng, (key, second))
+            } else {
+                (latency.sample(rng), rng.random_bool(profile.stall_probability))
+            };
+            if is_stalled {
                 delay = delay.saturating_add(profile.stall_duration);
             }
             let outcome = if rng.random_bool(profile.error_probability) {
@@ -118,4 +140,23 @@ impl StoreModel {
         }
         outcome
     }
+}
+
+/// Draws a latency, and whether the request stalls. Requests with the same key and second in
+/// `group` share a part of each draw, which leaves the distribution of a single request unchanged.
+fn sample_correlated_delay(
+    profile: &StoreProfile,
+    latency: Latency,
+    rng: &mut ChaCha8Rng,
+    group: (&str, u64),
+) -> (Duration, bool) {
+    let seed = BuildHasherDefault::<DefaultHasher>::new().hash_one((rng.get_seed(), group));
+    let mut group_rng = ChaCha8Rng::seed_from_u64(seed);
+    let correlation = profile.key_correlation;
+    let delay = latency.map_deviate(|| {
+        correlation.sqrt() * group_rng.sample::<f64, _>(StandardNormal)
+            + (1.0 - correlation).sqrt() * rng.sample::<f64, _>(StandardNormal)
+    });
+    let stall_rng = if rng.random_bool(correlation.sqrt()) { &mut group_rng } else { rng };
+    (delay, stall_rng.random_bool(profile.stall_probability))
 }

@@ -40,6 +40,14 @@ pub struct StoreProfile {
     pub get_latency: Latency,
     /// Delay added to each PUT and delete.
     pub put_latency: Latency,
+    /// Correlation, from 0 to 1, of the latencies and stalls of requests on one key that arrive in
+    /// the same second. At 1 they are equal, so a second request gains nothing.
+    pub key_correlation: f64,
+    /// Delay added to the first request on a connection, for the TCP and TLS handshakes.
+    pub connect_latency: Latency,
+    /// The store closes a connection that has had no request for this long.
+    #[serde(with = "humantime_serde")]
+    pub idle_timeout: Option<Duration>,
     /// Probability that a request is delayed by `stall_duration` as well.
     pub stall_probability: f64,
     /// Length of a stall.
@@ -72,12 +80,15 @@ impl StoreProfile {
         for (field, probability) in [
             ("stall_probability", self.stall_probability),
             ("error_probability", self.error_probability),
+            ("key_correlation", self.key_correlation),
         ] {
             require(field, (0.0..=1.0).contains(&probability), "be between 0 and 1")?;
         }
-        for (field, latency) in
-            [("get_latency", self.get_latency), ("put_latency", self.put_latency)]
-        {
+        for (field, latency) in [
+            ("get_latency", self.get_latency),
+            ("put_latency", self.put_latency),
+            ("connect_latency", self.connect_latency),
+        ] {
             if let Latency::LogNormal { p50, p99 } = latency {
                 require(field, !p50.is_zero() && p50 <= p99, "have 0 < p50 <= p99")?;
             }
@@ -118,10 +129,15 @@ pub enum Latency {
 impl Latency {
     /// Draws one delay.
     pub fn sample(self, rng: &mut impl Rng) -> Duration {
+        self.map_deviate(|| rng.sample(StandardNormal))
+    }
+
+    /// Returns the delay at a standard normal deviate, which a constant delay does not draw.
+    pub(crate) fn map_deviate(self, draw_deviate: impl FnOnce() -> f64) -> Duration {
         match self {
             Self::Constant(delay) => delay,
             Self::LogNormal { p50, p99 } => {
-                let exponent = rng.sample::<f64, _>(StandardNormal) / NORMAL_P99;
+                let exponent = draw_deviate() / NORMAL_P99;
                 let seconds = p50.as_secs_f64() * p99.div_duration_f64(p50).powf(exponent);
                 Duration::try_from_secs_f64(seconds).unwrap_or(p99).min(MAX_TIMEOUT)
             }

@@ -94,3 +94,31 @@ fn rate_limit_applies_to_each_prefix_and_kind() {
         }
     });
 }
+
+#[test]
+fn key_correlation_applies_to_one_key_and_keeps_the_spread() {
+    for (correlation, second_key, expected) in
+        [(0.0, "a", 0.0), (0.6, "a", 0.6), (1.0, "a", 1.0), (1.0, "b", 0.0)]
+    {
+        let profile = format!(
+            "get_latency = {{ p50 = '10ms', p99 = '100ms' }}\nkey_correlation = {correlation:?}"
+        );
+        run_test(&profile, async |runtime, model| {
+            // The logarithm of a latency over its median has a variance of 0.98.
+            let measure_deviate = async |key| {
+                let start = runtime.now();
+                model.admit(RequestKind::Read, key).await.unwrap();
+                ((runtime.now() - start).as_secs_f64() / 0.01).ln()
+            };
+            let (mut covariance, mut variance) = (0.0, 0.0);
+            for _ in 0..4000 {
+                let deviates = join_all(["a", second_key].map(&measure_deviate)).await;
+                covariance += deviates[0] * deviates[1] / 4000.0;
+                variance += deviates[0] * deviates[0] / 4000.0;
+                runtime.sleep(Duration::from_secs(1)).await;
+            }
+            assert!((variance - 0.98).abs() < 0.1, "variance {variance}");
+            assert!((covariance / variance - expected).abs() < 0.06, "covariance {covariance}");
+        });
+    }
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use sandplane_runtime::{ObjectInfo, ObjectPage, ObjectStore, Runtime, StoreError};
+use sandplane_runtime::{ObjectBody, ObjectInfo, ObjectPage, ObjectStore, Runtime, StoreError};
 
 pub(crate) const LATENCY: Duration = Duration::from_millis(10);
 const KEYS_PER_PAGE: usize = 50;
@@ -106,7 +106,11 @@ impl ObjectStore for TestStore {
         self.handle_request(Method::Put, key, apply).await
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+    async fn start_get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<ObjectBody, StoreError> {
         let apply = |fault| {
             let object = self.objects.lock().get(key).cloned().ok_or(StoreError::NotFound)?;
             let Range { start, end } = range.unwrap_or(0..u64::MAX);
@@ -121,7 +125,8 @@ impl ObjectStore for TestStore {
             }
             Ok(data.into())
         };
-        self.handle_request(Method::Get, key, apply).await
+        let data = self.handle_request(Method::Get, key, apply).await?;
+        Ok(Box::pin(async { Ok(data) }))
     }
 
     async fn list(&self, prefix: &str, token: Option<String>) -> Result<ObjectPage, StoreError> {

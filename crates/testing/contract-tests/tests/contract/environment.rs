@@ -12,7 +12,7 @@ use sandplane_runtime_sim::{MachineConfig, SimStore, Simulation};
 use sandplane_runtime_tokio::{
     DirectoryDisk, S3Config, S3Credentials, S3Store, bind_listener, create_runtime, serve,
 };
-use sandplane_throttle::StoreProfile;
+use sandplane_throttle::{ByteSize, StoreProfile};
 
 const SEED_COUNT: u64 = 5;
 /// Turns a hang into a failure.
@@ -39,6 +39,11 @@ impl Environment {
     }
 }
 
+/// Limits downloads, so that a body measurably follows its first byte.
+fn create_store_profile() -> StoreProfile {
+    StoreProfile { download_bandwidth: Some(ByteSize::mb(50)), ..StoreProfile::default() }
+}
+
 fn start_real_server(router: Router) -> Server {
     let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -58,7 +63,7 @@ pub(crate) fn run_real(test: impl AsyncFn(Environment)) {
             bucket: "contract".to_owned(),
             credentials: credentials.clone(),
             admin_token: "contract-admin-token".parse().unwrap(),
-            profile: StoreProfile::default(),
+            profile: create_store_profile(),
         };
         let store = Store::open(store_config, runtime.clone()).await.unwrap();
         // A developer can name another S3 server that has the same bucket and credentials.
@@ -82,7 +87,12 @@ pub(crate) fn run_simulated(test: impl AsyncFn(Environment)) {
         let world = simulation.world();
         let machine = world.add_machine("client", MachineConfig::default());
         let process = machine.start_process();
-        let store = SimStore::new(&world, Default::default()).unwrap();
+        let profile = create_store_profile();
+        let store = SimStore::new(
+            &world,
+            sandplane_runtime_sim::StoreConfig { profile, ..Default::default() },
+        )
+        .unwrap();
         let server_count = AtomicUsize::new(0);
         let server_factory = Box::new(move |router| {
             let name = format!("server-{}", server_count.fetch_add(1, Ordering::Relaxed));

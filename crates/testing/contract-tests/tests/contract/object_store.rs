@@ -1,7 +1,7 @@
 //! The contract of `ObjectStore`. Each test has its own prefix, so they can share a bucket.
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use sandplane_runtime::{ObjectInfo, ObjectStore, StoreError};
 
 use crate::environment::Environment;
@@ -9,6 +9,7 @@ use crate::environment::Environment;
 declare_contract_tests!(
     put_replaces_the_whole_object,
     range_is_cut_at_the_end_of_the_object,
+    first_byte_precedes_the_body,
     keys_are_stored_unchanged,
     listing_is_paged_and_ordered,
     delete_ignores_missing_objects,
@@ -50,6 +51,17 @@ async fn range_is_cut_at_the_end_of_the_object(Environment { store, .. }: Enviro
     store.put("range/empty", Bytes::new()).await.unwrap();
     assert_eq!(store.get("range/empty", Some(0..1)).await, Err(StoreError::InvalidRange));
     assert_eq!(store.get("range/missing", Some(0..1)).await, Err(StoreError::NotFound));
+}
+
+async fn first_byte_precedes_the_body(Environment { store, .. }: Environment) {
+    let data = Bytes::from(vec![7; 8 << 20]);
+    store.put("body/key", data.clone()).await.unwrap();
+    drop(store.start_get("body/key", None).await.unwrap());
+    let mut body = store.start_get("body/key", None).await.unwrap();
+    assert!((&mut body).now_or_never().is_none(), "the body arrived with its first byte");
+    assert_eq!(store.start_get("body/missing", None).await.err(), Some(StoreError::NotFound));
+    drop(store);
+    assert!(body.await.unwrap() == data);
 }
 
 async fn keys_are_stored_unchanged(Environment { store, .. }: Environment) {

@@ -13,8 +13,8 @@ use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
 use sandplane_lifecycle::{ClusterId, SnapshotRef, VmId, VmKey};
 use sandplane_runtime::{
-    CpuWork, Instant, ObjectPage, ObjectStore, Request, Response, Runtime, Scheduler, StoreError,
-    Transport, TransportError,
+    CpuWork, Instant, ObjectBody, ObjectPage, ObjectStore, Request, Response, Runtime, Scheduler,
+    StoreError, Transport, TransportError,
 };
 use sandplane_runtime_sim::{ObjectDamage, SimStore};
 use sandplane_snapshot::{EngineConfig, RestoreError, SnapshotEngine};
@@ -181,9 +181,14 @@ impl ObjectStore for RecordingStore {
         panic!("a restore wrote {key}")
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+    async fn start_get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<ObjectBody, StoreError> {
         self.keys.lock().insert(key.to_owned());
-        self.store.read_with_damage(key, range, self.damage.get(key).copied())
+        let data = self.store.read_with_damage(key, range, self.damage.get(key).copied())?;
+        Ok(Box::pin(async { Ok(data) }))
     }
 
     async fn list(&self, prefix: &str, token: Option<String>) -> Result<ObjectPage, StoreError> {
