@@ -120,8 +120,8 @@ impl AccessLog {
     /// A page of the parent's prediction stays if the VM has read it at any time. A delay that ends
     /// the first answer early therefore does not shrink the prediction.
     pub fn create_hint(&self) -> WorkingSetHint {
-        let mut pages = Vec::from(self.last_writes.list_generations());
-        pages.push(self.first_answer.clone());
+        let mut pages = vec![self.first_answer.clone()];
+        pages.extend(self.last_writes.list_generations());
         pages.extend(self.last_accesses.list_generations());
         let retained_pages = match self.start {
             VmStart::Created => Some(PageSets::default()),

@@ -145,14 +145,14 @@ fn prediction_survives_a_delayed_request_an_unused_resume_and_an_agent_restart()
 }
 
 #[test]
-fn first_answer_beyond_the_limit_is_truncated() {
+fn first_answer_beyond_the_limit_is_truncated_and_not_displaced_by_writes() {
     run_test(0, async |fixture| {
         let mut sandbox = Sandbox::create(&fixture);
         sandbox.save().await;
         sandbox.resume(&(0..DEVICE_PAGES).step_by(2).collect());
         sandbox.write(1023);
         sandbox.save().await;
-        let (_, page_count) = sandbox.check_working_set(&RoaringBitmap::from([0, 2, 1023]));
+        let (_, page_count) = sandbox.check_working_set(&RoaringBitmap::from([0, 2, 254]));
         assert!(page_count <= 128 * 5 / 4, "{page_count} pages");
     });
 }
