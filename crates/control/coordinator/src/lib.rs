@@ -59,7 +59,8 @@ pub struct CoordinatorConfig {
     /// unmounted volume looks the same; turn it on once the loss is certain. See
     /// `journal/fencing.md`.
     pub accept_empty_store: bool,
-    /// Open API requests beyond this many get 429. Requests of hosts and replicas do not count.
+    /// Limit on API requests that wait for a host. Each class of open API requests is limited to a
+    /// fraction of it. Requests of hosts and replicas do not count.
     pub max_requests: usize,
 }
 

@@ -36,6 +36,11 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
         "Resumes that were answered with 429 or 503",
         failure_count.clone(),
     );
+    registry.register(
+        "refused_requests",
+        "API requests that were refused or displaced at the limit of their class",
+        node.admission.refusal_counts.clone(),
+    );
     let status = node.replica.get_status();
     for (name, help, value) in [
         (
@@ -57,6 +62,11 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
             "replica_is_ready",
             "1 if this replica has caught up and reaches a quorum",
             node.is_ready().into(),
+        ),
+        (
+            "waiting_requests",
+            "API requests that wait for a host",
+            node.admission.waiters.count_waiters() as u64,
         ),
         ("replica_term", "The highest Raft term that this replica has seen", status.term.0),
         (

@@ -14,6 +14,7 @@ use sandplane_testpoint::publish_event;
 use serde::{Deserialize, Serialize};
 
 use crate::CoordinatorConfig;
+use crate::api::admission::Admission;
 use crate::changes::Changes;
 use crate::recovery::mark_backup_restored;
 use crate::resume_times::ResumeTimes;
@@ -57,6 +58,7 @@ pub(crate) struct Node {
     pub(crate) config: CoordinatorConfig,
     pub(crate) runtime: Runtime,
     pub(crate) replica: Replica<ReplicatedState>,
+    pub(crate) admission: Admission,
     pub(crate) changes: Arc<Changes>,
     pub(crate) resume_times: ResumeTimes,
     /// The timers of the latest term that this replica led. Lock order: this, then the state.
@@ -78,6 +80,7 @@ impl Node {
         Ok(Self {
             replica: Replica::start(replica_config, runtime.clone(), disk, on_apply).await?,
             lease_timers: Mutex::new(LeaseTimers::new(Term::default())),
+            admission: Admission::new(&config),
             config,
             runtime,
             changes,

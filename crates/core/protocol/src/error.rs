@@ -88,6 +88,7 @@ pub struct ApiError {
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let mut response = (self.code.status(), axum::Json(&self)).into_response();
+        response.extensions_mut().insert(self.code);
         if self.code.is_transient() {
             response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from(1));
         }

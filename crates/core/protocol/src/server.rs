@@ -17,10 +17,13 @@ use sandplane_runtime::{Body, Request, Response, Runtime};
 use crate::rpc::RELEASE_MISMATCH_HINT;
 use crate::{ApiError, ErrorCode};
 
+/// The largest `Retry-After` of a 429. Clients that were refused together return at different times.
+const MAX_RETRY_AFTER_SECONDS: u64 = 3;
 const MAX_DISCARDED_BYTES: usize = 128 << 20;
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Adds `/healthz`, JSON errors for unknown routes and methods, and [`DiscardOnDrop`] bodies.
+/// Adds `/healthz`, JSON errors for unknown routes and methods, a random `Retry-After` for
+/// `overloaded`, and [`DiscardOnDrop`] bodies.
 pub fn finish_router(router: Router, runtime: Runtime) -> Router {
     let router = router
         .route("/healthz", get(async || "ok\n"))
@@ -32,7 +35,16 @@ pub fn finish_router(router: Router, runtime: Runtime) -> Router {
             ErrorCode::MethodNotAllowed
                 .with_message(format_args!("{} does not support {method}", uri.path()))
         });
-    discard_unread_bodies(router, runtime)
+    let random_source = runtime.clone();
+    let add_jitter = axum::middleware::map_response(move |mut response: Response| {
+        // A guest's own 429 has no `ErrorCode`, and passes unchanged.
+        if response.extensions().get() == Some(&ErrorCode::Overloaded) {
+            let seconds = 1 + random_source.random_u64() % MAX_RETRY_AFTER_SECONDS;
+            response.headers_mut().insert(header::RETRY_AFTER, seconds.into());
+        }
+        std::future::ready(response)
+    });
+    discard_unread_bodies(router.layer(add_jitter), runtime)
 }
 
 /// Makes every request body a [`DiscardOnDrop`].

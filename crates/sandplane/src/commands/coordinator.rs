@@ -45,7 +45,8 @@ pub(crate) struct CoordinatorArguments {
     #[arg(long, env = "SANDPLANE_SWEEP_INTERVAL", value_name = "DURATION", value_parser = parse_positive_duration,
         default_value = format_duration(DEFAULT_SWEEP_INTERVAL))]
     sweep_interval: Duration,
-    /// Answer 429 beyond this many open API requests; at most a quarter of the open-file limit
+    /// Limit on API requests that wait for a host, of which each class of open requests gets a
+    /// fraction; at most a quarter of the open-file limit
     #[arg(long, env = "SANDPLANE_MAX_REQUESTS", value_name = "N", default_value_t = DEFAULT_MAX_REQUESTS,
         value_parser = RangedU64ValueParser::<usize>::new().range(1..=DEFAULT_MAX_REQUESTS as u64))]
     max_requests: usize,

@@ -72,9 +72,15 @@ async fn nodes_at_their_request_limits_answer_429_and_keep_leases_and_evictions_
     let description = cluster.get_description();
     let token = description.api_token.expose_secret();
     for node in &description.coordinators {
-        open_requests
-            .extend([(); 4].map(|()| open_request(&node.url, "POST", "/v1/sessions", token)));
-        assert_overloaded(&node.url, "GET /v1/hosts", token, "API requests").await;
+        // Each class refuses at its own limit, and not before, while the earlier ones are full.
+        for (path, limit, cause) in [
+            ("/v1/templates", 1, "operator requests"),
+            ("/v1/sessions", 1, "session requests"),
+            ("/v1/sessions/busy-0/resume", 2, "resumes"),
+        ] {
+            open_requests.extend((0..limit).map(|_| open_request(&node.url, "POST", path, token)));
+            assert_overloaded(&node.url, &format!("POST {path}"), token, cause).await;
+        }
     }
     cluster.continue_node("store").unwrap();
     wait_until("the eviction is recorded and its VM destroyed", async || {

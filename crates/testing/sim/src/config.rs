@@ -27,6 +27,8 @@ pub struct ClusterConfig {
     pub tuning: Tuning,
     /// Interval in which each replica examines every session's objects.
     pub sweep_interval: Duration,
+    /// Limit on the open API requests of each replica.
+    pub max_requests: usize,
     /// Limits of each host.
     pub capacity: Capacity,
     /// How long a forced eviction waits for open guest requests.
@@ -71,6 +73,7 @@ impl Default for ClusterConfig {
             timeouts: Timeouts::default(),
             tuning: Tuning::default(),
             sweep_interval: sandplane_coordinator::DEFAULT_SWEEP_INTERVAL,
+            max_requests: sandplane_coordinator::DEFAULT_MAX_REQUESTS,
             capacity: Capacity {
                 max_vms,
                 memory_bytes: u64::from(max_vms) * VmSize::DEFAULT.memory_bytes,

@@ -227,7 +227,7 @@ impl Cluster {
             timeouts: settings.timeouts,
             sweep_interval: settings.sweep_interval,
             accept_empty_store: false,
-            max_requests: sandplane_coordinator::DEFAULT_MAX_REQUESTS,
+            max_requests: settings.max_requests,
         };
         let machine = process.machine();
         let (disk, store) = (Arc::new(machine.disk()), self.store().connect(machine));

@@ -127,4 +127,5 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r23_only_requests_are_unsaved", P1, "unsaved_age_too_low", 500),
     expect_swarm("r23_unknown_count_is_clean", P1, "unsaved_age_too_low", 1000),
     expect_test("raft_log_skips_fsync", CONSENSUS_TEST),
+    expect_test("waiting_request_keeps_permit", "testing/sim/tests/admission.rs"),
 ];

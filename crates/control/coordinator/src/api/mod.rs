@@ -1,6 +1,7 @@
 //! The public HTTP API.
 
 pub(crate) mod access;
+pub(crate) mod admission;
 mod cluster;
 mod conversions;
 mod fleet;
@@ -11,25 +12,22 @@ mod sessions;
 mod uploads;
 mod verification;
 pub(crate) mod wait;
+mod waiters;
 
 use std::sync::Arc;
 
-use axum::extract::State;
-use axum::middleware::{Next, from_fn_with_state};
+use axum::middleware::from_fn_with_state;
 use axum::routing::{any, get, post};
 use axum::{Json, Router};
 use sandplane_lifecycle::{Accepted, Command};
-use sandplane_protocol::{ApiError, RequestLimit};
-use sandplane_runtime::{Request, Response};
+use sandplane_protocol::ApiError;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
 use self::access::{Role, require_role};
+use self::admission::{RequestClass, require_permit};
 use self::conversions::to_api_error;
 use crate::node::Node;
-
-/// Each export holds a copy of the whole state.
-const MAX_CONCURRENT_BACKUPS: usize = 2;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -49,26 +47,25 @@ const MAX_CONCURRENT_BACKUPS: usize = 2;
 struct ApiDocument;
 
 pub(crate) fn create_router(node: &Arc<Node>) -> Router {
-    // The other half of the replica's queues is for the hosts' heartbeats and reports.
-    let queue_share = node.config.replica.tuning.max_pending_operations.div_ceil(2);
-    let request_limit =
-        RequestLimit::new(node.config.max_requests.min(queue_share), "API requests");
-    let backup_limit = RequestLimit::new(MAX_CONCURRENT_BACKUPS, "backups");
-    let limit_requests = from_fn_with_state(request_limit, limit_concurrency);
+    let admission = &node.admission;
+    let admit = |class: &RequestClass| from_fn_with_state(class.clone(), require_permit);
     let require = |role| from_fn_with_state((node.config.api_tokens.clone(), role), require_role);
+    let resume_routes = Router::new()
+        .route("/v1/sessions/{id}/resume", post(resume::resume_session))
+        .route("/v1/sessions/{id}/guest/", any(resume::proxy_guest_request))
+        .route("/v1/sessions/{id}/guest/{*path}", any(resume::proxy_guest_request))
+        .route_layer(admit(&admission.resumes));
     let client_routes = Router::new()
         .route("/v1/sessions", post(sessions::create_session).get(sessions::list_sessions))
         .route("/v1/sessions/{id}", get(sessions::get_session).delete(sessions::delete_session))
-        .route("/v1/sessions/{id}/resume", post(resume::resume_session))
         .route("/v1/sessions/{id}/history", get(inspection::get_session_history))
         .route("/v1/sessions/{id}/evict", post(sessions::evict_session))
         .route("/v1/sessions/{id}/idle-timeout", post(sessions::set_idle_timeout))
         .route("/v1/sessions/{id}/checkpoint", post(sessions::checkpoint_session))
-        .route("/v1/sessions/{id}/guest/", any(resume::proxy_guest_request))
-        .route("/v1/sessions/{id}/guest/{*path}", any(resume::proxy_guest_request))
         .route("/v1/templates", get(cluster::list_templates))
         .route("/v1/cluster", get(cluster::get_cluster))
-        .route_layer(limit_requests.clone())
+        .route_layer(admit(&admission.session_requests))
+        .merge(resume_routes)
         .route("/openapi.json", get(get_api_document))
         .route_layer(require(Role::Client));
     let operator_routes = Router::new()
@@ -81,27 +78,15 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/hosts/{id}/undrain", post(hosts::undrain_host))
         .route("/v1/hosts/{id}/confirm-lost", post(hosts::confirm_host_lost))
         .route("/v1/hosts/{id}/vms", get(fleet::compare_vms))
-        .route(
-            "/v1/backup",
-            get(fleet::export_backup).layer(from_fn_with_state(backup_limit, limit_concurrency)),
-        )
         .route("/v1/templates", post(cluster::add_template))
-        .route_layer(limit_requests)
+        .route_layer(admit(&admission.operator_requests))
+        .route("/v1/backup", get(fleet::export_backup).route_layer(admit(&admission.backups)))
         .route_layer(require(Role::Operator));
     client_routes
         .merge(operator_routes)
         .route("/metrics", get(cluster::get_metrics).route_layer(require(Role::Metrics)))
         .route("/readyz", get(cluster::check_ready))
         .with_state(node.clone())
-}
-
-async fn limit_concurrency(
-    State(limit): State<RequestLimit>,
-    request: Request,
-    next: Next,
-) -> Result<Response, ApiError> {
-    let _permit = limit.admit_request()?;
-    Ok(next.run(request).await)
 }
 
 async fn get_api_document() -> Json<utoipa::openapi::OpenApi> {

@@ -18,6 +18,7 @@ use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_runtime::{Request, Response};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
+use super::admission::release_permit;
 use super::conversions::{describe_death, to_api_error, to_api_session};
 use super::verification::{verify_saved_snapshot, wait_for_verification};
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
@@ -50,6 +51,8 @@ pub(super) async fn proxy_guest_request(
     request: Request,
 ) -> Result<Response, ApiError> {
     let session = resume(&node, &path.id, ResumeOptions::default()).await?;
+    release_permit();
+    let _permit = node.admission.guest_requests.admit_request()?;
     let binding = session.binding.expect("an active session has a binding");
     let upgrade = UpgradeRequest::from_request(&request);
     let mut request = rewrite_request(request, GUEST_ROUTE_SEGMENT_COUNT, &binding.url)?;

@@ -1,11 +1,14 @@
 //! Waiting for hosts to carry out a committed command.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use sandplane_lifecycle::{ClusterState, Refusal, Session, SessionId};
 use sandplane_protocol::{ApiError, ErrorCode};
 
+use super::admission::release_permit;
 use super::conversions::to_api_error;
 use crate::node::Node;
 
@@ -30,7 +33,8 @@ pub(crate) async fn watch_quorum(node: Arc<Node>) {
 /// Calls `check` after each change of the session until it returns `Some`.
 ///
 /// The local state includes the caller's command and only committed entries, so whatever `check`
-/// sees held at some instant during the request. A timeout or a lost quorum gives `unavailable`.
+/// sees held at some instant during the request. A timeout, a lost quorum or the limit on waiting
+/// requests gives `unavailable`. The request's permit is released once it has to wait.
 pub(super) async fn wait_for_session<T>(
     node: &Node,
     id: &SessionId,
@@ -42,6 +46,7 @@ pub(super) async fn wait_for_session<T>(
     };
     let watch = node.changes.watch_session(id);
     let wait = async {
+        let mut waiter = None;
         loop {
             let change = watch.wait_for_change();
             let result = node.read(|state| match state.get_record(id) {
@@ -51,10 +56,15 @@ pub(super) async fn wait_for_session<T>(
             if let Some(result) = result {
                 return result;
             }
+            let waiter = waiter.get_or_insert_with(|| node.admission.waiters.add_waiter(id));
+            release_permit();
             if !node.replica.is_ready() {
                 node.replica.read_barrier().await.map_err(|error| unavailable(&error))?;
             }
-            change.await;
+            let displacement = pin!(waiter.wait_for_displacement());
+            if let Either::Right((cause, _)) = select(pin!(change), displacement).await {
+                return Err(unavailable(&cause));
+            }
         }
     };
     node.runtime.timeout(timeout, wait).await.map_err(|elapsed| unavailable(&elapsed))?

@@ -1,0 +1,93 @@
+//! A replica's limits on open requests.
+
+#![allow(clippy::unwrap_used)]
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use sandplane_client::{Client, ClientConfig, Device};
+use sandplane_lifecycle::{SessionId, SessionState};
+use sandplane_protocol::api::{CreateSession, ResumeSession};
+use sandplane_sim::{Cluster, ClusterConfig, ClusterSimulation, Node, RunOptions};
+
+const SECOND: Duration = Duration::from_secs(1);
+const MAX_REQUESTS: usize = 8;
+
+/// Creates a session with an unsaved write on host `host_number`.
+async fn create_session(cluster: &Cluster, name: &str, host_number: usize) -> SessionId {
+    let client = cluster.create_client(cluster.client_runtime());
+    let id: SessionId = name.parse().unwrap();
+    let size = Some(1 << 20);
+    let request =
+        CreateSession { memory_bytes: size, disk_bytes: size, ..CreateSession::new(id.clone()) };
+    client.create_session(&request).await.unwrap();
+    evict_session(cluster, &id).await;
+    let host = Some(cluster.get_host_id(host_number));
+    let request = ResumeSession { host, ..ResumeSession::default() };
+    let binding = client.resume_session(&id, &request).await.unwrap().binding.unwrap();
+    client.open_bound_guest(&binding).write(Device::Disk, 0, "unsaved".into()).await.unwrap();
+    id
+}
+
+async fn evict_session(cluster: &Cluster, id: &SessionId) {
+    let client = cluster.create_client(cluster.client_runtime());
+    client.evict_session(id, client.get_session(id).await.unwrap().epoch).await.unwrap();
+    client.wait_for_session_state(id, SessionState::Idle).await.unwrap();
+}
+
+/// Returns how long a resume takes at a replica at which `waiter_count` resumes wait for a drain,
+/// up to 10 s.
+fn measure_unrelated_resume(waiter_count: usize, planted_bug: Option<&str>) -> Duration {
+    let config =
+        ClusterConfig { host_count: 2, max_requests: MAX_REQUESTS, ..ClusterConfig::default() };
+    let options = RunOptions { planted_bug: planted_bug.map(Into::into), ..RunOptions::default() };
+    let mut latency = Duration::MAX;
+    let report = ClusterSimulation::new(0, config, &options).unwrap().run(async |cluster| {
+        cluster.wait_until_ready(60 * SECOND).await;
+        let (world, runtime) = (cluster.world(), cluster.client_runtime());
+        let config = cluster.create_client_config();
+        let coordinator_urls = config.coordinator_urls[..1].to_vec();
+        let client =
+            Client::new(runtime.clone(), ClientConfig { coordinator_urls, ..config }).unwrap();
+        let unrelated_id = create_session(cluster, "unrelated", 2).await;
+        evict_session(cluster, &unrelated_id).await;
+        let mut drained_ids = Vec::new();
+        for index in 0..waiter_count {
+            drained_ids.push(create_session(cluster, &format!("drained-{index}"), 1).await);
+        }
+        let machine = cluster.get_machine(Node::Host(1));
+        cluster.store().set_blocked(machine, true);
+        let host = client.list_hosts().await.unwrap().remove(0);
+        client.drain_host(&host.id, host.generation).await.unwrap();
+
+        let mut waiters = Vec::new();
+        for id in drained_ids {
+            let client = client.clone();
+            let resume = async move { client.resume_session(&id, &Default::default()).await };
+            waiters.push(runtime.spawn(resume));
+            world.sleep(SECOND / 20).await;
+        }
+        let (start_time, request) = (world.now(), ResumeSession::default());
+        let resume = runtime.timeout(10 * SECOND, client.resume_session(&unrelated_id, &request));
+        drop(resume.await.map(Result::unwrap));
+        latency = world.now() - start_time;
+
+        // A displaced request is repeated by its client, so none fails.
+        cluster.store().set_blocked(machine, false);
+        for session in try_join_all(waiters).await.unwrap() {
+            assert_eq!(session.host, Some(cluster.get_host_id(2)));
+        }
+    });
+    assert!(report.violations.is_empty(), "{:?}", report.violations);
+    latency
+}
+
+#[test]
+fn resumes_that_wait_for_a_drain_delay_no_other_resume() {
+    for waiter_count in [MAX_REQUESTS - 1, 3 * MAX_REQUESTS] {
+        let latency = measure_unrelated_resume(waiter_count, None);
+        assert!(latency < SECOND / 5, "{latency:?} with {waiter_count} waiting resumes");
+    }
+    let latency = measure_unrelated_resume(MAX_REQUESTS, Some("waiting_request_keeps_permit"));
+    assert!(latency > SECOND, "{latency:?} with the planted bug");
+}
