@@ -13,6 +13,7 @@ pub mod node;
 pub mod proxy;
 pub mod rpc;
 pub mod server;
+pub mod stream;
 mod token_set;
 pub mod tunnel;
 

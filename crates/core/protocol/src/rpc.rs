@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use axum::extract::FromRequest;
 use axum::response::IntoResponse;
-use http::header;
-use sandplane_runtime::{Body, Request, Response, Runtime, TransportError};
+use http::{HeaderValue, header};
+use sandplane_runtime::{
+    Body, MESSAGE_STREAM_CONTENT_TYPE, Request, Response, Runtime, TransportError,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::json::read_body;
+use crate::stream::{MessageReceiver, MessageSender, StreamProtocol, create_sender};
 use crate::{ApiError, ErrorCode, TokenSet};
 
 /// Maximum length of a message.
@@ -61,27 +64,55 @@ impl RpcClient {
         message: &M,
         timeout: Duration,
     ) -> Result<M::Reply, RpcError> {
+        let request = self.create_request(base_url, M::PATH, encode_message(message).into())?;
+        let exchange = async { Ok(decode_reply(self.runtime.send(request).await?).await?) };
+        self.runtime.timeout(timeout, exchange).await.unwrap_or(Err(RpcError::Timeout(timeout)))
+    }
+
+    /// Opens a stream to the node at `base_url`, and waits without a timeout until that accepts it.
+    pub async fn open_stream<P: StreamProtocol>(
+        &self,
+        base_url: &str,
+    ) -> Result<(MessageSender<P::ClientMessage>, MessageReceiver<P::ServerMessage>), RpcError>
+    {
+        let (sender, body) = create_sender();
+        let mut request = self.create_request(base_url, P::PATH, body)?;
+        let content_type = HeaderValue::from_static(MESSAGE_STREAM_CONTENT_TYPE);
+        request.headers_mut().insert(header::CONTENT_TYPE, content_type);
+        let response = check_status(self.runtime.send(request).await?).await?;
+        let receiver = MessageReceiver::new(response, &sender);
+        Ok((sender, receiver))
+    }
+
+    fn create_request(
+        &self,
+        base_url: &str,
+        path: &str,
+        body: Body,
+    ) -> Result<Request, TransportError> {
         let token = self
             .tokens
             .get_primary()
             .ok_or_else(|| TransportError::NotSent("no token is configured".to_owned()))?;
-        let request = http::Request::post(format!("{base_url}{}", M::PATH))
+        http::Request::post(format!("{base_url}{path}"))
             .header(header::AUTHORIZATION, token.to_header_value())
-            .body(Body::from(encode_message(message)))
-            .map_err(|error| {
-                TransportError::NotSent(format!("invalid URL {base_url:?}: {error}"))
-            })?;
-        let exchange = async { Ok(decode_reply(self.runtime.send(request).await?).await?) };
-        self.runtime.timeout(timeout, exchange).await.unwrap_or(Err(RpcError::Timeout(timeout)))
+            .body(body)
+            .map_err(|error| TransportError::NotSent(format!("invalid URL {base_url:?}: {error}")))
     }
 }
 
 async fn decode_reply<T: DeserializeOwned>(response: Response) -> Result<T, ApiError> {
+    let body = read_body(check_status(response).await?, MAX_MESSAGE_BYTES).await?;
+    decode_message(&body).map_err(|error| ErrorCode::Unavailable.with_message(error))
+}
+
+/// Returns the body of a successful `response`, or the error that it carries.
+async fn check_status(response: Response) -> Result<Body, ApiError> {
     let status = response.status();
-    let body = read_body(response.into_body(), MAX_MESSAGE_BYTES).await?;
     if status.is_success() {
-        return decode_message(&body).map_err(|error| ErrorCode::Unavailable.with_message(error));
+        return Ok(response.into_body());
     }
+    let body = read_body(response.into_body(), MAX_MESSAGE_BYTES).await?;
     let mut error: ApiError = serde_json::from_slice(&body).unwrap_or_else(|_| {
         ErrorCode::Unavailable.with_message(format_args!("unexpected HTTP status {status}"))
     });

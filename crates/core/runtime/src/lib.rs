@@ -15,4 +15,6 @@ pub use disk::{Disk, DiskSpace, File};
 pub use object_store::{ObjectBody, ObjectInfo, ObjectPage, ObjectStore, StoreError};
 pub use sandplane_lifecycle::Instant;
 pub use scheduler::{CpuWork, Elapsed, Runtime, Scheduler, Task};
-pub use transport::{Body, Request, Response, Transport, TransportError};
+pub use transport::{
+    Body, MESSAGE_STREAM_CONTENT_TYPE, Request, Response, Transport, TransportError,
+};

@@ -8,6 +8,10 @@ pub type Request = http::Request<Body>;
 /// An HTTP response with a streaming body.
 pub type Response = http::Response<Body>;
 
+/// Marks a body that stays open and consists of messages, each after its length as a big-endian
+/// `u32`. The simulator applies its faults to each of them.
+pub const MESSAGE_STREAM_CONTENT_TYPE: &str = "application/vnd.sandplane.stream";
+
 /// A request got no response.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TransportError {

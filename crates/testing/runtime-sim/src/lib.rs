@@ -24,6 +24,7 @@ mod disk;
 mod executor;
 mod inode;
 mod machine;
+mod message_stream;
 mod network;
 mod panics;
 mod process;

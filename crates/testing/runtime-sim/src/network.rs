@@ -13,8 +13,8 @@ use rand_chacha::ChaCha8Rng;
 use crate::executor::Executor;
 use crate::{Machine, Process};
 
-const FIRST_RETRANSMISSION_DELAY: Duration = Duration::from_millis(200);
-const MAX_RETRANSMISSION_DELAY: Duration = Duration::from_secs(60);
+pub(crate) const FIRST_RETRANSMISSION_DELAY: Duration = Duration::from_millis(200);
+pub(crate) const MAX_RETRANSMISSION_DELAY: Duration = Duration::from_secs(60);
 
 /// Behavior of the network. Probabilities apply to each request and each response separately.
 #[derive(Clone, Debug, PartialEq)]
@@ -54,7 +54,7 @@ impl Default for NetworkConfig {
     }
 }
 
-/// A request or a response that is about to be sent.
+/// A request, a response or one message of a stream that is about to be sent.
 pub struct Message<'a> {
     /// The sending machine.
     pub source: &'a Machine,
@@ -73,12 +73,12 @@ pub struct Message<'a> {
 pub enum MessageAction {
     /// The message arrives once.
     Deliver,
-    /// The message is lost.
+    /// The message is lost. One of a stream is retransmitted, and gets a new action each time.
     Drop,
     /// The message arrives this much later.
     Delay(Duration),
     /// The message arrives, and a copy arrives this much later. Responses, guest requests and
-    /// streamed requests arrive only once.
+    /// the messages of streams arrive only once.
     Duplicate(Duration),
 }
 
@@ -247,15 +247,11 @@ impl Network {
         if !source.is_powered() {
             return;
         }
-        let bandwidth =
-            source.0.config.network_bandwidth.min(destination.0.config.network_bandwidth);
-        let transmission_time = Duration::from_secs_f64(byte_count as f64 / bandwidth as f64);
-        let (latency, is_retransmitted) = {
-            let NetworkState { config, rng, extra_latencies, .. } = &mut *self.0.state.lock();
-            let get_extra_latency = |machine: &&Machine| extra_latencies.get(&machine.0.index);
-            let latency = rng.random_range(config.min_latency..=config.max_latency)
-                + [source, destination].iter().filter_map(get_extra_latency).sum();
-            (latency, rng.random_bool(config.retransmit_probability))
+        let transmission_time = source.compute_transmission_time(destination, byte_count);
+        let latency = self.draw_latency((source, destination));
+        let is_retransmitted = {
+            let NetworkState { config, rng, .. } = &mut *self.0.state.lock();
+            rng.random_bool(config.retransmit_probability)
         };
         let packet = Packet {
             source_index: source.0.index,
@@ -266,10 +262,24 @@ impl Network {
         self.0.executor.call_after(delay + latency + transmission_time, || packet.arrive());
     }
 
-    fn is_blocked(&self, source: usize, destination: usize) -> bool {
+    pub(crate) fn draw_latency(&self, (source, destination): (&Machine, &Machine)) -> Duration {
+        let NetworkState { config, rng, extra_latencies, .. } = &mut *self.0.state.lock();
+        let get_extra_latency = |machine: &&Machine| extra_latencies.get(&machine.0.index);
+        rng.random_range(config.min_latency..=config.max_latency)
+            + [source, destination].iter().filter_map(get_extra_latency).sum()
+    }
+
+    pub(crate) fn is_blocked(&self, source: usize, destination: usize) -> bool {
         let state = self.0.state.lock();
         let is_isolated = state.isolated.contains(&source) || state.isolated.contains(&destination);
         source != destination && (is_isolated || state.blocked.contains(&(source, destination)))
+    }
+}
+
+impl Machine {
+    pub(crate) fn compute_transmission_time(&self, peer: &Self, byte_count: usize) -> Duration {
+        let bandwidth = self.0.config.network_bandwidth.min(peer.0.config.network_bandwidth);
+        Duration::from_secs_f64(byte_count as f64 / bandwidth as f64)
     }
 }
 

@@ -7,11 +7,13 @@ use async_trait::async_trait;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{self, AbortHandle, AbortRegistration, Abortable};
+use http::HeaderMap;
 use http::uri::Authority;
-use sandplane_runtime::{Request, Response, Scheduler, Transport, TransportError};
+use sandplane_runtime::{Body, Request, Response, Scheduler, Transport, TransportError};
 use tower::ServiceExt;
 
 use crate::body::Payload;
+use crate::message_stream::{StreamConnection, is_message_stream};
 use crate::{Machine, Message, MessageAction, Process};
 
 type Reply = Result<Response, TransportError>;
@@ -22,6 +24,8 @@ struct Connection {
     server: Machine,
     authority: Authority,
     path: String,
+    /// Carries the bodies if the request opens a message stream.
+    stream: Option<Arc<StreamConnection>>,
 }
 
 #[async_trait]
@@ -36,15 +40,20 @@ impl Transport for Process {
             self.machine().0.executor.sleep(Duration::from_micros(500)).await;
             return Err(TransportError::NotSent(format!("nothing listens at {}", head.uri)));
         };
+        let stream = is_message_stream(&head.headers).then(|| {
+            let path = head.uri.path().to_owned();
+            StreamConnection::new(self.machine().clone(), server.machine().clone(), path)
+        });
         let connection = Arc::new(Connection {
             client: self.machine().clone(),
             server: server.machine().clone(),
             authority,
             path: head.uri.path().to_owned(),
+            stream,
         });
         head.uri = head.uri.path_and_query().cloned().map(Into::into).unwrap_or_default();
         head.extensions.clear();
-        let payload = Payload::new(body, &mut head.headers, self, &connection.server);
+        let payload = connection.send_body(false, body, &mut head.headers, self);
 
         let mut is_duplicated = false;
         let delay = match connection.choose_action(false, &payload) {
@@ -79,6 +88,19 @@ impl Transport for Process {
 }
 
 impl Connection {
+    fn send_body(
+        &self,
+        is_response: bool,
+        body: Body,
+        headers: &mut HeaderMap,
+        source: &Process,
+    ) -> Payload {
+        match self.stream.as_ref().filter(|_| is_message_stream(headers)) {
+            Some(stream) => Payload::Streamed(stream.send_body(is_response, body, source)),
+            None => Payload::new(body, headers, source, self.get_route(is_response).1),
+        }
+    }
+
     fn choose_action(&self, is_response: bool, payload: &Payload) -> MessageAction {
         let (source, destination) = self.get_route(is_response);
         let (path, body) = (self.path.as_str(), payload.as_bytes());
@@ -136,7 +158,7 @@ impl Responder {
     fn send_response(mut self, response: Response, process: &Process) {
         let (mut head, body) = response.into_parts();
         head.extensions.clear();
-        let payload = Payload::new(body, &mut head.headers, process, &self.connection.client);
+        let payload = self.connection.send_body(true, body, &mut head.headers, process);
         let delay = match self.connection.choose_action(true, &payload) {
             MessageAction::Drop => return drop(self.reply_sender.take()),
             MessageAction::Delay(delay) => delay,

@@ -24,4 +24,5 @@ mod disk;
 mod environment;
 mod object_store;
 mod scheduler;
+mod stream;
 mod transport;
