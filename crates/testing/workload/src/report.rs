@@ -12,18 +12,40 @@ use crate::checker::CheckReport;
 use crate::environment::StoreUsage;
 
 macro_rules! define_kinds {
-    ($($(#[$doc:meta])* $kind:ident = $name:literal,)*) => {
-        /// What a latency measures. A resume lasts until the first correct answer.
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+    ($($(#[$doc:meta])* $kind:ident = $name:literal $([$bind:ident, $answer:ident])?,)*) => {
+        /// What a latency measures. A return lasts until the first correct answer.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
         pub enum LatencyKind {
-            $($(#[$doc])* #[serde(rename = $name)] $kind,)*
+            $(
+                $(#[$doc])* $kind,
+                $(
+                    /// The part of that return until the binding is returned.
+                    $bind,
+                    /// The rest of that return: the guest's first answer, with its page faults.
+                    $answer,
+                )?
+            )*
         }
 
         impl LatencyKind {
             /// Returns the kind's name in reports.
             pub fn as_str(self) -> &'static str {
                 match self {
-                    $(Self::$kind => $name,)*
+                    $(
+                        Self::$kind => $name,
+                        $(
+                            Self::$bind => concat!($name, ".bind"),
+                            Self::$answer => concat!($name, ".answer"),
+                        )?
+                    )*
+                }
+            }
+
+            /// Returns the kinds of the two parts of a return, if they are reported for this kind.
+            pub(crate) fn get_phases(self) -> Option<[Self; 2]> {
+                match self {
+                    $($(Self::$kind => Some([Self::$bind, Self::$answer]),)?)*
+                    _ => None,
                 }
             }
         }
@@ -31,23 +53,22 @@ macro_rules! define_kinds {
 }
 
 define_kinds! {
-    /// Resume of an idle session on a host other than its previous one.
-    ColdResume = "cold_resume",
-    /// The part of a cold resume until the binding is returned.
-    ColdResumeBind = "cold_resume.bind",
-    /// The rest of a cold resume: the guest's first answer, with its page faults.
-    ColdResumeAnswer = "cold_resume.answer",
+    /// Resume of an idle session with a stable working set, on a host other than its previous one.
+    ColdResume = "cold_resume" [ColdResumeBind, ColdResumeAnswer],
+    /// The same with a working set that changes.
+    ChangingColdResume = "changing_cold_resume" [ChangingColdResumeBind, ChangingColdResumeAnswer],
     /// Resume of an idle session that was never resumed before.
-    FirstResume = "first_resume",
-    /// Resume of an idle session on its previous host.
-    SameHostResume = "same_host_resume",
-    /// The part of a resume on the previous host until the binding is returned.
-    SameHostResumeBind = "same_host_resume.bind",
-    /// The rest of a resume on the previous host.
-    SameHostResumeAnswer = "same_host_resume.answer",
+    FirstResume = "first_resume" [FirstResumeBind, FirstResumeAnswer],
+    /// Resume of an idle session with a stable working set, on its previous host.
+    SameHostResume = "same_host_resume" [SameHostResumeBind, SameHostResumeAnswer],
+    /// The same with a working set that changes.
+    ChangingSameHostResume = "changing_same_host_resume"
+        [ChangingSameHostResumeBind, ChangingSameHostResumeAnswer],
     /// Resume that returned to the VM of an eviction in progress.
-    ReturnDuringUpload = "return_during_upload",
-    /// Any other resume: after a drain or a fault, or as an eviction ended.
+    ReturnDuringUpload = "return_during_upload" [ReturnDuringUploadBind, ReturnDuringUploadAnswer],
+    /// Return to a session whose VM a drain had yet to evict.
+    DrainingHostReturn = "draining_host_return" [DrainingHostReturnBind, DrainingHostReturnAnswer],
+    /// Return to a session that was unreachable, dead, already resuming or in need of a rollback.
     OtherResume = "other_resume",
     /// First answer of a work period on a VM that kept running.
     RunningVm = "running_vm",
@@ -68,13 +89,22 @@ define_kinds! {
 }
 
 impl LatencyKind {
-    /// Returns the kinds of the two parts of a resume, if they are reported for this kind.
-    pub(crate) fn get_resume_phases(self) -> Option<[Self; 2]> {
-        match self {
-            Self::ColdResume => Some([Self::ColdResumeBind, Self::ColdResumeAnswer]),
-            Self::SameHostResume => Some([Self::SameHostResumeBind, Self::SameHostResumeAnswer]),
-            _ => None,
-        }
+    /// The classes of a return to a session without a serving VM.
+    pub const RETURNS: [Self; 8] = [
+        Self::ColdResume,
+        Self::ChangingColdResume,
+        Self::FirstResume,
+        Self::SameHostResume,
+        Self::ChangingSameHostResume,
+        Self::ReturnDuringUpload,
+        Self::DrainingHostReturn,
+        Self::OtherResume,
+    ];
+}
+
+impl Serialize for LatencyKind {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self.as_str())
     }
 }
 
@@ -162,12 +192,15 @@ pub struct TimelineReport {
 }
 
 /// The result of a run.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Report {
     /// Version of the JSON form.
     pub version: u32,
     /// The workload's seed.
     pub seed: u64,
+    /// Whether the run reached its end. Otherwise the report has the operations that had ended, and
+    /// neither timeline results nor store traffic.
+    pub is_complete: bool,
     /// Time to add the templates and sessions.
     pub setup_seconds: f64,
     /// From the end of the setup until the last scheduled operation ended.
@@ -191,7 +224,7 @@ pub struct Report {
 
 fn write_latencies(formatter: &mut fmt::Formatter<'_>, latencies: &Latencies) -> fmt::Result {
     let mut write_row = |kind: &str, cells: [String; 6]| {
-        write!(formatter, "  {kind:<23}")?;
+        write!(formatter, "  {kind:<33}")?;
         cells.iter().try_for_each(|cell| write!(formatter, "{cell:>10}"))?;
         writeln!(formatter)
     };
@@ -214,7 +247,8 @@ fn write_latencies(formatter: &mut fmt::Formatter<'_>, latencies: &Latencies) ->
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { seed, setup_seconds, load_seconds, .. } = self;
-        writeln!(formatter, "seed {seed}: setup {setup_seconds:.1} s, load {load_seconds:.1} s")?;
+        write!(formatter, "seed {seed}: setup {setup_seconds:.1} s, load {load_seconds:.1} s")?;
+        writeln!(formatter, "{}", if self.is_complete { "" } else { "; INCOMPLETE" })?;
         write_latencies(formatter, &self.latencies)?;
         for entry in &self.timeline {
             write!(formatter, "\n{} at {:.1} s: ", entry.action, entry.start_seconds)?;

@@ -1,26 +1,24 @@
 //! Runs a workload: setup, the measured load beside the timeline, and the audit.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all, try_join_all};
 use futures::{StreamExt, stream};
-use parking_lot::Mutex;
-use sandplane_client::{Cause, Client, ClientError};
+use sandplane_client::{Client, ClientError};
 use sandplane_lifecycle::{HostId, HostState, SessionId, VmSize};
 use sandplane_runtime::{Instant, Runtime};
 
 use crate::environment::{Environment, EnvironmentError};
 use crate::file::{Action, Drain, InvalidWorkload, RandomOperations, TimelineEntry, Workload};
 use crate::generator::{DataScale, Generator, Population};
+use crate::progress::RunProgress;
 use crate::random::{RandomLoad, RandomLoadConfig};
 use crate::recorded_session::RecordedSession;
 use crate::recorder::Recorder;
-use crate::report::{LatencyKind, Report, Sample, Samples, TimelineReport, summarize_samples};
+use crate::report::{LatencyKind, Report, Samples, TimelineReport, summarize_samples};
 
-const REPORT_VERSION: u32 = 1;
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A run could not produce a report.
@@ -52,43 +50,14 @@ pub struct RunContext {
     pub client: Client,
     /// A new recorder.
     pub recorder: Recorder,
+    /// A new one. A clone of it has the latencies of a run that fails or is cancelled.
+    pub progress: RunProgress,
     /// [`DataScale::FULL`], except in simulations of a whole fleet.
     pub scale: DataScale,
     /// Start of every session id; unique within the cluster.
     pub id_prefix: SessionId,
     /// Whether to delete the sessions after the audit.
     pub deletes_sessions: bool,
-}
-
-/// What the load measures while it runs.
-#[derive(Default)]
-pub(crate) struct Measurements {
-    samples: Samples,
-    errors: BTreeMap<String, u64>,
-    pub(crate) written_bytes: u64,
-    /// By timeline index: when the wave's last eviction ended, or `None` if one did not.
-    wave_ends: BTreeMap<usize, Option<Duration>>,
-}
-
-impl Measurements {
-    pub(crate) fn add_sample(&mut self, kind: LatencyKind, sample: Sample) {
-        self.samples.entry(kind).or_default().push(sample);
-    }
-
-    pub(crate) fn add_error(&mut self, error: &ClientError) {
-        let cause = match &error.cause {
-            Cause::Api(error) => serde_json::json!(error.code).as_str().map(str::to_owned),
-            Cause::Transport(_) => Some("connection_failed".to_owned()),
-            Cause::Timeout(_) => Some("timeout".to_owned()),
-            Cause::InvalidResponse(_) => Some("invalid_response".to_owned()),
-        };
-        *self.errors.entry(cause.unwrap_or_default()).or_default() += 1;
-    }
-
-    pub(crate) fn end_wave_eviction(&mut self, index: usize, time: Option<Duration>) {
-        let end = self.wave_ends.entry(index).or_insert(time);
-        *end = end.zip(time).map(|(end, time)| end.max(time));
-    }
 }
 
 enum Load {
@@ -113,17 +82,16 @@ pub async fn run_workload(
     for (index, entry) in workload.timeline.iter().enumerate() {
         environment.check_action(&entry.action).map_err(|it| RunError::Timeline(index, it))?;
     }
-    let measurements = Arc::new(Mutex::new(Measurements::default()));
     let load = match workload.random_operations {
         Some(random) => Load::Random(create_random_load(workload, random, context), random),
         None => {
             let population =
                 Population::new(workload.clone(), context.scale, context.id_prefix.clone());
-            Load::OpenLoop(Generator::new(population, context.clone(), measurements.clone())?)
+            Load::OpenLoop(Generator::new(population, context.clone())?)
         }
     };
     let run = Run { workload, context, environment, load };
-    let result = run.measure(&measurements).await;
+    let result = run.measure().await;
     if context.deletes_sessions {
         run.delete_sessions().await;
     }
@@ -153,26 +121,26 @@ fn create_random_load(
 
 impl Run<'_> {
     /// Returns the report without the checker's result.
-    async fn measure(&self, measurements: &Mutex<Measurements>) -> Result<Report, RunError> {
-        let RunContext { runtime, client, .. } = self.context;
-        let setup_start = runtime.now();
+    async fn measure(&self) -> Result<Report, RunError> {
+        let RunContext { runtime, client, progress, .. } = self.context;
+        progress.lock().begin_setup(self.workload.seed, runtime.now());
         if let Load::OpenLoop(generator) = &self.load {
             generator.set_up(self.environment).await?;
         }
         self.environment.begin_load().await;
-        measurements.lock().written_bytes = 0;
         let initial_usage = self.environment.read_store_usage().await;
         let start = runtime.now();
+        progress.lock().begin_load(start);
 
         let entries = self.workload.timeline.iter().enumerate().map(async |(index, entry)| {
             self.perform_entry(entry, start).await.map_err(|it| RunError::Timeline(index, it))
         });
         let (entry_ends, ()) = join(try_join_all(entries), self.run_load(start)).await;
         let entry_ends = entry_ends?;
-        let load_duration = runtime.now() - start;
+        progress.lock().end_load(runtime.now());
         let usage = self.environment.read_store_usage().await;
-        let Measurements { samples, errors, written_bytes, wave_ends } =
-            std::mem::take(&mut *measurements.lock());
+        let report = progress.create_partial_report(None);
+        let wave_ends = progress.lock().wave_ends.clone();
 
         self.environment.end_load().await;
         match &self.load {
@@ -182,20 +150,17 @@ impl Run<'_> {
             }
         }
         let describe_entry = |(index, end)| {
-            self.describe_entry(index, wave_ends.get(&index).copied().unwrap_or(end), &samples)
+            self.describe_entry(
+                index,
+                wave_ends.get(&index).copied().unwrap_or(end),
+                &report.samples,
+            )
         };
         Ok(Report {
-            version: REPORT_VERSION,
-            seed: self.workload.seed,
-            setup_seconds: (start - setup_start).as_secs_f64(),
-            load_seconds: load_duration.as_secs_f64(),
-            latencies: summarize_samples(&samples, Duration::ZERO..=Duration::MAX),
+            is_complete: true,
             timeline: entry_ends.into_iter().enumerate().map(describe_entry).collect(),
-            errors,
-            written_bytes,
             store: usage.zip(initial_usage).and_then(|(usage, initial)| usage.subtract(initial)),
-            check: Default::default(),
-            samples,
+            ..report
         })
     }
 

@@ -191,6 +191,7 @@ fn create_context(
     Ok(RunContext {
         client: arguments.connection.connect(config)?,
         recorder: Recorder::new(runtime.clone(), writer),
+        progress: Default::default(),
         scale: DataScale::FULL,
         id_prefix: format!("bench-{:012x}", runtime.random_u64() >> 16).parse()?,
         deletes_sessions: true,

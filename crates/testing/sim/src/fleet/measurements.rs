@@ -14,14 +14,6 @@ use crate::{Invariant, RunReport, Sample, Span, Violation};
 
 /// An eviction that starts this long after a wave's end still belongs to the wave.
 const WAVE_MARGIN: Duration = Duration::from_secs(2);
-/// The returns to a session that has no running VM.
-const RETURN_KINDS: [LatencyKind; 5] = [
-    LatencyKind::ColdResume,
-    LatencyKind::FirstResume,
-    LatencyKind::SameHostResume,
-    LatencyKind::ReturnDuringUpload,
-    LatencyKind::OtherResume,
-];
 
 /// What a run's script observed.
 #[derive(Default)]
@@ -90,7 +82,7 @@ const MEASUREMENTS: &[(&str, Measure)] = &[
     ("first_minute_p99_seconds", |run| run.measure_latency(LatencyKind::FirstMinuteReads, 0.99)),
     ("activation_p50_seconds", |run| compute_seconds(&run.report.metrics.restores, 0.5)),
     ("activation_p99_seconds", |run| compute_seconds(&run.report.metrics.restores, 0.99)),
-    ("missed_resumes", |run| run.count_misses(&RETURN_KINDS)),
+    ("missed_resumes", |run| run.count_misses(&LatencyKind::RETURNS)),
     ("missed_cold_resumes", |run| run.count_misses(&[LatencyKind::ColdResume])),
     ("missed_requests", |run| run.count_misses(&[LatencyKind::Request, LatencyKind::RunningVm])),
     ("returns_during_upload", |run| run.read_coverage("return_during_upload")),
@@ -185,7 +177,7 @@ impl Scenario {
     /// Adds the measurements to `report`, and a violation for each unmet expectation of a run that
     /// completed.
     pub(super) fn evaluate_run(&self, observations: Observations, report: &mut RunReport) {
-        report.metrics.returns = self.list_latencies(&observations, &RETURN_KINDS);
+        report.metrics.returns = self.list_latencies(&observations, &LatencyKind::RETURNS);
         let run = Run { scenario: self, observations: &observations, report };
         let measure = |&(name, measure): &(&'static str, Measure)| Some((name, measure(&run)?));
         report.measurements = MEASUREMENTS.iter().filter_map(measure).collect();

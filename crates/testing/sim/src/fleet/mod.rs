@@ -152,6 +152,7 @@ impl Scenario {
             recorder: recorder.clone(),
             scale: Scale::new(self).get_data_scale(),
             id_prefix: SESSION_PREFIX.parse().expect("the prefix is a valid id"),
+            progress: Default::default(),
             deletes_sessions: false,
         };
         match run_workload(&self.workload, &context, environment).await {

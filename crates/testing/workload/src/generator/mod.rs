@@ -1,6 +1,7 @@
 //! The open-loop load. It starts each work period of the schedule at its time, whether or not
 //! earlier requests have been answered, and keeps state only for the sessions that it has used.
 
+mod classification;
 mod layout;
 mod period;
 mod population;
@@ -9,7 +10,7 @@ mod session;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -28,9 +29,9 @@ use self::session::{SessionDriver, SessionState};
 use crate::environment::Environment;
 use crate::file::{Action, InvalidWorkload};
 use crate::recorded_session::RecordedSession;
-use crate::run::{Measurements, RunContext, RunError};
+use crate::run::{RunContext, RunError};
 
-/// A period's task starts this long before the period, to read the session's state.
+/// A period's task starts this long before the period, to prepare its first request.
 const LEAD_TIME: Duration = Duration::from_millis(100);
 const HOST_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -38,9 +39,10 @@ pub(crate) struct Generator {
     population: Population,
     schedule: Schedule,
     context: RunContext,
-    measurements: Arc<Mutex<Measurements>>,
     /// By session index. The lock of each orders the session's periods.
     sessions: Mutex<BTreeMap<u32, Arc<tokio::sync::Mutex<SessionState>>>>,
+    /// The used sessions whose next restore is their first.
+    never_resumed_indexes: Mutex<BTreeSet<u32>>,
     is_preloaded: AtomicBool,
     /// The ready hosts with free capacity, to which a resume can be pinned.
     available_hosts: Mutex<Vec<HostId>>,
@@ -50,14 +52,13 @@ impl Generator {
     pub(crate) fn new(
         population: Population,
         context: RunContext,
-        measurements: Arc<Mutex<Measurements>>,
     ) -> Result<Arc<Self>, InvalidWorkload> {
         Ok(Arc::new(Self {
             schedule: build_schedule(&population)?,
             population,
             context,
-            measurements,
             sessions: Mutex::default(),
+            never_resumed_indexes: Mutex::default(),
             is_preloaded: AtomicBool::new(false),
             available_hosts: Mutex::default(),
         }))
@@ -179,6 +180,9 @@ impl Generator {
                 true => initial.list_all_extents(),
                 false => initial.template.iter().flat_map(|it| it.extents.clone()).collect(),
             });
+            if initial.resume_count == 0 {
+                self.never_resumed_indexes.lock().insert(index);
+            }
             let working_set = self.population.get_initial_working_set(index);
             Arc::new(tokio::sync::Mutex::new(SessionState::new(&initial, working_set)))
         };

@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
+use futures::channel::oneshot;
+use futures::future::join;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, RngExt};
 use sandplane_client::{Cause, ClientError};
-use sandplane_lifecycle::{Epoch, HostId, SessionState};
+use sandplane_lifecycle::{Epoch, SessionState};
 use sandplane_protocol::api::Session;
 use sandplane_protocol::guest::ByteRange;
 use sandplane_runtime::Instant;
 
+use super::classification::{FirstAnswer, FoundState};
 use super::layout::round_randomly;
 use super::population::Stream;
 use super::schedule::Period;
@@ -31,10 +34,27 @@ fn take_due<T>(items: &mut Vec<T>, count: usize, elapsed: Duration, total: Durat
 
 impl SessionDriver<'_> {
     /// Runs `period` of the measurement that began at `origin`.
-    pub(super) async fn run_period(mut self, period: &Period, origin: Instant) {
+    pub(super) async fn run_period(self, period: &Period, origin: Instant) {
+        let generator = self.generator;
+        let (sender, receiver) = oneshot::channel();
+        // The classification may read the session's history, which must not delay the period.
+        let record_first_answer = async {
+            if let Ok(answer) = receiver.await {
+                Box::pin(generator.record_first_answer(answer)).await;
+            }
+        };
+        join(self.perform_period(period, origin, sender), record_first_answer).await;
+    }
+
+    async fn perform_period(
+        mut self,
+        period: &Period,
+        origin: Instant,
+        answer_sender: oneshot::Sender<FirstAnswer>,
+    ) {
         let generator = self.generator;
         if period.has_requests {
-            self.send_requests(period, origin).await;
+            self.send_requests(period, origin, answer_sender).await;
         } else if let Ok(session) = self.session.get().await {
             self.bind(&session);
         }
@@ -61,7 +81,12 @@ impl SessionDriver<'_> {
     }
 
     /// Every random value is drawn whether or not a request succeeds.
-    async fn send_requests(&mut self, period: &Period, origin: Instant) {
+    async fn send_requests(
+        &mut self,
+        period: &Period,
+        origin: Instant,
+        answer_sender: oneshot::Sender<FirstAnswer>,
+    ) {
         let population = &self.generator.population;
         let runtime = &self.generator.context.runtime;
         let class = population.get_class(self.index);
@@ -75,7 +100,8 @@ impl SessionDriver<'_> {
             reads = population.draw_reads(self.index, self.state.layouts, page_count, &mut rng);
             reads.shuffle(&mut rng);
         }
-        Box::pin(self.measure_first_answer(period, origin, &mut rng)).await;
+        let answer = Box::pin(self.measure_first_answer(period, origin, &mut rng)).await;
+        answer_sender.send(answer).ok();
         let mut writes = population.draw_writes(self.index, self.state.layouts, &mut rng);
         if class.working_set.change_share.0 > 0.0 {
             let sample = writes.iter().take(self.state.working_set.len());
@@ -104,7 +130,7 @@ impl SessionDriver<'_> {
             let ranges: Vec<_> = due_reads.iter().copied().chain(deferred_read.take()).collect();
             let result = self.send_request(nonce, &ranges, &due_writes, &mut attempt).await;
             let latency = result.is_ok().then(|| attempt.get_latency(runtime.now()));
-            let mut measurements = self.generator.measurements.lock();
+            let mut measurements = self.generator.context.progress.lock();
             measurements.add_sample(LatencyKind::Request, Sample::new(time, latency));
             if !due_reads.is_empty() {
                 read_time = read_time.zip(result.ok()).map(|(total, duration)| total + duration);
@@ -177,62 +203,44 @@ impl SessionDriver<'_> {
         period: &Period,
         origin: Instant,
         rng: &mut (impl Rng + Send),
-    ) {
+    ) -> FirstAnswer {
         let runtime = &self.generator.context.runtime;
-        let previous_host = self.state.host.clone();
-        let mut before = None;
-        if period.is_return || self.state.route.is_none() {
+        let was_idle = std::mem::take(&mut self.state.is_known_idle);
+        if period.is_return {
             self.state.route = None;
-            before = runtime.timeout(LEAD_TIME, self.session.get()).await.ok().and_then(Result::ok);
-            before.iter().for_each(|session| self.bind(session));
+        } else if self.state.route.is_none()
+            && let Ok(Ok(session)) = runtime.timeout(LEAD_TIME, self.session.get()).await
+            && session.binding.is_some()
+        {
+            // The client of a running VM has its binding.
+            self.bind(&session);
         }
-        let was_running = self.state.route.is_some();
+        let (previous_epoch, previous_host) = (self.state.epoch, self.state.host.clone());
         let mut attempt = self.start_attempt(origin + period.start);
         let activity = &self.generator.population.get_class(self.index).activity;
         attempt.host_choice = activity.cold_share.draw(rng).then_some(rng.random::<u32>() as usize);
         runtime.sleep_until(origin + period.start).await;
 
+        let start_time = runtime.wall_time();
         let result = self.read_working_set(rng, &mut attempt).await;
-        let latency = result.is_ok().then(|| attempt.get_latency(runtime.now()));
-        let kind = match (before, attempt.resumed.as_deref()) {
-            (_, None) if was_running => LatencyKind::RunningVm,
-            (Some(before), resumed) => self.classify_resume(&before, resumed, previous_host),
-            (None, _) => LatencyKind::OtherResume,
-        };
-        self.state.was_resumed |=
-            attempt.resumed.is_some() && kind != LatencyKind::ReturnDuringUpload;
-        let mut measurements = self.generator.measurements.lock();
-        measurements.add_sample(kind, Sample::new(period.start, latency));
-        if let (Some(phases), Some(total), Some(bind)) =
-            (kind.get_resume_phases(), latency, attempt.bind_latency)
-        {
-            for (phase, latency) in phases.into_iter().zip([bind, total.saturating_sub(bind)]) {
-                measurements.add_sample(phase, Sample::new(period.start, Some(latency)));
-            }
-        }
-    }
-
-    /// `resumed` is `None` if the resume failed.
-    fn classify_resume(
-        &self,
-        before: &Session,
-        resumed: Option<&Session>,
-        previous_host: Option<HostId>,
-    ) -> LatencyKind {
-        let is_same_vm = |after: &Session| {
-            after.host == before.host && after.saved_snapshot == before.saved_snapshot
-        };
-        match before.state {
-            SessionState::Evicting if resumed.is_none_or(is_same_vm) => {
-                LatencyKind::ReturnDuringUpload
-            }
-            SessionState::Idle if before.rollback_required => LatencyKind::OtherResume,
-            SessionState::Idle if !self.state.was_resumed => LatencyKind::FirstResume,
-            SessionState::Idle if resumed.is_some_and(|after| after.host == previous_host) => {
-                LatencyKind::SameHostResume
-            }
-            SessionState::Idle => LatencyKind::ColdResume,
-            _ => LatencyKind::OtherResume,
+        let has_same_vm = self.state.epoch == previous_epoch;
+        FirstAnswer {
+            session_index: self.index,
+            start: period.start,
+            start_time,
+            latency: result.is_ok().then(|| attempt.get_latency(runtime.now())),
+            bind_latency: attempt.bind_latency,
+            previous_epoch,
+            is_on_previous_host: !has_same_vm && self.state.host == previous_host,
+            known_state: match was_idle {
+                true => Some(FoundState::Idle),
+                false => (has_same_vm && result.is_ok()).then_some(FoundState::Running),
+            },
+            scheduled_state: match (period.is_return, has_same_vm) {
+                (true, _) => FoundState::Idle,
+                (false, true) => FoundState::Running,
+                (false, false) => FoundState::Faulted,
+            },
         }
     }
 }
@@ -248,7 +256,7 @@ struct Ending<'a> {
 
 impl Ending<'_> {
     fn add_sample(&self, kind: LatencyKind, start: Duration, result: Result<(), ClientError>) {
-        let mut measurements = self.generator.measurements.lock();
+        let mut measurements = self.generator.context.progress.lock();
         let result = result.inspect_err(|error| measurements.add_error(error));
         let latency = result.ok().map(|()| self.session.runtime.now() - (self.origin + start));
         measurements.add_sample(kind, Sample::new(start, latency));
@@ -256,7 +264,7 @@ impl Ending<'_> {
 
     /// Waits until the session is idle. An eviction that a return cancels has no sample.
     async fn measure_eviction(&self, request_result: Result<(), ClientError>) {
-        let Generator { population, context, measurements, .. } = self.generator;
+        let Generator { population, context, .. } = self.generator;
         let workload = &population.workload;
         let (kind, start) = match self.period.ends_with_eviction {
             true => (LatencyKind::EvictToIdle, self.period.end),
@@ -304,7 +312,7 @@ impl Ending<'_> {
             }
             Ok(_) if is_cancelled() => Some(now),
             Ok(_) => {
-                measurements.lock().add_sample(kind, Sample::new(start, None));
+                context.progress.lock().add_sample(kind, Sample::new(start, None));
                 None
             }
             Err(error) => {
@@ -313,7 +321,7 @@ impl Ending<'_> {
             }
         };
         if let Some(index) = self.period.wave {
-            measurements.lock().end_wave_eviction(index as usize, end);
+            context.progress.lock().end_wave_eviction(index as usize, end);
         }
     }
 }

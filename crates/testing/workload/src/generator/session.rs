@@ -42,7 +42,8 @@ pub(super) struct SessionState {
     pub(super) epoch: Epoch,
     /// Of the last binding.
     pub(super) host: Option<HostId>,
-    pub(super) was_resumed: bool,
+    /// The setup left it idle, and no period has started since.
+    pub(super) is_known_idle: bool,
     pub(super) has_background_writes: bool,
 }
 
@@ -57,7 +58,7 @@ impl SessionState {
             route: None,
             epoch: Epoch::default(),
             host: None,
-            was_resumed: initial.resume_count > 0,
+            is_known_idle: !initial.is_active,
             has_background_writes: false,
         }
     }
@@ -79,23 +80,14 @@ pub(super) struct Attempt {
     pub(super) verification_time: Duration,
     /// Selects the host of the next resume, if it is pinned.
     pub(super) host_choice: Option<usize>,
-    /// The response of the first resume.
-    pub(super) resumed: Option<Box<Session>>,
-    /// The latency up to that response.
+    /// The latency up to the response of the first resume.
     pub(super) bind_latency: Option<Duration>,
 }
 
 impl Attempt {
     pub(super) fn new(start: Instant, timeout: Duration) -> Self {
         let (verification_time, deadline) = (Duration::ZERO, start + timeout);
-        Self {
-            start,
-            deadline,
-            verification_time,
-            host_choice: None,
-            resumed: None,
-            bind_latency: None,
-        }
+        Self { start, deadline, verification_time, host_choice: None, bind_latency: None }
     }
 
     fn get_remaining_time(&self, now: Instant) -> Duration {
@@ -153,7 +145,7 @@ impl SessionDriver<'_> {
         let mut attempt = Attempt::new(runtime.now(), population.workload.client.settle_timeout.0);
         let mut rng = population.create_rng(self.index, Stream::History, 0);
         self.resume(&mut attempt).await?;
-        self.state.was_resumed = true;
+        self.generator.never_resumed_indexes.lock().remove(&self.index);
         // The host records these pages as the working set of the session's next snapshot.
         let working_set = self.state.working_set.clone();
         self.read(0, &working_set, &mut attempt).await?;
@@ -175,7 +167,7 @@ impl SessionDriver<'_> {
 
     fn add_setup_sample(&self, kind: LatencyKind, start: Instant) {
         let sample = Sample::new(Duration::ZERO, Some(self.session.runtime.now() - start));
-        self.generator.measurements.lock().add_sample(kind, sample);
+        self.generator.context.progress.lock().add_sample(kind, sample);
     }
 
     /// Sends later guest requests to `session`'s binding, or resumes first if it has none.
@@ -248,7 +240,7 @@ impl SessionDriver<'_> {
         self.state.unresolved_write = Some(extent.range);
         self.send(GuestRequest::Write(extent), attempt).await?;
         (self.state.unresolved_write, self.state.last_write) = (None, Some(extent.range));
-        self.generator.measurements.lock().written_bytes += extent.range.length;
+        self.generator.context.progress.lock().written_bytes += extent.range.length;
         Ok(())
     }
 
@@ -275,7 +267,7 @@ impl SessionDriver<'_> {
         let is_late = attempt.get_remaining_time(runtime.now()).is_zero();
         let result = result.filter(|result| result.is_err() || !is_late);
         let result = result.unwrap_or_else(|| Err(timeout_error.into()));
-        result.inspect_err(|error| generator.measurements.lock().add_error(error))
+        result.inspect_err(|error| generator.context.progress.lock().add_error(error))
     }
 
     async fn retry(
@@ -315,7 +307,7 @@ impl SessionDriver<'_> {
             {
                 return Err(error);
             }
-            self.generator.measurements.lock().add_error(&error);
+            self.generator.context.progress.lock().add_error(&error);
             if failure_count > 0 {
                 backoff.wait(runtime).await;
             }
@@ -343,7 +335,6 @@ impl SessionDriver<'_> {
         self.bind(&session);
         let latency = attempt.get_latency(self.session.runtime.now());
         attempt.bind_latency.get_or_insert(latency);
-        attempt.resumed.get_or_insert_with(|| Box::new(session));
         let missing_binding = || Cause::InvalidResponse("resume returned no binding".into()).into();
         self.state.route.clone().ok_or_else(missing_binding)
     }
