@@ -72,13 +72,18 @@ async fn main() -> anyhow::Result<()> {
     let measurement = Measurement::start(&runtime);
     let spawn_client = |sender: &SendRequest<Bytes>| {
         let (sender, measurement) = (sender.clone(), measurement.clone());
-        let key = format!("s-{:032x}", runtime.random_u64());
+        let create_key = {
+            let runtime = runtime.clone();
+            move || format!("s-{:032x}", runtime.random_u64())
+        };
         runtime.spawn(async move {
-            let mut version = 0;
-            while measurement.get_elapsed_time() < duration
-                && measurement.measure(swap_value(sender.clone(), &key, version)).await.is_some()
-            {
-                version += 1;
+            let (mut key, mut version) = (create_key(), 0);
+            while measurement.get_elapsed_time() < duration {
+                match measurement.measure(swap_value(sender.clone(), &key, version)).await {
+                    Some(()) => version += 1,
+                    // The swap may have been applied, so the version of the key is unknown.
+                    None => (key, version) = (create_key(), 0),
+                }
             }
         })
     };
