@@ -6,7 +6,6 @@
     reason = "this crate never runs under the simulator"
 )]
 
-mod allocator;
 mod arguments;
 mod commands;
 mod credentials;
@@ -31,6 +30,9 @@ use crate::commands::{
     template, token,
 };
 use crate::logging::LogArguments;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Exit code of a request that may have been applied. 1 is any other failure, and 2 a usage error.
 const EXIT_OUTCOME_UNKNOWN: u8 = 3;
@@ -113,22 +115,13 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
     let run = |future| run_async(&cli.log, future);
     match cli.command {
         Command::Demo(arguments) => run(Box::pin(demo::run_demo(arguments))),
-        Command::Chaos(arguments) => {
-            host::limit_malloc_arenas();
-            run(Box::pin(chaos::run_chaos(arguments)))
-        }
+        Command::Chaos(arguments) => run(Box::pin(chaos::run_chaos(arguments))),
         Command::Dev(arguments) => run(Box::pin(dev::run_dev(arguments, &cli.log))),
         Command::Session(arguments) => run(Box::pin(session::run_session_command(arguments))),
         Command::Fleet(arguments) => run(Box::pin(fleet::run_fleet_command(arguments))),
         Command::Template(arguments) => run(Box::pin(template::run_template_command(arguments))),
-        Command::Coordinator(arguments) => {
-            allocator::enable_mimalloc();
-            run(Box::pin(coordinator::run_coordinator(arguments)))
-        }
-        Command::Host(arguments) => {
-            host::limit_malloc_arenas();
-            run(Box::pin(host::run_host(arguments)))
-        }
+        Command::Coordinator(arguments) => run(Box::pin(coordinator::run_coordinator(arguments))),
+        Command::Host(arguments) => run(Box::pin(host::run_host(arguments))),
         Command::E2b(arguments) => run(Box::pin(e2b::run_adapter(arguments))),
         Command::Store(arguments) => run(Box::pin(store::run_store(arguments))),
         Command::Token(arguments) => {
@@ -136,10 +129,7 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
         }
         Command::Sim(arguments) => sim::run_sim(&arguments),
         Command::Bench(arguments) => run(Box::pin(bench::run_bench(arguments))),
-        Command::Load(arguments) => {
-            allocator::enable_mimalloc();
-            run(Box::pin(load::run_load(arguments)))
-        }
+        Command::Load(arguments) => run(Box::pin(load::run_load(arguments))),
         Command::Check(arguments) => check::run_check(&arguments),
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -119,16 +119,6 @@ impl HostArguments {
     }
 }
 
-/// Bounds the freed transfer buffers that glibc keeps in per-thread arenas. It must be called before
-/// any thread starts. `journal/snapshot-format.md` has the measurement.
-pub(crate) fn limit_malloc_arenas() {
-    // SAFETY: `mallopt` takes no pointers, and no other thread is allocating.
-    #[cfg(target_env = "gnu")]
-    unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, 4);
-    }
-}
-
 pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
     ensure!(
         arguments.advertise_url.is_some() || !arguments.listen.ip().is_unspecified(),

@@ -77,7 +77,9 @@ fn parse_planted_bug(name: &str) -> anyhow::Result<String> {
 }
 
 pub(crate) fn run_sim(arguments: &SimArguments) -> anyhow::Result<ExitCode> {
-    crate::allocator::enable_mimalloc();
+    // The next seed needs the freed memory again, so it is never returned to the kernel.
+    // SAFETY: `mi_option_set` takes no pointers, and no other thread reads the options yet.
+    unsafe { mimalloc::sys::mi_option_set(mimalloc::sys::mi_option_purge_delay, -1) };
     let mut scenario = SimScenario::load(&arguments.scenario, arguments.stop_after)?;
     if arguments.reduced {
         let SimScenario::File { scenario, .. } = &mut scenario else {

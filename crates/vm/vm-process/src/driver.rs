@@ -215,6 +215,8 @@ impl Host {
             .arg(&self.config.data_dir)
             .arg(name.to_string())
             .env_clear()
+            // The allocator's huge pages would add megabytes to each of a host's VM processes.
+            .env("MIMALLOC_ALLOW_THP", "0")
             .current_dir("/")
             .stdin(OwnedFd::from(vm_stream))
             .stdout(Stdio::null())

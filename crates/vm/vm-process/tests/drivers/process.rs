@@ -54,7 +54,7 @@ async fn vm_survives_its_agent_and_inherits_nothing() {
     assert_eq!(output.count(), 0, "the VM does not hold the agent's standard output open");
 
     let pid = machine.find_pid(&create_key(1)).unwrap().as_raw_pid();
-    assert_eq!(fs::read(format!("/proc/{pid}/environ")).unwrap(), b"");
+    assert_eq!(fs::read(format!("/proc/{pid}/environ")).unwrap(), b"MIMALLOC_ALLOW_THP=0\0");
     for entry in fs::read_dir(format!("/proc/{pid}/fd")).unwrap() {
         assert_ne!(fs::read_link(entry.unwrap().path()).ok(), Some("/dev/zero".into()));
     }
