@@ -1,13 +1,14 @@
 //! The recent events of sessions, in this replica's memory.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
-use sandplane_lifecycle::{LogIndex, SessionEvent, SessionId};
+use sandplane_lifecycle::{SessionEvent, SessionId};
 use serde::{Deserialize, Serialize};
 
 const MAX_SESSION_EVENTS: usize = 100;
 const MAX_TOTAL_EVENTS: usize = 1_000_000;
+/// Limits the search for the event that a rejection repeats.
+const MAX_REPEAT_DISTANCE: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TimedEvent {
@@ -16,46 +17,70 @@ pub(crate) struct TimedEvent {
     pub(crate) event: SessionEvent,
 }
 
+/// One ring of events. Those whose sessions have the same hash are linked, so that an event needs no
+/// allocation and no search.
 #[derive(Default)]
 pub(crate) struct History {
-    sessions: BTreeMap<SessionId, VecDeque<TimedEvent>>,
     /// The newest [`MAX_TOTAL_EVENTS`] events, oldest first.
-    order: VecDeque<(SessionId, LogIndex)>,
+    entries: VecDeque<Entry>,
+    /// The sequence number of the newest entry. The first has 1.
+    last_sequence: u64,
+    /// The sequence number of the newest entry with each hash.
+    last_sequences: BTreeMap<u16, u64>,
+}
+
+struct Entry {
+    session: SessionId,
+    timed_event: TimedEvent,
+    /// The sequence number of the previous entry with the same hash, or 0.
+    previous_sequence: u64,
+}
+
+fn hash_session_id(id: &SessionId) -> u16 {
+    crc32fast::hash(id.as_str().as_bytes()) as u16
 }
 
 impl History {
     /// Adds `event`, unless it repeats the session's latest one, as a retried rejection does.
     pub(crate) fn record(&mut self, id: SessionId, event: SessionEvent, unix_millis: i64) {
-        let index = event.index;
-        let events = self.sessions.entry(id.clone()).or_default();
-        let is_repeat = |last: &TimedEvent| {
-            event.rejection.is_some() && SessionEvent { index, ..last.event.clone() } == event
+        let is_repeat = |last: &Entry| {
+            SessionEvent { index: event.index, ..last.timed_event.event.clone() } == event
         };
-        if events.back().is_some_and(is_repeat) {
-            return;
-        }
-        if events.len() == MAX_SESSION_EVENTS {
-            events.pop_front();
-        }
-        events.push_back(TimedEvent { unix_millis, event });
-        if self.order.len() == MAX_TOTAL_EVENTS {
-            self.remove_oldest();
-        }
-        self.order.push_back((id, index));
-    }
-
-    fn remove_oldest(&mut self) {
-        let Some((id, index)) = self.order.pop_front() else { return };
-        if let Entry::Occupied(mut entry) = self.sessions.entry(id) {
-            entry.get_mut().pop_front_if(|oldest| oldest.event.index <= index);
-            if entry.get().is_empty() {
-                entry.remove();
+        if event.rejection.is_some() {
+            let mut entries = self.list_linked_entries(&id).take(MAX_REPEAT_DISTANCE);
+            if entries.find(|entry| entry.session == id).is_some_and(is_repeat) {
+                return;
             }
         }
+        if self.entries.len() == MAX_TOTAL_EVENTS {
+            self.entries.pop_front();
+        }
+        self.last_sequence += 1;
+        let previous_sequence =
+            self.last_sequences.insert(hash_session_id(&id), self.last_sequence);
+        self.entries.push_back(Entry {
+            session: id,
+            timed_event: TimedEvent { unix_millis, event },
+            previous_sequence: previous_sequence.unwrap_or(0),
+        });
     }
 
+    /// Returns the entries whose sessions have the hash of `id`, newest first.
+    fn list_linked_entries(&self, id: &SessionId) -> impl Iterator<Item = &Entry> + use<'_> {
+        let first_sequence = self.last_sequence + 1 - self.entries.len() as u64;
+        let get_entry =
+            move |sequence: u64| self.entries.get(sequence.checked_sub(first_sequence)? as usize);
+        let newest = self.last_sequences.get(&hash_session_id(id)).copied().and_then(get_entry);
+        std::iter::successors(newest, move |entry| get_entry(entry.previous_sequence))
+    }
+
+    /// Returns the newest [`MAX_SESSION_EVENTS`] events of a session, oldest first.
     pub(crate) fn list_events(&self, id: &SessionId) -> Vec<TimedEvent> {
-        self.sessions.get(id).into_iter().flatten().cloned().collect()
+        let entries = self.list_linked_entries(id).filter(|entry| entry.session == *id);
+        let mut events: Vec<_> =
+            entries.take(MAX_SESSION_EVENTS).map(|entry| entry.timed_event.clone()).collect();
+        events.reverse();
+        events
     }
 }
 
@@ -77,7 +102,7 @@ pub(crate) fn merge_events(replicas: impl IntoIterator<Item = Vec<TimedEvent>>) 
 
 #[cfg(test)]
 mod tests {
-    use sandplane_lifecycle::{Epoch, EventCause, SessionState};
+    use sandplane_lifecycle::{Epoch, EventCause, LogIndex, SessionState};
 
     use super::*;
 
@@ -104,9 +129,9 @@ mod tests {
         for index in MAX_TOTAL_EVENTS..MAX_TOTAL_EVENTS + 5 {
             history.record(busy.clone(), create_event(index), 0);
         }
-        assert_eq!(history.sessions.keys().collect::<Vec<_>>(), [&busy]);
+        assert_eq!(history.list_events(&quiet), []);
         assert_eq!(history.list_events(&busy).len(), MAX_SESSION_EVENTS);
-        assert_eq!(history.order.len(), MAX_TOTAL_EVENTS);
+        assert_eq!(history.entries.len(), MAX_TOTAL_EVENTS);
     }
 
     #[test]
