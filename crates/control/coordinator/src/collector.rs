@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use rand::RngExt;
-use sandplane_lifecycle::{Refusal, Session, SessionId, SessionState};
+use sandplane_lifecycle::{Refusal, SessionId, SessionState};
 use sandplane_protocol::ApiError;
 use sandplane_snapshot::{DeleteError, RestoreError, SnapshotEngine, StallError};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
@@ -96,8 +96,7 @@ async fn collect_session(
     id: &SessionId,
 ) -> Result<(), CollectionError> {
     let mut objects = engine.list_session_objects(id).await?;
-    let Some(retention) = node.read(|state| state.get_session(id).and_then(Session::retention))
-    else {
+    let Some(retention) = node.read(|state| state.get_session(id)?.retention()) else {
         return Ok(());
     };
     // This includes the objects that a root wrote, because a restarted upload abandons some.

@@ -38,7 +38,7 @@ impl Cluster {
         let committed = self.monitor().get_committed_state();
         let records = committed.list_sessions(None, None, None).filter(|it| !it.is_being_created());
         join_all(records.map(|record| {
-            self.repeat_request(async |client| client.verify_session(record.id()).await)
+            self.repeat_request(async move |client| client.verify_session(record.id()).await)
         }))
         .await;
     }

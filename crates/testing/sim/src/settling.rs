@@ -129,7 +129,8 @@ impl Cluster {
 
     pub(crate) fn check_session_settled(&self, id: &SessionId) -> CheckResult {
         let MonitorState { committed, sessions, .. } = &*self.monitor().state.lock();
-        let Some((record, truth)) = committed.get_session(id).zip(sessions.get(id)) else {
+        let record = committed.get_session(id);
+        let Some((record, truth)) = record.as_deref().zip(sessions.get(id)) else {
             return Ok(());
         };
         self.check_settled(record, truth).map_err(|finding| (Some(id.clone()), finding))
@@ -186,7 +187,7 @@ impl Cluster {
     /// Fails if host `number` has VM `key` without need.
     pub(crate) fn check_vm_leak(&self, number: usize, key: &VmKey) -> CheckResult {
         let MonitorState { committed, sessions, .. } = &*self.monitor().state.lock();
-        let intent = find_intent(committed.get_record(&key.session), key.vm);
+        let intent = find_intent(committed.get_record(&key.session).as_deref(), key.vm);
         let is_hidden = sessions[&key.session].vms.get(&key.vm).is_some_and(|vm| vm.is_hidden);
         let machine = self.get_vms(number);
         let check = || {
@@ -211,7 +212,7 @@ impl Cluster {
         let Some((id, writer)) = parse_session_key(key) else { return Ok(()) };
         // A preloaded session that never changed has only its snapshot's objects.
         let Some(truth) = sessions.get(&id) else { return Ok(()) };
-        let activated_id = committed.get_record(&id).and_then(find_activated_vm);
+        let activated_id = committed.get_record(&id).as_deref().and_then(find_activated_vm);
         // An unretired VM keeps its base snapshot and the packs that it has not recorded.
         let roots = truth.saved.iter().chain(activated_id.and(truth.base.as_ref()));
         let check = || {

@@ -62,8 +62,8 @@ impl Fixture {
         let (_, assignment) = self
             .cluster
             .read_committed_state(|state| {
-                let (host, assignment) =
-                    state.get_session(&self.key.session)?.assignments().next()?;
+                let session = state.get_session(&self.key.session)?;
+                let (host, assignment) = session.assignments().next()?;
                 Some((host.clone(), assignment))
             })
             .unwrap();

@@ -45,7 +45,7 @@ pub(super) fn read_session(
     state: &ClusterState,
     id: &SessionId,
 ) -> Result<api::Session, ApiError> {
-    Ok(to_api_session(node, state, state.require_session(id).map_err(to_api_error)?))
+    Ok(to_api_session(node, state, &*state.require_session(id).map_err(to_api_error)?))
 }
 
 pub(super) fn to_api_session(node: &Node, state: &ClusterState, session: &Session) -> api::Session {

@@ -85,7 +85,7 @@ async fn wait_for_end_of_service(node: &Node, id: &SessionId) {
     let watch = node.changes.watch_session(id);
     loop {
         let change = watch.wait_for_change();
-        if !node.read(|state| state.get_session(id).is_some_and(is_serving)) {
+        if !node.read(|state| state.get_session(id).is_some_and(|it| is_serving(&it))) {
             return node.runtime.sleep(HOST_TIMEOUT).await;
         }
         change.await;
@@ -140,7 +140,7 @@ async fn make_active(
                 }
             }
             Ok(Err(refusal @ Refusal::Dead(_))) => node
-                .read(|state| describe_death(state.get_session(id)?))
+                .read(|state| describe_death(&*state.get_session(id)?))
                 .unwrap_or(to_api_error(refusal)),
             Ok(Err(refusal)) => to_api_error(refusal),
             Err(error) => error,
@@ -193,14 +193,15 @@ async fn wait_for_confirmed_corruption(
         // The only 4xx after a commit: no VM was activated and no rollback took place.
         let is_refused = session.dead_reason() == Some(DeadReason::SnapshotCorrupt)
             && session.rollback_count() == accepted.rollback_count;
-        describe_death(session).filter(|_| is_refused)
+        describe_death(&session).filter(|_| is_refused)
     })
 }
 
 /// Makes the session's eviction by a drain urgent, which also ends its pre-copy, and waits for it.
 async fn wait_for_drain_eviction(node: &Node, id: &SessionId) -> Result<(), ApiError> {
     let drained_epoch = node.read(|state| {
-        let mut assignments = state.get_session(id)?.assignments();
+        let session = state.get_session(id)?;
+        let mut assignments = session.assignments();
         assignments.find_map(|(_, assignment)| assignment.is_drain.then_some(assignment.epoch))
     });
     if let Some(epoch) = drained_epoch {

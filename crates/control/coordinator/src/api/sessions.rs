@@ -52,14 +52,14 @@ pub(super) async fn create_session(
     let accepted = commit(&node, command).await?;
     // A repeat joins a create that is still in progress, and otherwise changes and awaits nothing.
     let existing = node.read(|state| {
-        let is_settled = |session: &&sandplane_lifecycle::Session| {
+        let is_settled = |session: &Arc<sandplane_lifecycle::Session>| {
             !session.is_being_created()
                 && (session.state() != SessionState::Active || session.is_binding_confirmed())
         };
         state
             .get_session(&id)
             .filter(is_settled)
-            .map(|session| to_api_session(&node, state, session))
+            .map(|session| to_api_session(&node, state, &session))
     });
     let session = match existing {
         Some(session) => session,
@@ -98,8 +98,11 @@ pub(super) async fn list_sessions(
     }
     let state = read_recovered_state(&node).await?;
     let mut matches = state.list_sessions(query.state, query.host.as_ref(), query.cursor.as_ref());
-    let sessions: Vec<_> =
-        matches.by_ref().take(limit as usize).map(|it| to_api_session(&node, &state, it)).collect();
+    let sessions: Vec<_> = matches
+        .by_ref()
+        .take(limit as usize)
+        .map(|it| to_api_session(&node, &state, &it))
+        .collect();
     let next_cursor = matches.next().and(sessions.last()).map(|session| session.id.clone());
     Ok(Json(api::SessionList { sessions, next_cursor }))
 }

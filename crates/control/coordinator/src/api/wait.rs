@@ -50,7 +50,7 @@ pub(super) async fn wait_for_session<T>(
         loop {
             let change = watch.wait_for_change();
             let result = node.read(|state| match state.get_record(id) {
-                Some(session) => check(state, session),
+                Some(session) => check(state, &session),
                 None => Some(Err(to_api_error(Refusal::UnknownSession(id.clone())))),
             });
             if let Some(result) = result {

@@ -4,7 +4,6 @@
 //! names and parameters again, so a state takes no more memory after a restart than before.
 
 use std::fmt;
-use std::ops::Bound;
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
@@ -30,8 +29,9 @@ enum Preamble {
 struct ExtendedSession<S>(S, Option<Arc<SessionExtension>>);
 
 impl ExtendedSession<Arc<Session>> {
-    fn new(session: &Arc<Session>) -> Self {
-        Self(session.clone(), session.extension.clone())
+    fn new(session: Arc<Session>) -> Self {
+        let extension = session.extension.clone();
+        Self(session, extension)
     }
 }
 
@@ -54,12 +54,11 @@ impl ClusterState {
         group_length: usize,
     ) -> (impl Serialize + Send, impl Iterator<Item = Vec<impl Serialize + Send>> + Send) {
         let header = (self.to_header(), self.sessions.len());
-        let mut start = Bound::Unbounded;
+        let mut cursor = None;
         let groups = std::iter::from_fn(move || {
-            let sessions = self.sessions.range((start.clone(), Bound::Unbounded));
-            let group: Vec<_> =
-                sessions.take(group_length).map(|(_, it)| ExtendedSession::new(it)).collect();
-            start = Bound::Excluded(group.last()?.0.id.clone());
+            let sessions = self.sessions.list_after(cursor.clone());
+            let group: Vec<_> = sessions.take(group_length).map(ExtendedSession::new).collect();
+            cursor = Some(group.last()?.0.id.clone());
             Some(group)
         });
         (header, groups)
@@ -78,6 +77,7 @@ impl ClusterState {
             counter_floor,
             sessions: _,
             sessions_by_state: _,
+            idle_count: _,
             pending_verifications: _,
             shared_specs: _,
             epoch_alarm_count: _,
@@ -131,15 +131,15 @@ impl ClusterState {
             *id = session.id.clone();
         }
         self.update_indexes(None, &session);
-        self.sessions.insert(session.id.clone(), Arc::new(session));
+        self.sessions.insert(session);
     }
 
     fn rebuild_assignments(&mut self) -> Result<(), String> {
         for (id, host) in self.hosts.clone() {
             let mut host = Arc::unwrap_or_clone(host);
             for (index, session_id, vm) in std::mem::take(&mut host.change_order) {
-                let assignments =
-                    self.get_record(&session_id).into_iter().flat_map(Session::assignments);
+                let record = self.get_record(&session_id);
+                let assignments = record.iter().flat_map(|session| session.assignments());
                 let (_, assignment) = assignments
                     .filter(|(host, it)| **host == id && it.vm == vm)
                     .last()
@@ -158,7 +158,10 @@ impl ClusterState {
 
 impl Serialize for ClusterState {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.to_header(), self.sessions.values().map(ExtendedSession::new).collect::<Vec<_>>())
+        (
+            self.to_header(),
+            self.sessions.list_after(None).map(ExtendedSession::new).collect::<Vec<_>>(),
+        )
             .serialize(serializer)
     }
 }

@@ -114,7 +114,7 @@ impl Transaction<'_> {
     pub(super) fn record_rejection(&mut self, id: &SessionId, reason: String) {
         if let Some(session) = self.state.get_session(id) {
             let event =
-                SessionEvent { rejection: Some(reason.into()), ..self.create_event(session) };
+                SessionEvent { rejection: Some(reason.into()), ..self.create_event(&session) };
             self.effect.events.push((id.clone(), event));
         }
     }

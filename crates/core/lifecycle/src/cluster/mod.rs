@@ -9,6 +9,7 @@ mod host_commands;
 mod integrity;
 mod limits;
 mod placement;
+mod records;
 mod recovery;
 mod reports;
 mod resume_stage;
@@ -33,6 +34,7 @@ pub use self::host::{Host, Lease, LeaseId, LeaseState};
 pub use self::integrity::Integrity;
 use self::integrity::VerificationKey;
 use self::placement::AvailableHosts;
+use self::records::SessionRecords;
 pub use self::recovery::{FoundSnapshot, RecoveryPhase, RecoveryStep};
 pub use self::resume_stage::ResumeStage;
 pub use self::retention::Retention;
@@ -48,12 +50,14 @@ use crate::{ClusterId, HostId, LogIndex, SessionId, SessionState, TemplateName, 
 pub struct ClusterState {
     id: Option<ClusterId>,
     rules_version: RulesVersion,
-    sessions: OrdMap<SessionId, Arc<Session>>,
+    sessions: SessionRecords,
     hosts: OrdMap<HostId, Arc<Host>>,
     templates: OrdMap<TemplateName, Arc<Template>>,
     damaged_templates: OrdMap<TemplateName, TemplateDamage>,
-    /// The existing sessions, indexed by `SessionState as usize`.
+    /// The existing sessions, indexed by `SessionState as usize`. The idle ones are only counted:
+    /// they are the majority, so a scan of all sessions finds them.
     sessions_by_state: [OrdSet<SessionId>; SessionState::ALL.len()],
+    idle_count: usize,
     pending_verifications: OrdSet<VerificationKey>,
     shared_specs: SharedSpecs,
     available_hosts: AvailableHosts,
@@ -139,17 +143,17 @@ impl ClusterState {
 
     /// Returns whether any template or saved snapshot is in the object store.
     pub fn has_stored_data(&self) -> bool {
-        !self.templates.is_empty() || self.sessions.values().any(|session| session.saved.is_some())
+        !self.templates.is_empty() || self.sessions.list_after(None).any(|it| it.saved.is_some())
     }
 
     /// Returns a session that clients can see.
-    pub fn get_session(&self, id: &SessionId) -> Option<&Session> {
+    pub fn get_session(&self, id: &SessionId) -> Option<Arc<Session>> {
         self.get_record(id).filter(|session| session.exists())
     }
 
     /// Returns a session's record, also if its create failed.
-    pub fn get_record(&self, id: &SessionId) -> Option<&Session> {
-        self.sessions.get(id).map(Arc::as_ref)
+    pub fn get_record(&self, id: &SessionId) -> Option<Arc<Session>> {
+        self.sessions.get(id)
     }
 
     /// Returns the sessions after `cursor` that are in `state` and on `host`, in ascending order.
@@ -158,32 +162,39 @@ impl ClusterState {
         state: Option<SessionState>,
         host: Option<&'a HostId>,
         cursor: Option<&SessionId>,
-    ) -> impl Iterator<Item = &'a Session> + use<'a> {
+    ) -> impl Iterator<Item = Arc<Session>> + use<'a> {
         let range = (cursor.cloned().map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        let ids: Box<dyn Iterator<Item = SessionId>> = match (host, state) {
+        let sessions: Box<dyn Iterator<Item = Arc<Session>>> = match (host, state) {
             (Some(host), _) => {
                 let ids = self.get_host(host).map(|host| host.list_session_ids(cursor));
-                Box::new(ids.into_iter().flatten())
+                Box::new(ids.into_iter().flatten().filter_map(|id| self.get_record(&id)))
+            }
+            (None, None | Some(SessionState::Idle)) => {
+                Box::new(self.sessions.list_after(cursor.cloned()))
             }
             (None, Some(state)) => {
-                Box::new(self.sessions_by_state[state as usize].range(range).cloned())
+                let ids = self.sessions_by_state[state as usize].range(range);
+                Box::new(ids.filter_map(|id| self.get_record(id)))
             }
-            (None, None) => Box::new(self.sessions.range(range).map(|(id, _)| id.clone())),
         };
-        ids.filter_map(|id| self.get_session(&id)).filter(move |session| {
-            state.is_none_or(|state| session.state() == state)
+        sessions.filter(move |session| {
+            session.exists()
+                && state.is_none_or(|state| session.state() == state)
                 && host.is_none_or(|host| session.host() == Some(host))
         })
     }
 
     /// Returns the id at `position` in ascending order. Failed creates count.
     pub fn get_session_id_at(&self, position: usize) -> Option<&SessionId> {
-        self.sessions.keys().nth(position)
+        self.sessions.ids().nth(position)
     }
 
     /// Returns the number of sessions in `state`.
     pub fn count_sessions(&self, state: SessionState) -> usize {
-        self.sessions_by_state[state as usize].len()
+        match state {
+            SessionState::Idle => self.idle_count,
+            _ => self.sessions_by_state[state as usize].len(),
+        }
     }
 
     /// Returns the number of sessions with an epoch alarm.
@@ -202,7 +213,7 @@ impl ClusterState {
     }
 
     /// Returns a session that clients can see, or the refusal that names it.
-    pub fn require_session(&self, id: &SessionId) -> Result<&Session, Refusal> {
+    pub fn require_session(&self, id: &SessionId) -> Result<Arc<Session>, Refusal> {
         self.get_session(id).ok_or_else(|| Refusal::UnknownSession(id.clone()))
     }
 

@@ -97,8 +97,10 @@ impl ClusterState {
     }
 
     fn find_highest_counter(&self) -> u64 {
-        let epochs =
-            self.sessions.values().map(|it| it.epoch.max(it.alarm_epoch.unwrap_or_default()));
+        let epochs = self
+            .sessions
+            .list_after(None)
+            .map(|it| it.epoch.max(it.alarm_epoch.unwrap_or_default()));
         let hosts = self.hosts().map(|host| host.incarnation.0.max(host.generation.0));
         epochs.map(|epoch| epoch.0).chain(hosts).fold(self.counter_floor, u64::max)
     }
@@ -139,7 +141,7 @@ impl Transaction<'_> {
         let floor =
             (self.state.find_highest_counter() + COUNTER_GAP).max(unix_micros.min(MAX_UNIX_MICROS));
         self.state.counter_floor = floor;
-        for mut session in self.state.sessions.clone().values().map(|it| Session::clone(it)) {
+        for mut session in self.state.sessions.clone().list_after(None).map(Arc::unwrap_or_clone) {
             (session.starting, session.activated, session.retired) = (None, None, Vec::new());
             (session.start_failure, session.alarm_epoch) = (None, None);
             session.epoch = Epoch(floor);
@@ -172,10 +174,10 @@ impl Transaction<'_> {
     /// backup. The metadata of such a session is lost.
     pub(super) fn get_recovered_session(&self, id: &SessionId, size: VmSize) -> Session {
         let spec = SessionSpec { size, template: None, metadata: BTreeMap::new() };
-        let mut session = match self.state.get_record(id) {
-            Some(session) if session.exists() => return session.clone(),
-            Some(session) if session.spec.size == size => session.clone(),
-            Some(session) => Session { spec: Arc::new(spec), ..session.clone() },
+        let mut session = match self.state.copy_record(id) {
+            Some(session) if session.exists() => return session,
+            Some(session) if session.spec.size == size => session,
+            Some(session) => Session { spec: Arc::new(spec), ..session },
             None => Session::new(id.clone(), spec, self.state.counter_floor),
         };
         record_coverage("session_after_backup_recovered");
@@ -192,7 +194,7 @@ impl Transaction<'_> {
     ) {
         let found = found.filter(|found| validate_size(found.size).is_ok());
         let Some(FoundSnapshot { snapshot, size, template }) = found else {
-            if let Some(mut session) = self.state.get_session(id).cloned() {
+            if let Some(mut session) = self.state.get_session(id).map(Arc::unwrap_or_clone) {
                 session.set_integrity(Integrity::Corrupt);
                 self.store_session(session);
             }

@@ -52,7 +52,7 @@ impl Transaction<'_> {
     /// Returns the session of `report`. A VM that has run is evidence of a session that is missing
     /// from the state.
     fn find_reported_session(&self, report: &VmReport) -> Option<Session> {
-        let record = self.state.get_record(&report.session);
+        let record = self.state.copy_record(&report.session);
         match report.event {
             VmEvent::Unassigned(VmContents::Written(size)) => {
                 Some(self.get_recovered_session(&report.session, size))
@@ -66,7 +66,7 @@ impl Transaction<'_> {
                 };
                 Some(Session::new(report.session.clone(), spec, self.state.counter_floor))
             }
-            _ => record.cloned(),
+            _ => record,
         }
     }
 

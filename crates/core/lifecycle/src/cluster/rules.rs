@@ -56,9 +56,9 @@ impl Transaction<'_> {
             return;
         }
         self.state.rules_version = version;
-        for session in self.state.sessions.clone().values() {
-            if self.state.has_obsolete_metadata(session) {
-                self.store_session(Session::clone(session));
+        for session in self.state.sessions.clone().list_after(None) {
+            if self.state.has_obsolete_metadata(&session) {
+                self.store_session(Arc::unwrap_or_clone(session));
             }
         }
     }

@@ -25,8 +25,9 @@ impl Transaction<'_> {
 
     pub(super) fn create_session(&mut self, request: NewSession) -> Result<(), Refusal> {
         let id = request.id.clone();
-        let record = self.state.get_record(&id);
-        if let Some(deleted) = record.filter(|session| session.deleted_at_epoch.is_some()) {
+        let record = self.state.copy_record(&id);
+        if let Some(deleted) = record.as_ref().filter(|session| session.deleted_at_epoch.is_some())
+        {
             return deleted.check_not_dead();
         }
         let spec = self.resolve_spec(request)?;
@@ -38,7 +39,7 @@ impl Transaction<'_> {
                 self.accepted.is_new = false;
                 return Ok(());
             }
-            Some(failed) => Session { spec: Arc::new(spec), ..failed.clone() },
+            Some(failed) => Session { spec: Arc::new(spec), ..failed },
             None => Session::new(id, spec, self.state.counter_floor),
         };
         self.start_vm(&mut session, None, None)?;

@@ -99,9 +99,9 @@ impl Transaction<'_> {
         let ids: BTreeSet<_> =
             self.state.hosts().flat_map(|host| host.list_session_ids(None)).collect();
         for id in ids {
-            let session = &self.state.sessions[&id];
+            let Some(session) = self.state.get_record(&id) else { continue };
             if session.activated.is_some() && session.get_template_name() == Some(name) {
-                let mut session = Session::clone(session);
+                let mut session = Session::clone(&session);
                 session.set_template_suspect(is_suspect);
                 self.store_session(session);
             }

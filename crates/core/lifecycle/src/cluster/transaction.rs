@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use super::{Accepted, ClusterState, Effect, Host, Refusal, ResumeStage, Session};
-use crate::{EventCause, HostId, LogIndex, SessionId};
+use crate::{EventCause, HostId, LogIndex, SessionId, SessionState};
 
 pub(super) struct Transaction<'a> {
     pub(super) state: &'a mut ClusterState,
@@ -34,7 +34,7 @@ impl<'a> Transaction<'a> {
         id: &SessionId,
         change: impl FnOnce(&Self, &mut Session) -> Result<(), Refusal>,
     ) -> Result<(), Refusal> {
-        let mut session = self.state.require_session(id)?.clone();
+        let mut session = Arc::unwrap_or_clone(self.state.require_session(id)?);
         change(self, &mut session)?;
         self.accepted.rollback_count = session.rollback_count;
         self.store_session(session);
@@ -48,7 +48,7 @@ impl<'a> Transaction<'a> {
         change: impl Fn(&Self, &mut Session),
     ) {
         for id in self.state.hosts[host].list_session_ids(None) {
-            let mut session = Session::clone(&self.state.sessions[&id]);
+            let mut session = self.state.copy_record(&id).expect("each assignment has a record");
             change(self, &mut session);
             self.store_session(session);
         }
@@ -56,7 +56,7 @@ impl<'a> Transaction<'a> {
 
     pub(super) fn store_session(&mut self, mut session: Session) {
         self.state.erase_obsolete_metadata(&mut session);
-        let previous = self.state.sessions.get(&session.id).cloned();
+        let previous = self.state.get_record(&session.id);
         if previous.as_deref() == Some(&session) {
             return;
         }
@@ -86,7 +86,7 @@ impl<'a> Transaction<'a> {
             }
         }
         self.effect.sessions.push(session.id.clone());
-        self.state.sessions.insert(session.id.clone(), Arc::new(session));
+        self.state.sessions.insert(session);
     }
 
     /// Runs `change` on a host that exists. Hosts are never removed.
@@ -111,15 +111,26 @@ impl<'a> Transaction<'a> {
 }
 
 impl ClusterState {
+    /// Returns a copy of a record, for a change.
+    pub(super) fn copy_record(&self, id: &SessionId) -> Option<Session> {
+        self.get_record(id).map(Arc::unwrap_or_clone)
+    }
+
     pub(super) fn update_indexes(&mut self, previous: Option<&Session>, session: &Session) {
         let get_state = |session: &Session| session.exists().then(|| session.state());
         let (previous_state, state) = (previous.and_then(get_state), get_state(session));
         if previous_state != state {
-            if let Some(previous_state) = previous_state {
-                self.sessions_by_state[previous_state as usize].remove(&session.id);
+            match previous_state {
+                Some(SessionState::Idle) => self.idle_count -= 1,
+                Some(state) => _ = self.sessions_by_state[state as usize].remove(&session.id),
+                None => {}
             }
-            if let Some(state) = state {
-                self.sessions_by_state[state as usize].insert(session.id.clone());
+            match state {
+                Some(SessionState::Idle) => self.idle_count += 1,
+                Some(state) => {
+                    _ = self.sessions_by_state[state as usize].insert(session.id.clone())
+                }
+                None => {}
             }
         }
         if let Some(key) = previous.and_then(Session::get_verification_key) {

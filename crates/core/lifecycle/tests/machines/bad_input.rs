@@ -83,7 +83,7 @@ fn choose_item<T: Copy, const N: usize>(rng: &mut ChaCha8Rng, items: [T; N]) -> 
 /// Returns a command whose fields mostly match the state, so that it passes the version checks.
 fn create_command(rng: &mut ChaCha8Rng, fixture: &Fixture) -> Command {
     let host = choose_item(rng, ["a", "b"]);
-    let epoch = fixture.state.get_record(&get_session_id()).map_or(Epoch(0), Session::epoch);
+    let epoch = fixture.state.get_record(&get_session_id()).map_or(Epoch(0), |it| it.epoch());
     let size = choose_item(rng, [SMALL_SIZE, VmSize::DEFAULT]);
     let contents = [VmContents::Disposable, VmContents::Written(size)];
     let lease = fixture.get_lease_id(host);

@@ -25,9 +25,8 @@ fn decoding_rebuilds_indexes_and_assignments_and_shares_specs() {
         postcard::from_bytes_exact(&postcard::to_vec(&state).unwrap()).unwrap();
     assert_eq!(decoded, state);
     for state in [state, decoded] {
-        let [first, second] =
-            ["s", "u"].map(|id| state.get_session(&parse_name(id)).unwrap().spec());
-        assert!(std::ptr::eq(first, second));
+        let [first, second] = ["s", "u"].map(|id| state.get_session(&parse_name(id)).unwrap());
+        assert!(std::ptr::eq(first.spec(), second.spec()));
     }
 }
 

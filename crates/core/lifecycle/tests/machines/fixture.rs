@@ -105,7 +105,7 @@ impl Fixture {
         self.state.get_host(&parse_name(host)).expect("the host exists")
     }
 
-    pub(crate) fn get_session(&self) -> &Session {
+    pub(crate) fn get_session(&self) -> std::sync::Arc<Session> {
         self.state.get_record(&get_session_id()).expect("the session exists")
     }
 

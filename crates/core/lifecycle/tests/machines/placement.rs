@@ -20,7 +20,7 @@ fn create_idle_session_of_host_b() -> Fixture {
 }
 
 fn get_host_name(fixture: &Fixture, session: &str) -> String {
-    let host = fixture.state.get_session(&parse_name(session)).and_then(Session::host);
+    let host = fixture.state.get_session(&parse_name(session)).and_then(|it| it.host().cloned());
     host.expect("the session has a host").to_string()
 }
 

@@ -191,7 +191,7 @@ impl Report {
         }
         // A later snapshot of the same session can inherit the damage.
         let damaged_ids: BTreeSet<_> = corrupt_snapshots.iter().filter_map(get_owner).collect();
-        let is_outdated = |session: &&Session| {
+        let is_outdated = |session: &Arc<Session>| {
             let template = session.spec().template.as_ref();
             let has_damaged_template =
                 template.is_some_and(|template| corrupt_snapshots.contains(&template.snapshot));
@@ -204,7 +204,7 @@ impl Report {
             }
         };
         let mut results = stream::iter(state.list_sessions(None, None, None).filter(is_outdated))
-            .map(async |session| (session.id(), client.verify_session(session.id()).await))
+            .map(async |session| (session.id().clone(), client.verify_session(session.id()).await))
             .buffered(MAX_CONCURRENT_REQUESTS);
         while let Some((id, result)) = results.next().await {
             if let Err(error) = result {

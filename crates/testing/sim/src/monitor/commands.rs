@@ -76,18 +76,23 @@ impl Monitor {
             let is_searched = committed.recovery_phase() == Some(RecoveryPhase::Adopting);
             let Some(cluster) = committed.id().filter(|_| is_searched) else { return };
             for (id, truth) in sessions {
-                let result = self.check_recovered_session(cluster, truth, committed.get_record(id));
+                let result = self.check_recovered_session(
+                    cluster,
+                    truth,
+                    committed.get_record(id).as_deref(),
+                );
                 self.report_result(Some(id), result);
             }
             return;
         }
         for id in &effect.sessions {
-            let (Some(cluster), Some(record)) = (committed.id(), committed.get_record(id)) else {
+            let (previous, record) = (previous_state.get_record(id), committed.get_record(id));
+            let (Some(cluster), Some(record)) = (committed.id(), record.as_deref()) else {
                 continue;
             };
             self.record_session(record);
             self.record_metrics(|recorder, now| recorder.observe_session(now, record));
-            let change = Change { previous: previous_state.get_record(id), record };
+            let change = Change { previous: previous.as_deref(), record };
             let load_truth = || self.load_initial_truth(preloaded, cluster, change.previous);
             let truth = sessions.entry(id.clone()).or_insert_with(load_truth);
             let was_resuming =

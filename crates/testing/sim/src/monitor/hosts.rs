@@ -93,8 +93,8 @@ impl Monitor {
         previous: &ClusterState,
         session: &SessionId,
     ) -> Result<(), Finding> {
-        let mut assignments =
-            previous.get_record(session).into_iter().flat_map(|it| it.assignments());
+        let record = previous.get_record(session);
+        let mut assignments = record.iter().flat_map(|it| it.assignments());
         assignments.try_for_each(|(host, _)| self.check_drained_host(state, previous, host))
     }
 

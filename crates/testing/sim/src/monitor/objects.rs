@@ -47,6 +47,7 @@ impl Monitor {
             && state.backup.is_none()
         {
             let record = state.committed.get_record(id);
+            let record = record.as_deref();
             self.report_result(session, check_page_source(truth, record, key));
         }
     }

@@ -15,7 +15,7 @@ impl Monitor {
     pub(crate) fn watch_serving_vms(&self, hosts: &[usize]) {
         let MonitorState { committed, undisturbed, .. } = &mut *self.state.lock();
         for vm in hosts.iter().flat_map(|&host| self.get_vm_machine(host).get_vms()) {
-            if let Some(record) = committed.get_record(&vm.key().session)
+            if let Some(record) = committed.get_record(&vm.key().session).as_deref()
                 && record.is_binding_confirmed()
                 && find_activated_vm(record) == Some(vm.key().vm)
             {

@@ -31,6 +31,7 @@ impl Monitor {
             &mut *self.state.lock();
         self.report_result(Some(id), super::undisturbed::check_vm(undisturbed, vm, event));
         let (truth, record) = (sessions.entry(id.clone()).or_default(), committed.get_record(id));
+        let record = record.as_deref();
         // After a restore, hosts still follow the lost cluster's leases and assignments.
         let record = record.filter(|_| committed.recovery_phase().is_none());
         let result = match event {

@@ -97,8 +97,8 @@ fn a_delete_that_does_not_reach_the_host_keeps_the_record_of_the_vm() {
         let cluster = &script.cluster;
         let list_intents = || {
             cluster.read_committed_state(|state| {
-                let assignments = state.get_record(&script.id).unwrap().assignments();
-                assignments.map(|(_, assignment)| assignment.intent).collect::<Vec<_>>()
+                let record = state.get_record(&script.id).unwrap();
+                record.assignments().map(|(_, assignment)| assignment.intent).collect::<Vec<_>>()
             })
         };
         let network = cluster.world().network();
