@@ -138,7 +138,11 @@ impl Bench {
             _ => SnapshotOrigin::Session { session: session.parse().unwrap(), id },
         };
         let device_state = Bytes::new();
-        let info = CaptureInfo { geometry: GEOMETRY, device_state, pages, is_incremental: true };
+        let info = CaptureInfo {
+            device_state,
+            is_incremental: true,
+            ..CaptureInfo::from_pages(GEOMETRY, pages)
+        };
         let (sample, shift) = (self.sample.clone(), sequence as usize * 7919);
         let capture = Arc::new(SampleCapture { info, sample, shift });
         let request =

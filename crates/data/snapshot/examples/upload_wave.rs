@@ -48,7 +48,7 @@ impl Capture for ConstantCapture {
 async fn upload(engine: &SnapshotEngine, session: String, mib: u32, priority: UploadPriority) {
     let pages = [(0..(mib << 20) / SCALE / PAGE_BYTES).collect(), RoaringBitmap::new()];
     let geometry = Geometry { size: VmSize::DEFAULT, page_bytes: PAGE_BYTES };
-    let info = CaptureInfo { geometry, device_state: Bytes::new(), pages, is_incremental: false };
+    let info = CaptureInfo::from_pages(geometry, pages);
     let id = SnapshotId { vm: VmId(1), incarnation: Incarnation(1), sequence: 1 };
     let request = UploadRequest {
         origin: SnapshotOrigin::Session { session: session.parse().unwrap(), id },

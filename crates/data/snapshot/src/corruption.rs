@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use sandplane_lifecycle::SnapshotOrigin;
@@ -75,6 +76,7 @@ impl Operation<'_> {
             };
             if let Some(defect) = defect {
                 record_coverage("snapshot_read_invalid");
+                self.has_seen_defect.store(true, Ordering::Relaxed);
                 self.engine.stats.lock().invalid_reads += 1;
                 // The store has answered, and confirming many damaged ranges can outlast
                 // `stall_timeout`. A defect that stays unconfirmed still stalls the operation.

@@ -81,8 +81,7 @@ impl ImageCapture {
                 image.find_allocated_pages(geometry.page_bytes.into()).map_err(describe_error)?;
             images[device as usize] = Some(Arc::new(image));
         }
-        let info =
-            CaptureInfo { geometry, device_state: Bytes::new(), pages, is_incremental: false };
+        let info = CaptureInfo::from_pages(geometry, pages);
         Ok(Self { runtime, info, images })
     }
 

@@ -27,8 +27,7 @@ impl GeneratedCapture {
             let end_page = (offset + length).div_ceil(page_bytes);
             pages[*device as usize].insert_range((offset / page_bytes) as u32..end_page as u32);
         }
-        let info =
-            CaptureInfo { geometry, device_state: Bytes::new(), pages, is_incremental: false };
+        let info = CaptureInfo::from_pages(geometry, pages);
         Self { runtime, info, image: Arc::new(Image::from_extents(extents)) }
     }
 

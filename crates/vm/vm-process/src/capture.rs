@@ -13,7 +13,7 @@ use std::sync::atomic::{self, Ordering::SeqCst};
 use async_trait::async_trait;
 use bytes::Bytes;
 use sandplane_runtime_tokio::run_blocking;
-use sandplane_vm::{Capture, CaptureInfo, Device, PAGE_BYTES, RoaringBitmap, VmError};
+use sandplane_vm::{Capture, CaptureInfo, Device, PAGE_BYTES, PageSets, RoaringBitmap, VmError};
 use sandplane_vm_stand_in::{CaptureNumber, read_page_runs};
 
 use crate::connection::Connection;
@@ -39,6 +39,7 @@ pub(crate) struct ProcessCapture {
 
 struct CapturedFiles {
     info: CaptureInfo,
+    readable_pages: PageSets,
     files: [File; 2],
     stamps: [FileStamp; 2],
     change_counter: SharedPage,
@@ -47,19 +48,23 @@ struct CapturedFiles {
 
 impl ProcessCapture {
     pub(crate) fn new(connection: Connection, frame: Frame<Reply>) -> io::Result<Self> {
-        let Reply::Captured(reply) = frame.message else {
-            return Err(io::Error::other("the VM's reply is not a capture"));
+        let (reply, clean_pages) = match frame.message {
+            Reply::Captured { reply, clean_pages } => (reply, clean_pages),
+            Reply::CapturedWithoutCleanPages(reply) => (reply, PageSets::default()),
+            _ => return Err(io::Error::other("the VM's reply is not a capture")),
         };
         let info = CaptureInfo {
             geometry: connection.endpoint.name.geometry(),
             device_state: frame.payload,
             pages: reply.pages,
+            clean_pages,
             is_incremental: reply.is_incremental,
         };
         let guard = CaptureGuard { connection, number: reply.number };
         let [memory, disk, change_counter] = <[_; 3]>::try_from(frame.descriptors)
             .map_err(|it| io::Error::other(format!("received {} of 3 descriptors", it.len())))?;
         let files = CapturedFiles {
+            readable_pages: info.compute_readable_pages(),
             info,
             files: [memory.into(), disk.into()],
             stamps: reply.stamps,
@@ -80,7 +85,8 @@ impl CapturedFiles {
 
     /// Returns `None` if the file may no longer hold the captured contents.
     fn read_pages(&self, device: Device, pages: &RoaringBitmap) -> io::Result<Option<Bytes>> {
-        let (file, captured) = (&self.files[device as usize], &self.info.pages[device as usize]);
+        let (file, captured) =
+            (&self.files[device as usize], &self.readable_pages[device as usize]);
         let data = read_page_runs(captured, pages, PAGE_BYTES, |offset, buffer| {
             file.read_exact_at(buffer, offset)
         });

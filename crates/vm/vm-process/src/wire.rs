@@ -90,9 +90,8 @@ pub(crate) enum Reply {
     HasRun(bool),
     /// The number of the run.
     Running(u64),
-    /// The payload holds the device state. The descriptors are the memory file, the disk file and
-    /// the page that holds the VM's change count.
-    Captured(CaptureReply),
+    /// `Captured` from a VM of the first release.
+    CapturedWithoutCleanPages(CaptureReply),
     /// The payload holds the source of the pages.
     MissingPages(PageSets),
     Fault(PageFault),
@@ -103,6 +102,12 @@ pub(crate) enum Reply {
     RebootCount(u64),
     /// The command failed because this many pages are missing.
     LacksPages(u64),
+    /// The payload holds the device state. The descriptors are the memory file, the disk file and
+    /// the page that holds the VM's change count.
+    Captured {
+        reply: CaptureReply,
+        clean_pages: PageSets,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

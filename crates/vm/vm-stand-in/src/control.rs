@@ -170,10 +170,8 @@ impl<P: Platform> Control<'_, P> {
     ) -> Result<(CaptureNumber, CaptureInfo), VmError> {
         self.require_restored()?;
         self.guest.catch_up_between_requests(&mut self.state);
-        let (number, pages, is_incremental) =
-            self.state.pages.start_capture(id, parent, force_full)?;
-        let (geometry, device_state) = (self.guest.geometry, self.state.device_state.encode());
-        Ok((number, CaptureInfo { geometry, device_state, pages, is_incremental }))
+        let (number, info) = self.state.pages.start_capture(id, parent, force_full)?;
+        Ok((number, CaptureInfo { device_state: self.state.device_state.encode(), ..info }))
     }
 
     fn continue_restore(&mut self) -> Result<(), VmError> {

@@ -6,7 +6,9 @@ use std::ops::Range;
 use sandplane_lifecycle::SnapshotId;
 use sandplane_protocol::guest::ByteRange;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
-use sandplane_vm::{Device, Geometry, MissingPages, PageFault, PageSets, RoaringBitmap, VmError};
+use sandplane_vm::{
+    CaptureInfo, Device, Geometry, MissingPages, PageFault, PageSets, RoaringBitmap, VmError,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::accesses::AccessLog;
@@ -20,6 +22,7 @@ use crate::{Area, Storage};
 pub struct CaptureNumber(u64);
 
 struct OpenCapture {
+    /// The pages that can be read, including the clean ones.
     pages: PageSets,
     /// The subset of `pages` whose captured contents are in [`Area::Preserved`].
     preserved: PageSets,
@@ -265,14 +268,13 @@ impl<S: Storage> Pages<S> {
         Ok(())
     }
 
-    /// Starts a capture without copying any page. Returns its number, its pages and whether it is
-    /// incremental.
+    /// Starts a capture without copying any page. The result has no device state.
     pub(crate) fn start_capture(
         &mut self,
         id: SnapshotId,
         parent: Option<SnapshotId>,
         force_full: bool,
-    ) -> Result<(CaptureNumber, PageSets, bool), VmError> {
+    ) -> Result<(CaptureNumber, CaptureInfo), VmError> {
         self.apply_pending_undo().map_err(describe_failure("capture the VM"))?;
         let missing_count: u64 = self.missing.pages.iter().map(RoaringBitmap::len).sum();
         if missing_count > 0 && !force_full && self.dirty.count_written(parent).is_none() {
@@ -286,9 +288,17 @@ impl<S: Storage> Pages<S> {
         let is_incremental = written.is_some() || missing_count > 0;
         let pages = written.unwrap_or_else(|| self.resident.clone());
         self.latest_capture.0 += 1;
-        let capture = OpenCapture { pages: pages.clone(), preserved: PageSets::default() };
+        let clean_pages =
+            [0, 1].map(|index| &self.resident[index] - &self.missing.pages[index] - &pages[index]);
+        let info = CaptureInfo {
+            clean_pages,
+            is_incremental,
+            ..CaptureInfo::from_pages(self.geometry, pages)
+        };
+        let capture =
+            OpenCapture { pages: info.compute_readable_pages(), preserved: PageSets::default() };
         self.open_capture = Some(Box::new(capture));
-        Ok((self.latest_capture, pages, is_incremental))
+        Ok((self.latest_capture, info))
     }
 
     pub(crate) fn get_open_capture(&self) -> Option<CaptureNumber> {

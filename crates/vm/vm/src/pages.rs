@@ -60,10 +60,26 @@ pub struct CaptureInfo {
     pub geometry: Geometry,
     /// Processor and device state at the instant of the capture.
     pub device_state: Bytes,
-    /// The pages that can be read from the capture.
+    /// The pages that the snapshot takes from the capture.
     pub pages: PageSets,
+    /// Pages outside `pages` that can be read from the capture too, so that an upload can move them
+    /// to a new pack without a download. It may be empty.
+    pub clean_pages: PageSets,
     /// `true`: pages outside `pages` equal those of the parent snapshot. `false`: they are zero.
     pub is_incremental: bool,
+}
+
+impl CaptureInfo {
+    /// Describes a full capture of `pages` that has no device state.
+    pub fn from_pages(geometry: Geometry, pages: PageSets) -> Self {
+        let (device_state, clean_pages) = Default::default();
+        Self { geometry, device_state, pages, clean_pages, is_incremental: false }
+    }
+
+    /// Returns the union of `pages` and `clean_pages`.
+    pub fn compute_readable_pages(&self) -> PageSets {
+        [0, 1].map(|index| &self.pages[index] | &self.clean_pages[index])
+    }
 }
 
 /// A VM's contents at one instant. Later writes by the guest do not change it.
@@ -71,8 +87,8 @@ pub struct CaptureInfo {
 pub trait Capture: Send + Sync {
     /// Returns what was captured.
     fn info(&self) -> &CaptureInfo;
-    /// Returns the contents of `pages`, a subset of [`CaptureInfo::pages`], concatenated in
-    /// ascending order.
+    /// Returns the contents of `pages`, a subset of [`CaptureInfo::compute_readable_pages`],
+    /// concatenated in ascending order.
     async fn read_pages(&self, device: Device, pages: &RoaringBitmap) -> Result<Bytes, VmError>;
 }
 

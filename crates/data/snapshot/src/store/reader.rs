@@ -130,21 +130,25 @@ impl Operation<'_> {
         &self,
         source: &PackPages,
     ) -> Result<Vec<Hash>, RestoreError> {
+        let decode = create_index_decoder(source);
+        Ok(self.read_verified(self.create_index_target(source), decode).await?.0)
+    }
+
+    /// Like [`Self::read_page_hashes`], but returns `None` instead of downloading the index.
+    pub(crate) async fn read_cached_page_hashes(&self, source: &PackPages) -> Option<Vec<Hash>> {
+        let decode = Arc::new(create_index_decoder(source));
+        Some(self.read_local_copy(&self.create_index_target(source), None, &decode).await?.0)
+    }
+
+    fn create_index_target(&self, source: &PackPages) -> ReadTarget {
         let length = u64::from(source.pack.index_length);
-        let target = ReadTarget {
+        ReadTarget {
             writer: source.writer.clone(),
             key: self.format_pack_key(source),
             range: 0..length,
             output_bytes: length,
             work: CpuWork::Serialize(length),
-        };
-        let expected = source.pack.clone();
-        let decode = move |data: &[u8]| {
-            let (pack, hashes) = decode_index(expected.id, data)?;
-            ensure!(pack == *expected, "the index differs from the manifest's description");
-            Ok(hashes)
-        };
-        Ok(self.read_verified(target, decode).await?.0)
+        }
     }
 
     /// Plans, one pack at a time, the range reads that fetch the pages of `sources`.
@@ -189,5 +193,16 @@ impl Operation<'_> {
             output_bytes,
             work: CpuWork::Decompress(output_bytes),
         }
+    }
+}
+
+fn create_index_decoder(
+    source: &PackPages,
+) -> impl Fn(&[u8]) -> Result<Vec<Hash>, FormatError> + use<> {
+    let expected = source.pack.clone();
+    move |data| {
+        let (pack, hashes) = decode_index(expected.id, data)?;
+        ensure!(pack == *expected, "the index differs from the manifest's description");
+        Ok(hashes)
     }
 }

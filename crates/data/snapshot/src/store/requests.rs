@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -47,6 +47,8 @@ pub(crate) struct Operation<'a> {
     read_admission: tokio::sync::Mutex<()>,
     stall_timeout: Duration,
     progress: Mutex<Progress>,
+    /// Whether the store has answered one of its reads with wrong or incomplete bytes.
+    pub(crate) has_seen_defect: AtomicBool,
 }
 
 impl<'a> Operation<'a> {
@@ -60,6 +62,7 @@ impl<'a> Operation<'a> {
             read_admission: tokio::sync::Mutex::new(()),
             stall_timeout: engine.config.stall_timeout,
             progress: Mutex::default(),
+            has_seen_defect: AtomicBool::new(false),
         }
     }
 
@@ -78,6 +81,11 @@ impl<'a> Operation<'a> {
     pub(crate) fn for_upload(engine: &'a Shared) -> Self {
         let read_budget = &engine.upload_read_budget;
         Self { read_budget, stall_timeout: Duration::MAX, ..Self::new(engine) }
+    }
+
+    /// Makes the operation read through the cache.
+    pub(crate) fn with_cache(self) -> Self {
+        Self { cache: self.engine.cache.as_ref(), ..self }
     }
 
     pub(crate) async fn reserve_read_buffer(&self, bytes: u64) -> Reservation {

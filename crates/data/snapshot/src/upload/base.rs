@@ -33,6 +33,16 @@ pub(super) enum Role {
     Unrecorded,
 }
 
+/// How a candidate's index is obtained. Without it, captured pages are stored even if they are equal.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Comparison {
+    Never,
+    /// From the cache, or from a download for which no batch waits.
+    IfAvailable,
+    /// Batches wait for it. Most of a full capture equals its template.
+    Always,
+}
+
 /// The hashes that a pack's index gives for captured pages, by address. A batch removes its own.
 type PendingHashes = BTreeMap<u32, Hash>;
 
@@ -40,8 +50,7 @@ type PendingHashes = BTreeMap<u32, Hash>;
 pub(super) struct Candidate {
     role: Role,
     source: PackPages,
-    /// Whether the index is read. Otherwise captured pages are stored even if they are equal.
-    is_compared: bool,
+    comparison: Comparison,
     /// `None` until a batch has read the pack's index.
     hashes: tokio::sync::Mutex<Option<PendingHashes>>,
 }
@@ -75,7 +84,11 @@ impl Upload<'_> {
                 self.load_full_base(template.filter(|_| !self.has_unusable_dependency)).await?
             }
         };
-        base.add_candidates(Role::Unrecorded, self.find_unrecorded_packs().await?, true);
+        base.add_candidates(
+            Role::Unrecorded,
+            self.find_unrecorded_packs().await?,
+            Comparison::Always,
+        );
         Ok(base)
     }
 
@@ -85,18 +98,19 @@ impl Upload<'_> {
         template: Option<&SnapshotRef>,
     ) -> Result<Base, RestoreError> {
         let mut base = Base { template: template.cloned(), ..Base::default() };
-        let packs = self.operation.read_template_packs(template, self.geometry).await?;
-        base.add_candidates(Role::Template, packs, true);
+        let packs = self.cached_operation.read_template_packs(template, self.geometry).await?;
+        base.add_candidates(Role::Template, packs, Comparison::Always);
         Ok(base)
     }
 
     async fn load_parent_base(&self) -> Result<Base, RestoreError> {
         let mut base = match self.request.parent.as_ref() {
             Some(parent) if parent.snapshot_id().is_some() => {
-                let manifest = self.operation.read_manifest(parent, Some(self.geometry)).await?;
+                let manifest =
+                    self.cached_operation.read_manifest(parent, Some(self.geometry)).await?;
                 let mut base = self.load_full_base(manifest.template.as_ref()).await?;
                 let packs = PackPages::from_manifest(&manifest, &parent.origin);
-                base.add_candidates(Role::Parent, packs, true);
+                base.add_candidates(Role::Parent, packs, Comparison::Always);
                 base.parent_zero_pages = manifest.zero_pages;
                 base.parent_working_set = manifest.working_set;
                 base
@@ -116,7 +130,10 @@ impl Upload<'_> {
         for (rank, (page_count, candidate)) in overlaps.into_iter().enumerate() {
             let pack_page_count = candidate.source.pack.layout.pages.len();
             let is_dense = page_count * DENSE_OVERLAP_DIVISOR >= pack_page_count;
-            candidate.is_compared = rank < MAX_SCATTERED_INDEX_READS || is_dense;
+            candidate.comparison = match rank < MAX_SCATTERED_INDEX_READS || is_dense {
+                true => Comparison::IfAvailable,
+                false => Comparison::Never,
+            };
         }
     }
 
@@ -174,12 +191,12 @@ impl Upload<'_> {
     ) -> Result<Vec<Overlap>, RestoreError> {
         let read_overlap = |candidate_index: usize| {
             let candidate = &base.candidates[candidate_index];
-            (candidate.is_compared && !candidate.source.pages.is_disjoint(batch)).then_some(
-                async move {
-                    let hashes = self.take_hashes(candidate, batch).await?;
-                    Ok::<_, RestoreError>(Overlap { candidate_index, hashes })
-                },
-            )
+            (candidate.comparison != Comparison::Never
+                && !candidate.source.pages.is_disjoint(batch))
+            .then_some(async move {
+                let hashes = self.take_hashes(candidate, batch).await?;
+                Ok::<_, RestoreError>(Overlap { candidate_index, hashes })
+            })
         };
         let indexes = 0..base.candidates.len();
         let jobs = self.operation.run_concurrently(indexes.filter_map(read_overlap));
@@ -200,20 +217,60 @@ impl Upload<'_> {
         let pending = match &mut *slot {
             Some(pending) => pending,
             None => {
-                let hashes = self.operation.read_page_hashes(source).await?;
-                let select_hash =
-                    |address| (address, hashes[find_index(&source.pack.layout.pages, address)]);
-                slot.insert((&source.pages & &self.pages).iter().map(select_hash).collect())
+                let hashes = match candidate.comparison {
+                    Comparison::Always => {
+                        Some(self.cached_operation.read_page_hashes(source).await?)
+                    }
+                    _ => self.cached_operation.read_cached_page_hashes(source).await,
+                };
+                slot.insert(hashes.map(|it| self.select_hashes(source, &it)).unwrap_or_default())
             }
         };
         Ok((&source.pages & batch).iter().filter_map(|it| pending.remove_entry(&it)).collect())
     }
+
+    /// Returns the captured pages' part of `hashes`, the index of `source`'s pack.
+    fn select_hashes(&self, source: &PackPages, hashes: &[Hash]) -> PendingHashes {
+        let select_hash =
+            |address| (address, hashes[find_index(&source.pack.layout.pages, address)]);
+        (&source.pages & &self.pages).iter().map(select_hash).collect()
+    }
+
+    /// Gives the indexes of [`Comparison::IfAvailable`] to the batches that start afterwards.
+    pub(super) async fn download_indexes(&self, base: &Base) -> Result<(), RestoreError> {
+        let download_index = |index: usize| {
+            let Candidate { source, comparison, hashes, .. } = &base.candidates[index];
+            let is_needed =
+                *comparison == Comparison::IfAvailable && !source.pages.is_disjoint(&self.pages);
+            is_needed.then_some(async move {
+                let index = self.cached_operation.read_page_hashes(source).await?;
+                *hashes.lock().await = Some(self.select_hashes(source, &index));
+                Ok(())
+            })
+        };
+        let jobs = (0..base.candidates.len()).filter_map(download_index);
+        self.operation.run_concurrently(jobs).await.map(drop)
+    }
+
+    /// Reads the template's manifest from the store. The base may have it from the cache, and the new
+    /// snapshot cannot be restored without it.
+    pub(super) async fn verify_template_manifest(&self, base: &Base) -> Result<(), AttemptError> {
+        let may_be_cached = self.cached_operation.cache.is_some() && self.rewrite.is_none();
+        if let Some(template) = base.template.as_ref().filter(|_| may_be_cached) {
+            self.operation.read_template_manifest(template, Some(self.geometry)).await?;
+        }
+        Ok(())
+    }
 }
 
 impl Base {
-    pub(super) fn add_candidates(&mut self, role: Role, packs: Vec<PackPages>, is_compared: bool) {
-        let create_candidate =
-            |source| Candidate { role, source, is_compared, hashes: None.into() };
+    pub(super) fn add_candidates(
+        &mut self,
+        role: Role,
+        packs: Vec<PackPages>,
+        comparison: Comparison,
+    ) {
+        let create_candidate = |source| Candidate { role, source, comparison, hashes: None.into() };
         self.candidates.extend(packs.into_iter().map(create_candidate));
     }
 
@@ -230,11 +287,11 @@ impl Base {
 
     /// Returns the new snapshot's `zero_pages`, and its packs with their live pages.
     pub(super) fn apply_outcomes(
-        self,
+        &self,
         captured_pages: &RoaringBitmap,
         outcomes: Vec<Outcome>,
     ) -> (RoaringBitmap, Vec<PackPages>) {
-        let mut zero_pages = self.parent_zero_pages - captured_pages;
+        let mut zero_pages = &self.parent_zero_pages - captured_pages;
         let mut equal_pages = vec![RoaringBitmap::new(); self.candidates.len()];
         let mut packs = Vec::new();
         for outcome in outcomes {
@@ -245,8 +302,8 @@ impl Base {
             packs.extend(outcome.new_pack);
         }
         let mut template_pages = RoaringBitmap::new();
-        for (candidate, equal_pages) in self.candidates.into_iter().zip(equal_pages) {
-            let Candidate { role, mut source, .. } = candidate;
+        for (candidate, equal_pages) in self.candidates.iter().zip(equal_pages) {
+            let (role, mut source) = (candidate.role, candidate.source.clone());
             source.pages = match role {
                 Role::Template => {
                     template_pages |= source.pages;

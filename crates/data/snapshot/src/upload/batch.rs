@@ -29,11 +29,13 @@ const SLOT_READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// request rate during an outage, however many packs wait.
 const FAILURE_PAUSE_FACTOR: u32 = 2;
 
-/// Where the pages of a batch are read from.
-pub(super) enum PageSource<'a> {
-    Capture,
-    /// Stored packs that are being compacted.
-    Packs(&'a [PackPages]),
+/// Why the pages of a batch are stored.
+#[derive(Clone, Copy)]
+pub(super) enum Purpose {
+    /// They may differ from the parent's.
+    Save,
+    /// They are moved out of older packs.
+    Compact,
 }
 
 /// What became of each page of a batch.
@@ -101,7 +103,7 @@ impl Upload<'_> {
     pub(super) async fn store_batch(
         &self,
         pages: RoaringBitmap,
-        source: &PageSource<'_>,
+        purpose: Purpose,
         base: &Base,
     ) -> Result<Outcome, AttemptError> {
         let engine = self.operation.engine;
@@ -117,7 +119,7 @@ impl Upload<'_> {
         });
         let mut backoff = engine.create_backoff();
         loop {
-            let (chunks, mut permit) = self.read_batch(&encoder.pages, source).await?;
+            let (chunks, mut permit) = self.read_batch(&encoder.pages).await?;
             let encoder = encoder.clone();
             let job = move || {
                 let (outcome, data) = encoder.encode(chunks);
@@ -132,12 +134,12 @@ impl Upload<'_> {
                 record_coverage("snapshot_pack_rebuilt");
                 continue;
             }
-            match source {
-                PageSource::Capture => {
+            match purpose {
+                Purpose::Save => {
                     engine.stats.lock().captured_bytes += batch_bytes;
                     self.queued.handle.add_stored_bytes(batch_bytes);
                 }
-                PageSource::Packs(_) => engine.stats.lock().compacted_bytes += batch_bytes,
+                Purpose::Compact => engine.stats.lock().compacted_bytes += batch_bytes,
             }
             return Ok(outcome);
         }
@@ -188,7 +190,6 @@ impl Upload<'_> {
     async fn read_batch(
         &self,
         pages: &RoaringBitmap,
-        source: &PageSource<'_>,
     ) -> Result<(Vec<Bytes>, Permit), AttemptError> {
         let engine = self.operation.engine;
         let batch_bytes = pages.len() * u64::from(self.geometry.page_bytes);
@@ -198,19 +199,12 @@ impl Upload<'_> {
         loop {
             let mut permit =
                 engine.upload_scheduler.acquire_permit(&self.queued, 2 * batch_bytes).await;
-            let mut read = pin!(async {
-                Ok::<_, AttemptError>(match source {
-                    PageSource::Capture => self.read_capture(pages).await,
-                    PageSource::Packs(packs) => {
-                        Ok(vec![self.read_stored_pages(pages, packs).await?])
-                    }
-                })
-            });
+            let mut read = pin!(self.read_capture(pages));
             let result = match engine.runtime.timeout(SLOT_READ_TIMEOUT, &mut read).await {
-                Ok(result) => result?,
+                Ok(result) => result,
                 Err(_) => {
                     permit.release_slot();
-                    read.await?
+                    read.await
                 }
             };
             match result {

@@ -1,17 +1,13 @@
 //! Rewriting older packs, so that stored bytes and restore requests do not grow with the number of
-//! snapshots.
+//! snapshots. The pages come from the VM, so a pack stays while the VM lacks one of its live pages.
 
-use bytes::Bytes;
-use parking_lot::Mutex;
 use roaring::RoaringBitmap;
-use sandplane_testpoint::{buggify, record_coverage};
+use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
 
 use super::base::Base;
-use super::batch::PageSource;
+use super::batch::Purpose;
 use super::{AttemptError, Upload};
-use crate::RestoreError;
-use crate::format::address::find_index;
-use crate::format::pack::FrameRead;
+use crate::UploadError;
 use crate::store::reader::PackPages;
 
 /// Limit on a snapshot's stored bytes relative to its live bytes. Live bytes are estimated, and the
@@ -47,9 +43,17 @@ impl Upload<'_> {
         }
         let mut pages = RoaringBitmap::new();
         sources.iter().for_each(|source| pages |= &source.pages);
-        let source = PageSource::Packs(&sources);
-        // Stored pages are never zero and the base is empty, so every page enters a new pack.
-        let outcomes = self.store_pages(&pages, working_set, &source, &Base::default()).await?;
+        if is_bug_planted("r8_compaction_drops_unread_pages") {
+            pages &= &self.readable_pages;
+        }
+        // The base is empty, so every page that is not zero enters a new pack.
+        let outcomes =
+            self.store_pages(&pages, working_set, Purpose::Compact, &Base::default()).await?;
+        if let Some(address) = outcomes.iter().find_map(|outcome| outcome.zero_pages.min()) {
+            let cause =
+                format!("clean page {address} is zero in the capture, but not in its parent");
+            return Err(AttemptError::Fatal(UploadError::ParentCorrupt(cause)));
+        }
         for mut new_pack in outcomes.into_iter().filter_map(|outcome| outcome.new_pack) {
             new_pack.is_working_set = new_pack.pages.is_subset(working_set);
             packs.push(new_pack);
@@ -64,8 +68,12 @@ impl Upload<'_> {
         let max_stored_bytes = live_bytes * MAX_STORED_PERCENT / 100;
         let mut stored_bytes: u64 = packs.iter().map(|source| source.pack.length()).sum();
         packs.sort_by_cached_key(|it| (it.pages.len() << 32) / it.pack.layout.pages.len());
-        let is_candidate =
-            |source: &PackPages| source.writer != self.request.origin && !source.is_working_set;
+        let is_candidate = |source: &PackPages| {
+            source.writer != self.request.origin
+                && !source.is_working_set
+                && (source.pages.is_subset(&self.readable_pages)
+                    || is_bug_planted("r8_compaction_drops_unread_pages"))
+        };
         let select_victim = |source: &mut PackPages| {
             let is_victim = is_candidate(source)
                 && (stored_bytes > max_stored_bytes || buggify("snapshot_compact_pack"));
@@ -84,33 +92,5 @@ impl Upload<'_> {
             victims.extend(packs.extract_if(.., |source| is_small(source)));
         }
         victims
-    }
-
-    /// Returns the contents of `pages`, which are live in `packs`, in address order.
-    pub(super) async fn read_stored_pages(
-        &self,
-        pages: &RoaringBitmap,
-        packs: &[PackPages],
-    ) -> Result<Bytes, RestoreError> {
-        let page_bytes = self.geometry.page_bytes as usize;
-        let sources: Vec<PackPages> =
-            packs.iter().map(|it| PackPages { pages: &it.pages & pages, ..it.clone() }).collect();
-        let output = Mutex::new(vec![0; pages.len() as usize * page_bytes]);
-        let copy_range = |(source, read): (_, FrameRead)| {
-            let output = &output;
-            async move {
-                let (data, _reservation) = self.operation.read_pages(source, &read).await?;
-                let mut output = output.lock();
-                for (address, page) in read.pages.iter().zip(data.chunks_exact(page_bytes)) {
-                    let offset = find_index(pages, address) * page_bytes;
-                    output[offset..offset + page_bytes].copy_from_slice(page);
-                }
-                Ok::<_, RestoreError>(())
-            }
-        };
-        let jobs =
-            self.operation.run_concurrently(self.operation.plan_reads(&sources).map(copy_range));
-        jobs.await?;
-        Ok(output.into_inner().into())
     }
 }

@@ -10,9 +10,11 @@ mod scheduler;
 mod window;
 mod working_set;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use futures::future::{Either, select, try_join};
 use roaring::RoaringBitmap;
 use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef, UploadPriority};
 use sandplane_runtime::CpuWork;
@@ -21,7 +23,7 @@ use sandplane_vm::{Capture, Geometry};
 
 pub use self::access_log::{AccessLog, VmStart, WorkingSetHint};
 use self::base::Base;
-use self::batch::PageSource;
+use self::batch::Purpose;
 pub use self::handle::{UploadHandle, UploadStatus};
 pub use self::rewrite::Rewrite;
 use self::scheduler::QueuedUpload;
@@ -85,10 +87,14 @@ impl From<StallError> for AttemptError {
 
 struct Upload<'a> {
     operation: Operation<'a>,
+    /// Reads manifests and pack indexes through the cache.
+    cached_operation: Operation<'a>,
     request: UploadRequest,
     geometry: Geometry,
     /// Addresses of the captured pages.
     pages: RoaringBitmap,
+    /// Those, and the addresses of the clean pages that the capture can read.
+    readable_pages: RoaringBitmap,
     working_set_hint: WorkingSetHint,
     rewrite: Option<Rewrite>,
     /// Whether an earlier attempt could not read an object that it would have depended on.
@@ -127,12 +133,18 @@ impl SnapshotEngine {
         let _gauge = GaugeGuard::new(&self.shared.stats, |stats| &mut stats.uploads_in_flight);
         validate_lineage(&request).map_err(|cause| UploadError::Invalid(cause.to_owned()))?;
         let info = request.capture.info();
-        let pages = join_devices(&info.pages, info.geometry)
-            .map_err(|error| UploadError::Invalid(error.to_string()))?;
+        let to_addresses = |pages| {
+            join_devices(pages, info.geometry)
+                .map_err(|error| UploadError::Invalid(error.to_string()))
+        };
+        let pages = to_addresses(&info.pages)?;
+        let readable_pages = to_addresses(&info.clean_pages)? | &pages;
         let upload = Upload {
             operation: Operation::for_upload(&self.shared),
+            cached_operation: Operation::for_upload(&self.shared).with_cache(),
             geometry: info.geometry,
             pages,
+            readable_pages,
             request,
             working_set_hint: options.working_set,
             rewrite: options.rewrite,
@@ -194,9 +206,28 @@ impl Upload<'_> {
             self.require_marker().await?;
         }
         let base = self.load_base().await?;
-        let mut working_set = self.predict_working_set(&base);
-        let outcomes =
-            self.store_pages(&self.pages, &working_set, &PageSource::Capture, &base).await?;
+        // Indexes download meanwhile. The upload waits for them only after one has shown a defect,
+        // because the VM can still replace a damaged pack.
+        let write = pin!(try_join(self.write_objects(&base), self.verify_template_manifest(&base)));
+        let (snapshot, ()) = match select(write, pin!(self.download_indexes(&base))).await {
+            Either::Left((result, downloads)) => {
+                if result.is_ok() && self.cached_operation.has_seen_defect.load(Ordering::Relaxed) {
+                    downloads.await?;
+                }
+                result?
+            }
+            Either::Right((result, write)) => {
+                result?;
+                write.await?
+            }
+        };
+        Ok(snapshot)
+    }
+
+    /// Stores the packs and the manifest, and confirms that the store holds them.
+    async fn write_objects(&self, base: &Base) -> Result<SnapshotRef, AttemptError> {
+        let mut working_set = self.predict_working_set(base);
+        let outcomes = self.store_pages(&self.pages, &working_set, Purpose::Save, base).await?;
         outcomes.iter().for_each(|outcome| working_set -= &outcome.zero_pages);
         let template = base.template.clone();
         let (mut zero_pages, mut packs) = base.apply_outcomes(&self.pages, outcomes);
@@ -234,11 +265,11 @@ impl Upload<'_> {
         &self,
         pages: &RoaringBitmap,
         working_set: &RoaringBitmap,
-        source: &PageSource<'_>,
+        purpose: Purpose,
         base: &Base,
     ) -> Result<Vec<batch::Outcome>, AttemptError> {
         let batch_size = self.operation.engine.config.pages_per_pack(self.geometry.page_bytes);
-        let store_batch = |batch| self.store_batch(batch, source, base);
+        let store_batch = |batch| self.store_batch(batch, purpose, base);
         let batches = split_batches(pages & working_set, batch_size)
             .chain(split_batches(pages - working_set, batch_size));
         let jobs = self.operation.run_concurrently(batches.map(store_batch));
@@ -282,9 +313,9 @@ impl Upload<'_> {
         packs: &[PackPages],
     ) -> Result<(), AttemptError> {
         let keys = &self.operation.engine.keys;
-        let lengths =
-            self.operation.list_objects(&keys.format_owner_prefix(&snapshot.origin)).await?;
-        self.require_marker().await?;
+        let prefix = keys.format_owner_prefix(&snapshot.origin);
+        let list = async { Ok(self.operation.list_objects(&prefix).await?) };
+        let (lengths, ()) = try_join(list, self.require_marker()).await?;
         let is_stored = |key: &str, length| lengths.get(key).is_some_and(|it| *it >= length);
         let report_loss = |key: &str| {
             record_coverage("snapshot_acknowledged_object_lost");

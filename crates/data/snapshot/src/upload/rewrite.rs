@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
-use super::base::{Base, Role};
+use super::base::{Base, Comparison, Role};
 use super::{AttemptError, Upload};
 use crate::store::reader::PackPages;
 use crate::{PageSource, UploadError};
@@ -44,12 +44,12 @@ impl Upload<'_> {
             base.add_candidates(
                 Role::Template,
                 source.get_template_packs().to_vec(),
-                uses_template,
+                if uses_template { Comparison::Always } else { Comparison::Never },
             );
         }
         let inherit_pack = |pack: &PackPages| PackPages { is_working_set: false, ..pack.clone() };
         let packs = source.own_packs.iter().map(inherit_pack).collect();
-        base.add_candidates(Role::Parent, packs, false);
+        base.add_candidates(Role::Parent, packs, Comparison::Never);
         Ok(base)
     }
 }

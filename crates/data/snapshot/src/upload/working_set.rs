@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use roaring::RoaringBitmap;
-use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
+use sandplane_testpoint::{buggify, record_coverage};
 
 use super::Upload;
 use super::base::Base;
@@ -88,10 +88,7 @@ impl Upload<'_> {
 
         let mut copied = Vec::new();
         for source in packs.iter_mut().filter(|source| !source.is_working_set && !is_own(source)) {
-            let mut pages = &source.pages & working_set;
-            if is_bug_planted("r8_working_set_copies_obsolete_pages") && !pages.is_empty() {
-                pages = &source.pack.layout.pages & working_set;
-            }
+            let pages = &source.pages & working_set & &self.readable_pages;
             if !pages.is_empty() {
                 record_coverage("snapshot_working_set_copied");
                 source.pages -= &pages;

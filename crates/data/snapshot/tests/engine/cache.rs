@@ -89,13 +89,13 @@ impl Disk for TestDisk {
     }
 }
 
-struct CacheFixture {
-    fixture: Fixture,
+pub(crate) struct CacheFixture {
+    pub(crate) fixture: Fixture,
     disk: Arc<TestDisk>,
     cache: Arc<ObjectCache>,
 }
 
-fn run_cache_test(test: impl AsyncFnOnce(CacheFixture)) {
+pub(crate) fn run_cache_test(test: impl AsyncFnOnce(CacheFixture)) {
     let simulation = Simulation::new(1);
     let process = simulation.start_process("host");
     let (runtime, inner) = (process.runtime(), process.machine().disk());

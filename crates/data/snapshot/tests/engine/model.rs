@@ -26,6 +26,8 @@ pub(crate) type Contents = BTreeMap<(Device, u32), Vec<u8>>;
 pub(crate) struct ModelVm {
     pub(crate) contents: Contents,
     pub(crate) dirty_pages: BTreeSet<(Device, u32)>,
+    /// Clean pages that an incremental capture cannot read.
+    pub(crate) missing_pages: BTreeSet<(Device, u32)>,
 }
 
 impl ModelVm {
@@ -49,9 +51,20 @@ impl ModelVm {
         for (device, page) in self.dirty_pages.iter().chain(resident_pages) {
             pages[*device as usize].insert(*page);
         }
+        let mut clean_pages = PageSets::default();
+        for (device, page) in self.contents.keys().filter(|it| !self.missing_pages.contains(it)) {
+            clean_pages[*device as usize].insert(*page);
+        }
+        clean_pages.iter_mut().zip(&pages).for_each(|(clean, captured)| *clean -= captured);
         let device_state = self.format_device_state();
         Arc::new(ModelCapture {
-            info: CaptureInfo { geometry: GEOMETRY, device_state, pages, is_incremental },
+            info: CaptureInfo {
+                geometry: GEOMETRY,
+                device_state,
+                pages,
+                clean_pages,
+                is_incremental,
+            },
             contents: self.contents.clone(),
             failures: Mutex::default(),
         })
@@ -76,7 +89,7 @@ impl Capture for ModelCapture {
     }
 
     async fn read_pages(&self, device: Device, pages: &RoaringBitmap) -> Result<Bytes, VmError> {
-        assert!(pages.is_subset(&self.info.pages[device as usize]));
+        assert!(pages.is_subset(&self.info.compute_readable_pages()[device as usize]));
         let failure = self.failures.lock().pop_front();
         let read_page =
             |page| self.contents.get(&(device, page)).cloned().unwrap_or(vec![0; PAGE_BYTES]);

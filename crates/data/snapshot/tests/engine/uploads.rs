@@ -1,20 +1,22 @@
 //! What an upload stores, omits, reuses and refuses.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use sandplane_snapshot::{UploadError, UploadRequest};
 use sandplane_vm::{Device, VmError};
 
+use crate::cache::{CacheFixture, run_cache_test};
 use crate::fixture::{
     BLOCKED_TIMEOUT, Fixture, PAGES_PER_PACK, Session, create_config, create_template_request,
     run_test,
 };
-use crate::model::DEVICE_PAGES;
+use crate::model::{DEVICE_PAGES, PAGE_BYTES};
 use crate::store::{Fault, Method};
 
 #[test]
 fn zero_and_unchanged_pages_are_not_stored() {
-    run_test(0, async |fixture| {
+    run_cache_test(async |CacheFixture { fixture, .. }| {
         let mut session = fixture.create_template_session().await;
         session.vm.write(Device::Memory, 0..64, 1);
         session.vm.write(Device::Disk, 0..16, 2);
@@ -165,7 +167,7 @@ fn inconsistent_requests_are_refused() {
 
 #[test]
 fn scattered_writes_read_few_indexes_and_unchanged_dense_writes_store_nothing() {
-    run_test(0, async |fixture| {
+    run_cache_test(async |CacheFixture { fixture, .. }| {
         let mut session = Session::with_packs("alice", 32);
         session.vm.write(Device::Disk, 0..1024, 1);
         fixture.save_session(&mut session, true).await;
@@ -179,10 +181,50 @@ fn scattered_writes_read_few_indexes_and_unchanged_dense_writes_store_nothing() 
         {
             session.vm.write(device, page..page + 1, 2);
         }
+        let fixture = fixture.restart_engine(create_config());
+        // An upload cancels the downloads of indexes when it ends.
+        let delay = Fault::Delay(Duration::from_secs(5));
+        fixture.store.set_faults(move |method, _| (method == Method::Put).then_some(delay));
         let initial_requests = fixture.engine.stats().requests;
         let snapshot = fixture.save_session(&mut session, true).await;
-        // 32 of the 64 indexes, 2 packs, 2 manifests, 2 pages of the listing and the marker.
-        assert_eq!(fixture.engine.stats().requests - initial_requests, 39);
+        // 32 of the 64 indexes, 2 packs, 2 manifests, 2 pages of the listing, and the marker twice.
+        assert_eq!(fixture.engine.stats().requests - initial_requests, 40);
         fixture.check_restore(&snapshot, &session.vm).await.unwrap();
+    });
+}
+
+#[test]
+fn upload_downloads_no_page_and_compacts_only_what_the_vm_holds() {
+    run_test(0, async |fixture| {
+        let mut session = Session::with_packs("alice", 8);
+        fixture.save_session(&mut session, true).await;
+        fixture.store.set_faults(|method, key| {
+            (method == Method::Get && key.ends_with(".pack")).then_some(Fault::Fail)
+        });
+        for first_page in (0..8).map(|pack| pack * PAGES_PER_PACK) {
+            session.vm.write(Device::Memory, first_page + 1..first_page + PAGES_PER_PACK, 2);
+        }
+        session.vm.missing_pages.insert((Device::Memory, 0));
+        let snapshot = fixture.save_session(&mut session, true).await;
+        let compacted_pages = fixture.engine.stats().compacted_bytes / PAGE_BYTES as u64;
+        assert!((1..=7).contains(&compacted_pages), "{compacted_pages}");
+        fixture.store.clear_faults();
+        fixture.check_restore(&snapshot, &session.vm).await.unwrap();
+    });
+}
+
+#[test]
+fn upload_on_the_host_of_its_parent_takes_three_round_trips() {
+    run_cache_test(async |CacheFixture { fixture, .. }| {
+        let mut session = fixture.create_template_session().await;
+        session.vm.write(Device::Memory, 0..64, 1);
+        fixture.save_session(&mut session, true).await;
+        session.vm.write(Device::Memory, 0..4, 2);
+        session.vm.write(Device::Disk, 0..4, 2);
+        let round_trip = Duration::from_secs(1);
+        fixture.store.set_faults(move |_, _| Some(Fault::Delay(round_trip)));
+        let start_time = fixture.runtime.now();
+        fixture.save_session(&mut session, true).await;
+        assert_eq!((fixture.runtime.now() - start_time).as_secs(), 3);
     });
 }

@@ -174,9 +174,13 @@ fn describe_capture(
         let shared = [memory.file.as_fd(), disk.file.as_fd(), server.change_counter.as_fd()];
         let descriptors =
             shared.iter().map(|it| it.try_clone_to_owned()).collect::<Result<_, _>>()?;
-        let CaptureInfo { device_state, pages, is_incremental, .. } = info;
+        let CaptureInfo { device_state, pages, clean_pages, is_incremental, .. } = info;
         let stamps = [memory.stamp, disk.stamp];
         let reply = CaptureReply { number, pages, is_incremental, change_count, stamps };
-        Ok(Frame { message: Reply::Captured(reply), payload: device_state, descriptors })
+        Ok(Frame {
+            message: Reply::Captured { reply, clean_pages },
+            payload: device_state,
+            descriptors,
+        })
     })
 }

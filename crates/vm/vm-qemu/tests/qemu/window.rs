@@ -129,15 +129,16 @@ impl Vm for WindowVm {
         force_full: bool,
     ) -> Result<Arc<dyn Capture>, VmError> {
         let capture = self.0.capture(id, parent, force_full).await?;
-        let pages = Device::ALL.map(|device| {
-            let captured = &capture.info().pages[device as usize];
-            (0..)
-                .zip(get_layout(device))
-                .filter(|(_, page)| captured.contains(**page))
-                .map(|it| it.0)
-                .collect()
-        });
-        let info = CaptureInfo { pages, ..capture.info().clone() };
+        let mut info = capture.info().clone();
+        for page_sets in [&mut info.pages, &mut info.clean_pages] {
+            *page_sets = Device::ALL.map(|device| {
+                (0..)
+                    .zip(get_layout(device))
+                    .filter(|(_, page)| page_sets[device as usize].contains(**page))
+                    .map(|it| it.0)
+                    .collect()
+            });
+        }
         Ok(Arc::new(WindowCapture { capture, info }))
     }
 
