@@ -72,7 +72,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r7_retry_unknown_guest_request", P5, "unexplained_write", 200),
     expect_swarm("r7_rollback_ignores_epoch", P5, "unrequested_rollback", 1500),
     expect_swarm("r8_capture_cleans_pages", P1, "saved_contents_differ", 1000),
-    expect_swarm("r8_compaction_drops_unread_pages", P1, "restored_contents_differ", 1000),
+    expect_swarm("r8_compaction_drops_unread_pages", P1, "saved_contents_differ", 200),
     expect_swarm("r8_failed_put_counts_as_stored", P1, "saved_snapshot_not_restorable", 1000),
     expect_swarm("r8_failed_put_leaks_slot", P4, "not_settled", 500),
     expect_swarm("r8_write_during_upload_is_clean", P1, "saved_contents_differ", 100),
