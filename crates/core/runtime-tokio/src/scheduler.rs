@@ -15,6 +15,7 @@ pub(crate) struct TokioScheduler {
     handle: Handle,
     /// One permit per core. Disk calls share tokio's blocking pool but need no permit.
     compute_permits: Arc<Semaphore>,
+    core_count: usize,
 }
 
 impl TokioScheduler {
@@ -22,7 +23,8 @@ impl TokioScheduler {
         // Takes the timer's descriptor and thread now, before load can exhaust either.
         LazyLock::force(&TIMERS);
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-        Self { handle: Handle::current(), compute_permits: Arc::new(Semaphore::new(core_count)) }
+        let compute_permits = Arc::new(Semaphore::new(core_count));
+        Self { handle: Handle::current(), compute_permits, core_count }
     }
 }
 
@@ -53,6 +55,10 @@ impl Scheduler for TokioScheduler {
                 std::process::abort();
             }
         });
+    }
+
+    fn get_core_count(&self) -> usize {
+        self.core_count
     }
 
     fn random_u64(&self) -> u64 {

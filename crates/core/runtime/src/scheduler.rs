@@ -37,6 +37,10 @@ pub trait Scheduler: Send + Sync {
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// Runs `job` without blocking other tasks.
     fn spawn_compute(&self, work: CpuWork, job: Box<dyn FnOnce() + Send>);
+    /// Returns the number of jobs that `spawn_compute` runs at a time, which is at least 1.
+    fn get_core_count(&self) -> usize {
+        1
+    }
     /// Returns random bits.
     fn random_u64(&self) -> u64;
 }
@@ -122,6 +126,11 @@ impl Runtime {
             // The scheduler drops a job only while the process ends.
             Err(oneshot::Canceled) => future::pending().await,
         }
+    }
+
+    /// See [`Scheduler::get_core_count`].
+    pub fn get_core_count(&self) -> usize {
+        self.scheduler.get_core_count()
     }
 
     /// See [`Scheduler::random_u64`].

@@ -54,6 +54,8 @@ pub struct EngineConfig {
     pub prefetch_buffer_bytes: u32,
     /// Maximum number of ranges that one VM loads in the background at a time.
     pub prefetch_concurrency: usize,
+    /// Maximum uncompressed size of the pages of one background read.
+    pub prefetch_read_bytes: u32,
     /// Delay before the first retry of a failed request.
     pub initial_retry_delay: Duration,
     /// Maximum delay between retries.
@@ -80,7 +82,8 @@ impl Default for EngineConfig {
             hedge_percent: 30,
             read_around_bytes: 512 << 10,
             prefetch_buffer_bytes: 256 << 20,
-            prefetch_concurrency: 24,
+            prefetch_concurrency: 64,
+            prefetch_read_bytes: 8 << 20,
             initial_retry_delay: Duration::from_millis(50),
             max_retry_delay: Duration::from_secs(2),
             stall_timeout: Duration::from_secs(30),

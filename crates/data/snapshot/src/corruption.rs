@@ -11,7 +11,7 @@ use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use crate::RestoreError;
 use crate::format::{FormatError, Hash, hash_bytes};
-use crate::store::budget::Reservation;
+use crate::io::Reservation;
 use crate::store::requests::{MISSING_MARKER, Operation};
 
 /// Number of consecutive reads that must show the same defect before it is attributed to the object.
@@ -122,7 +122,7 @@ impl Operation<'_> {
         }
         let cache = self.cache.filter(|it| it.contains_object(&target.key, target.range.end))?;
         let reservation = self.reserve_target_buffer(target).await;
-        let data = cache.read_range(&target.key, target.range.clone()).await?;
+        let data = cache.read_range(self.class, &target.key, target.range.clone()).await?;
         let length = data.len() as u64;
         let result = self.decode_bytes(target, data, reservation, decode).await;
         let output = result.inspect_err(|_| record_coverage("cache_read_invalid")).ok()?;
@@ -140,8 +140,11 @@ impl Operation<'_> {
         target: &ReadTarget,
         decode: &Arc<impl Fn(&[u8]) -> Result<T, FormatError> + Send + Sync + 'static>,
     ) -> Result<(T, Reservation), ReadFailure> {
+        let slot = self.acquire_bulk_slot(&target.range).await;
         let reservation = self.reserve_target_buffer(target).await;
-        let data = self.get_range(&target.key, target.range.clone()).await.map_err(|error| {
+        let result = self.get_range(&target.key, target.range.clone()).await;
+        drop(slot);
+        let data = result.map_err(|error| {
             let is_incomplete = matches!(error, StoreError::NotFound | StoreError::InvalidRange);
             let defect = is_incomplete.then_some(Defect::Incomplete);
             ReadFailure { defect, cause: error.to_string() }
@@ -186,7 +189,7 @@ impl Operation<'_> {
             reservation.shrink_to(output_bytes);
             Ok((output, reservation))
         };
-        self.engine.runtime.compute(target.work, job).await
+        self.compute(target.work, job).await
     }
 
     /// Returns whether the repeatedly observed `defect` is the object's, or `None` if the store is

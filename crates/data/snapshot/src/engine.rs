@@ -8,8 +8,8 @@ use sandplane_lifecycle::{ClusterId, SnapshotRef};
 use sandplane_runtime::{Backoff, ObjectStore, Runtime};
 
 use crate::format::keys::KeySpace;
+use crate::io::IoScheduler;
 use crate::restore::TemplateCache;
-use crate::store::budget::Budget;
 use crate::store::hedging::HedgePolicy;
 use crate::upload::UploadScheduler;
 use crate::{EngineConfig, EngineStats, ObjectCache};
@@ -30,13 +30,9 @@ pub(crate) struct Shared {
     pub(crate) stats: Mutex<EngineStats>,
     /// Whether the cluster marker existed when it was last read.
     pub(crate) is_marker_present: AtomicBool,
-    /// A holder of its permits may wait for `upload_read_budget`, but never the reverse.
+    /// A holder of its permits may wait for `io`, but never the reverse.
     pub(crate) upload_scheduler: Arc<UploadScheduler>,
-    pub(crate) upload_read_budget: Budget,
-    pub(crate) restore_budget: Budget,
-    /// A holder of this budget may wait for `restore_budget`, but never the reverse.
-    pub(crate) working_set_budget: Budget,
-    pub(crate) prefetch_budget: Budget,
+    pub(crate) io: IoScheduler,
     pub(crate) hedge_policy: Mutex<HedgePolicy>,
     pub(crate) cache: Option<Arc<ObjectCache>>,
     pub(crate) templates: Mutex<TemplateCache>,
@@ -61,24 +57,25 @@ impl SnapshotEngine {
         config: EngineConfig,
         cache: Option<Arc<ObjectCache>>,
     ) -> Self {
-        let create_budget = |bytes| Budget::new(bytes, config.max_requests);
         let shared = Shared {
+            io: IoScheduler::new(runtime.clone(), &config),
             runtime,
             store,
             keys: KeySpace { cluster: cluster_id },
             stats: Mutex::default(),
             is_marker_present: AtomicBool::new(false),
             upload_scheduler: UploadScheduler::new(&config),
-            upload_read_budget: create_budget(config.upload_buffer_bytes / 4),
-            restore_budget: create_budget(config.restore_buffer_bytes),
-            working_set_budget: create_budget(config.restore_buffer_bytes),
-            prefetch_budget: create_budget(config.prefetch_buffer_bytes),
             hedge_policy: Mutex::default(),
             cache,
             templates: Mutex::default(),
             config,
         };
         Self { shared: Arc::new(shared) }
+    }
+
+    /// Returns the number of background reads that the host may have in flight.
+    pub fn get_bulk_window(&self) -> f64 {
+        self.shared.io.window.get_size()
     }
 
     /// Returns the current counters.

@@ -11,6 +11,7 @@ mod discovery;
 mod engine;
 mod error;
 mod format;
+mod io;
 mod restore;
 mod stats;
 mod store;
@@ -26,7 +27,7 @@ pub use engine::SnapshotEngine;
 pub use error::{DeleteError, RestoreError, StallError, UploadError};
 pub use format::keys::format_session_prefix;
 pub use format::pack::{count_pack_pages, measure_pack_range};
-pub use restore::{LoadScope, OpenSnapshot, PageLoader, PageSource};
+pub use restore::{LoadScope, OpenSnapshot, PageLoader, PageSource, ServedFault};
 pub use stats::EngineStats;
 pub use template_image::{ImageCapture, ImageError};
 pub use upload::{

@@ -99,6 +99,10 @@ impl Scheduler for Process {
         self.spawn(completion.map(|()| job()).boxed());
     }
 
+    fn get_core_count(&self) -> usize {
+        self.0.machine.0.config.cpu.core_count.max(1)
+    }
+
     fn random_u64(&self) -> u64 {
         self.0.rng.lock().random()
     }

@@ -33,6 +33,7 @@ pub enum Detection {
 pub const PLANTED_BUGS: &[PlantedBug] = if HAS_PLANTED_BUGS { CATALOG } else { &[] };
 
 const CONSENSUS_TEST: &str = "control/consensus/tests/simulated/planted.rs";
+const IO_TEST: &str = "data/snapshot/tests/engine/lazy/io_scheduler.rs";
 const PAGING_TEST: &str = "vm/vm-stand-in/src/tests/paging.rs";
 const RESTORE_TEST: &str = "testing/sim/tests/restore.rs";
 
@@ -65,6 +66,9 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r5_eviction_ignores_activity", P2, "evicted_while_in_use", 1000),
     expect_swarm("r5_precopy_counts_as_final", P3, "unbound_vm_can_run", 1000),
     expect_swarm("r6_applies_outdated_update", P5, "vm_recreated", 1500),
+    expect_test("io_ignores_classes", "data/snapshot/src/io/semaphore.rs"),
+    expect_test("io_stopped_vm_keeps_budget", IO_TEST),
+    expect_test("io_window_has_no_floor", IO_TEST),
     expect_test("r7_appends_batch_twice", CONSENSUS_TEST),
     expect_swarm("r7_late_idle_timeout_applies", P5, "idle_timeout_reverted", 2000),
     expect_swarm("r7_late_registration_applies", Process, "unexpected_exit", 500),

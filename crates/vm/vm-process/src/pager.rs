@@ -1,8 +1,8 @@
 //! The [`Pager`] interface on a connection to a VM process.
 //!
 //! Installs and waits for faults have sockets of their own, so neither waits behind a control
-//! operation. Concurrent installs take turns chunk by chunk, so a small one is not delayed by the
-//! whole of a large one.
+//! operation. Concurrent installs share no socket, so a small one never waits for a large one. The
+//! caller limits their number.
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -10,7 +10,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use sandplane_vm::{Device, MissingPages, PAGE_BYTES, PageFault, Pager, RoaringBitmap, VmError};
 use tokio::net::UnixStream;
-use tokio::sync::Semaphore;
 
 use crate::connection::Connection;
 use crate::wire::{Command, Reply};
@@ -19,29 +18,19 @@ use crate::wire::{Command, Reply};
 const CHUNK_PAGES: usize = 32;
 /// Lets the agent send a chunk while the VM writes an earlier one.
 const CONCURRENT_CHUNKS: usize = 2;
-/// Bounds the install work that the VM's thread does between two steps of a guest request.
-const MAX_INSTALL_SOCKETS: usize = 3;
+const MAX_IDLE_SOCKETS: usize = 8;
 
-/// The sockets on which one VM receives pages. Reusing them saves a connection for each chunk.
-pub(crate) struct InstallSockets {
-    slots: Semaphore,
-    idle: Mutex<Vec<UnixStream>>,
-}
-
-impl Default for InstallSockets {
-    fn default() -> Self {
-        Self { slots: Semaphore::new(MAX_INSTALL_SOCKETS), idle: Mutex::default() }
-    }
-}
+/// The idle sockets on which one VM receives pages. Reusing them saves a connection for each chunk.
+pub(crate) type InstallSockets = Mutex<Vec<UnixStream>>;
 
 impl Connection {
     /// A cancellation or an error closes the socket, which may be in the middle of a frame.
     async fn install_chunk(&self, command: Command, data: &[u8]) -> Result<(), VmError> {
-        let sockets = &self.install_sockets;
-        let _slot = sockets.slots.acquire().await.expect("the semaphore is never closed");
-        let mut stream = sockets.idle.lock().pop();
+        let mut stream = self.install_sockets.lock().pop();
         self.send_unordered(&mut stream, command, data).await?;
-        sockets.idle.lock().extend(stream);
+        let mut sockets = self.install_sockets.lock();
+        sockets.extend(stream);
+        sockets.truncate(MAX_IDLE_SOCKETS);
         Ok(())
     }
 }

@@ -27,6 +27,11 @@ pub(crate) fn collect_metrics(host: &Host) -> Registry {
         ),
         ("restores_in_flight", "VMs that are being restored", stats.restores_in_flight as f64),
         (
+            "bulk_window",
+            "Background reads that the host sends at a time; falls when the store is congested",
+            host.engine.get_bulk_window(),
+        ),
+        (
             "lease_remaining_seconds",
             "Time until the VMs freeze without a heartbeat",
             lease_remaining.as_secs_f64(),
@@ -43,6 +48,7 @@ pub(crate) fn collect_metrics(host: &Host) -> Registry {
         ("hedged_reads", "Object store reads that were sent a second time", stats.hedged_reads),
         ("cached_bytes", "Bytes that restores read from the cache", stats.cached_bytes),
         ("invalid_reads", "Object store reads that failed verification", stats.invalid_reads),
+        ("installed_bytes", "Uncompressed bytes that restores passed to VMs", stats.restored_bytes),
     ] {
         registry.register(name, help, ConstCounter::new(value));
     }

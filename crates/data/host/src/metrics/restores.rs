@@ -2,6 +2,7 @@
 
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use sandplane_runtime::Instant;
 
 use crate::host::Host;
 
@@ -15,22 +16,32 @@ pub(crate) enum RestorePhase {
     DeviceState,
     /// From the assignment until the VM can be activated.
     Total,
-    /// Serving one page fault.
-    PageFault,
-    /// Loading the session's other pages.
-    Background,
+    /// Serving one page fault from the cache.
+    CacheFault,
+    /// Serving one page fault from the store.
+    StoreFault,
+    /// From the end of `WorkingSet` until the VM no longer needs the store.
+    StoreDependence,
 }
 
 /// The label of each [`RestorePhase`].
-const PHASE_NAMES: [&str; 7] =
-    ["manifest", "create_vm", "working_set", "device_state", "total", "page_fault", "background"];
+const PHASE_NAMES: [&str; 8] = [
+    "manifest",
+    "create_vm",
+    "working_set",
+    "device_state",
+    "total",
+    "cache_fault",
+    "store_fault",
+    "store_dependence",
+];
 
 /// One histogram for each [`RestorePhase`].
 pub(crate) struct RestoreMetrics([Histogram; PHASE_NAMES.len()]);
 
 impl Default for RestoreMetrics {
     fn default() -> Self {
-        Self(PHASE_NAMES.map(|_| Histogram::new(exponential_buckets(0.001, 2.0, 15))))
+        Self(PHASE_NAMES.map(|_| Histogram::new(exponential_buckets(0.000_125, 2.0, 23))))
     }
 }
 
@@ -43,9 +54,14 @@ impl Host {
     ) -> Result<T, E> {
         let started_at = self.runtime.now();
         let output = operation.await?;
+        self.record_phase(phase, started_at);
+        Ok(output)
+    }
+
+    /// Records a phase that ends now.
+    pub(crate) fn record_phase(&self, phase: RestorePhase, started_at: Instant) {
         let elapsed = self.runtime.now() - started_at;
         self.restore_metrics.0[phase as usize].observe(elapsed.as_secs_f64());
-        Ok(output)
     }
 }
 

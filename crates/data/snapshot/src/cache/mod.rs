@@ -25,9 +25,12 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use self::index::{EvictionSignal, Index};
 pub use self::names::format_cache_file_name;
 use self::names::{FILE_EXTENSION, PACK_FILE_EXTENSION, format_owner_prefix, parse_file_owner};
+use crate::io::{IoClass, PrioritySemaphore};
 
 /// Writes beyond this many pending bytes are dropped, so that a slow disk delays no transfer.
 const MAX_PENDING_WRITE_BYTES: usize = 256 << 20;
+/// Limit on the writes and the reads that are not urgent, which keeps the device's queue short.
+const MAX_BULK_DISK_OPERATIONS: u64 = 4;
 const SCAN_CONCURRENCY: usize = 16;
 
 /// Keeps recently used packs and manifests in one directory. Evicts the least recently used when it
@@ -38,6 +41,7 @@ pub struct ObjectCache {
     capacity_bytes: u64,
     index: Mutex<Index>,
     pending_writes: Arc<Semaphore>,
+    bulk_disk_slots: PrioritySemaphore,
     /// Held from measuring the free space until the evicted files are removed.
     space_check: tokio::sync::Mutex<()>,
     /// The size that the free space allowed at its last measurement.
@@ -59,6 +63,7 @@ impl ObjectCache {
             capacity_bytes,
             index: Mutex::default(),
             pending_writes: Arc::new(Semaphore::new(MAX_PENDING_WRITE_BYTES)),
+            bulk_disk_slots: PrioritySemaphore::new(MAX_BULK_DISK_OPERATIONS),
             space_check: tokio::sync::Mutex::default(),
             space_limit_bytes: AtomicU64::new(u64::MAX),
             started_write_bytes: AtomicU64::new(0),
@@ -111,12 +116,21 @@ impl ObjectCache {
     }
 
     /// Returns the unverified bytes of `range`.
-    pub(crate) async fn read_range(&self, key: &str, range: Range<u64>) -> Option<Bytes> {
+    pub(crate) async fn read_range(
+        &self,
+        class: IoClass,
+        key: &str,
+        range: Range<u64>,
+    ) -> Option<Bytes> {
         let name = format_cache_file_name(key);
         {
             let mut index = self.index.lock();
             index.contains_file(&name, range.end).then(|| index.record_use(&name, 0))?;
         }
+        let _slot = match class.is_urgent() {
+            true => None,
+            false => Some(self.bulk_disk_slots.acquire(class, 1).await),
+        };
         let file = self.open_file(&name).await.ok()?;
         file.read_at(range.start, (range.end - range.start) as usize).await.ok()
     }
@@ -181,6 +195,7 @@ impl ObjectCache {
     async fn write_file(&self, name: &str, offset: u64, data: Bytes) -> io::Result<bool> {
         let end = offset + data.len() as u64;
         let is_indexed = || self.index.lock().contains_file(name, end);
+        let _slot = self.bulk_disk_slots.acquire(IoClass::Session, 1).await;
         if is_indexed() {
             self.open_file(name).await?.write_at(offset, data).await?;
         }

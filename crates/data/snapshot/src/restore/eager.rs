@@ -10,6 +10,7 @@ use sandplane_vm::{Geometry, PageWriter};
 use crate::format::address::split_devices;
 use crate::format::manifest::Manifest;
 use crate::format::pack::FrameRead;
+use crate::io::{IoClass, hold_during_install};
 use crate::stats::GaugeGuard;
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
@@ -28,7 +29,7 @@ impl SnapshotEngine {
     ) -> Result<Bytes, RestoreError> {
         let _gauge = GaugeGuard::new(&self.shared.stats, |stats| &mut stats.restores_in_flight);
         self.shared.remove_outdated_cache_files(snapshot);
-        let operation = Operation::for_urgent_read(&self.shared);
+        let operation = Operation::for_class(&self.shared, IoClass::WorkingSet);
         let manifest = operation.read_manifest(snapshot, Some(geometry)).await?;
         operation.copy_snapshot(snapshot, &manifest, Some(&*writer)).await?;
         Ok(manifest.device_state)
@@ -65,17 +66,20 @@ impl Operation<'_> {
         read: FrameRead,
         writer: Option<&dyn PageWriter>,
     ) -> Result<(), RestoreError> {
-        let (mut data, _reservation) = match self.read_pages(source, &read).await {
+        let (mut data, reservation) = match self.read_pages(source, &read).await {
             Err(_) if is_bug_planted("r15_unreadable_frame_reads_as_zeros") => return Ok(()),
             result => result?,
         };
         let Some(writer) = writer else { return Ok(()) };
-        for (device, pages) in split_devices(&read.pages) {
-            let length = pages.len() * u64::from(source.pack.layout.page_bytes);
-            let device_data = data.split_to(length as usize);
-            writer.write_pages(device, &pages, device_data).await.map_err(RestoreError::Writer)?;
-            self.engine.stats.lock().restored_bytes += length;
-        }
-        Ok(())
+        let write_pages = async {
+            for (device, pages) in split_devices(&read.pages) {
+                let length = pages.len() * u64::from(source.pack.layout.page_bytes);
+                writer.write_pages(device, &pages, data.split_to(length as usize)).await?;
+                self.engine.stats.lock().restored_bytes += length;
+            }
+            Ok(())
+        };
+        let result = hold_during_install(&self.engine.runtime, reservation, write_pages).await;
+        result.map_err(RestoreError::Writer)
     }
 }

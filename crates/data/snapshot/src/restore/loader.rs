@@ -1,34 +1,30 @@
 //! Loading the missing pages of one VM.
 
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use bytes::Bytes;
-use futures::future::OptionFuture;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::future::{self, OptionFuture};
+use futures::{FutureExt, StreamExt, TryStreamExt, select_biased, stream};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use sandplane_lifecycle::SnapshotRef;
 use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
-use sandplane_vm::{Geometry, PageFault, Pager};
-use tokio::sync::Notify;
+use sandplane_vm::{Geometry, Pager};
 
-use super::source::PageSource;
+use super::faults::ReadAround;
+use super::install::InstallQueue;
+use super::source::{PageSource, Tier};
 use super::template_copy::TemplateEviction;
 use super::working_set::WorkingSetFetch;
 use crate::RestoreError;
 use crate::engine::Shared;
-use crate::format::address::{get_address, join_devices, split_batches, split_devices};
+use crate::format::address::{join_devices, split_batches};
 use crate::format::pack::FrameRead;
+use crate::io::{IoClass, Signal, hold_during_install};
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
-
-/// A background read waits this long for the restores that have yet to activate their VMs.
-const PREFETCH_DELAY: Duration = Duration::from_millis(50);
-/// The background load starts after this, or at the first fault. A guest whose working set was
-/// predicted correctly thus computes its first answer without competing with installs.
-const START_DELAY: Duration = Duration::from_millis(75);
 
 /// Which pages [`PageLoader::load_pages`] installs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,29 +35,22 @@ pub enum LoadScope {
     All,
 }
 
-/// The extent of the latest read-around, which doubles while faults are sequential.
-#[derive(Default)]
-struct ReadAround {
-    last_address: Option<u32>,
-    page_count: u32,
-}
-
 /// Installs the missing pages of one VM from one snapshot.
 pub struct PageLoader {
-    engine: Arc<Shared>,
-    source: Arc<PageSource>,
-    pager: Arc<dyn Pager>,
-    geometry: Geometry,
+    pub(super) engine: Arc<Shared>,
+    pub(super) source: Arc<PageSource>,
+    pub(super) pager: Arc<dyn Pager>,
+    pub(super) geometry: Geometry,
     /// A superset of the VM's missing pages. A page leaves it only once it is installed.
-    missing_pages: Mutex<RoaringBitmap>,
-    read_around: Mutex<ReadAround>,
-    fault_signal: Notify,
+    pub(super) missing_pages: Mutex<RoaringBitmap>,
+    pub(super) read_around: Mutex<ReadAround>,
+    pub(super) store_fault_count: AtomicU32,
+    pub(super) install_queue: InstallQueue,
+    promotion_request: Signal,
     /// Set while template pages are left in the cache.
     template_eviction: Mutex<Option<TemplateEviction>>,
     /// Whether [`Self::load_pages`] was called.
     has_started: AtomicBool,
-    /// The last page of the latest install that failed, and its contents.
-    refused_page: Mutex<Option<(u32, Bytes)>>,
 }
 
 impl PageLoader {
@@ -79,10 +68,11 @@ impl PageLoader {
             geometry,
             missing_pages,
             read_around: Mutex::default(),
-            fault_signal: Notify::new(),
+            store_fault_count: AtomicU32::new(0),
+            install_queue: InstallQueue::default(),
+            promotion_request: Signal::default(),
             template_eviction: Mutex::default(),
             has_started: false.into(),
-            refused_page: Mutex::default(),
         }
     }
 
@@ -115,7 +105,7 @@ impl PageLoader {
         Ok(())
     }
 
-    fn describe_unknown_page(&self, address: u32) -> RestoreError {
+    pub(super) fn describe_unknown_page(&self, address: u32) -> RestoreError {
         let key = self.engine.keys.format_manifest_key(&self.source.snapshot);
         RestoreError::Incompatible(format!("manifest {key} lacks the missing page {address}"))
     }
@@ -125,7 +115,7 @@ impl PageLoader {
         &self,
         fetch: &WorkingSetFetch,
     ) -> Result<(), RestoreError> {
-        let operation = Operation::for_urgent_read(&self.engine);
+        let operation = Operation::for_class(&self.engine, IoClass::WorkingSet);
         if buggify("working_set_skipped") {
             return Ok(());
         }
@@ -152,71 +142,31 @@ impl PageLoader {
         jobs.buffer_unordered(concurrency).try_collect().boxed().await
     }
 
-    /// Installs the page of `fault`, and the missing pages that follow it in its pack.
-    pub async fn serve_fault(&self, fault: PageFault) -> Result<(), RestoreError> {
-        record_coverage("page_fault_served");
-        self.fault_signal.notify_one();
-        let address = get_address(fault.device, fault.page);
-        let pack = self.source.find_pack(address);
-        let pack = pack.ok_or_else(|| self.describe_unknown_page(address))?;
-        let operation = Operation::for_urgent_read(&self.engine);
-        let load_pages = async |pages: RoaringBitmap| {
-            let reads = pack.pack.plan_reads(&pages, self.engine.config.read_around_bytes.into());
-            let read = reads.into_iter().find(|read| read.pages.contains(address));
-            let read = read.expect("the pages include the fault's");
-            self.read_around.lock().last_address = read.pages.max();
-            self.load_range(&operation, &pack, &read, None).await
-        };
-        match load_pages(self.select_read_around(&pack, address)).await {
-            // The damage may be in a neighbouring frame.
-            Err(RestoreError::Corrupt(_)) => load_pages(RoaringBitmap::from([address])).await,
-            result => result,
-        }
+    /// Moves the background load to the elevated queue, as soon as the host's limit allows.
+    pub fn promote(&self) {
+        self.promotion_request.set();
     }
 
-    fn select_read_around(&self, pack: &PackPages, address: u32) -> RoaringBitmap {
-        let (config, page_bytes) = (&self.engine.config, self.geometry.page_bytes);
-        let mut state = self.read_around.lock();
-        state.page_count = match state.last_address == address.checked_sub(1) {
-            true => (state.page_count * 2).min(config.pages_per_pack(page_bytes)),
-            false => 0,
-        };
-        state.page_count = state.page_count.max(config.read_around_bytes / page_bytes);
-        let candidates = &pack.pages & &*self.missing_pages.lock();
-        let earlier_count = pack.pack.layout.pages_per_frame.min(state.page_count / 4);
-        let earlier = candidates.range(..address).rev().take(earlier_count as usize);
-        let later = candidates.range(address..).take(state.page_count as usize);
-        earlier.chain([address]).chain(later).collect()
-    }
-
-    /// Installs the missing pages of `scope` in order of likely use: the working set, the session's
-    /// packs from the newest to the oldest, and the template.
+    /// Installs the missing pages of `scope` in order of likely use: the session's tiers, and then
+    /// the template.
     ///
     /// A corrupt frame does not stop the others; its error is returned at the end.
     pub async fn load_pages(&self, scope: LoadScope) -> Result<(), RestoreError> {
         if self.has_started.swap(true, Ordering::Relaxed) || scope == LoadScope::All {
             self.refresh_missing_pages().await?;
-        } else {
-            self.engine.runtime.timeout(START_DELAY, self.fault_signal.notified()).await.ok();
         }
-        // Nothing is downloaded for a VM that still refuses pages, as it does on a full disk.
-        let refused_page = self.refused_page.lock().take();
-        if let Some((address, data)) = refused_page {
-            self.install_pages(&RoaringBitmap::from([address]), data).await?;
-        }
-        let operation = Operation::for_prefetch(&self.engine);
         let source = &self.source;
-        let other_pages = &source.own_pages - &source.working_set;
-        let own_groups =
-            [(&source.own_packs[..], &source.working_set), (&source.own_packs[..], &other_pages)];
-        let mut corruption = self.load_groups(&operation, &own_groups).await?;
+        let mut corruption = self.load_tiers(&source.list_tiers()).await?;
         *self.template_eviction.lock() = None;
         if let Some(template) = source.template.as_ref().filter(|_| scope == LoadScope::Session) {
+            let operation = Operation::for_class(&self.engine, IoClass::Template);
             *self.template_eviction.lock() = operation.cache_template(template).await?;
         }
         if self.template_eviction.lock().is_none() {
-            let template_group = (source.get_template_packs(), &source.template_pages);
-            corruption = corruption.or(self.load_groups(&operation, &[template_group]).await?);
+            let packs = source.get_template_packs().iter();
+            let packs = packs.filter_map(|pack| pack.select_pages(&source.template_pages));
+            let tier = Tier { class: IoClass::Template, packs: packs.collect() };
+            corruption = corruption.or(self.load_tiers(&[tier]).await?);
         }
         corruption.map_or(Ok(()), Err)
     }
@@ -228,33 +178,67 @@ impl PageLoader {
         OptionFuture::from(eviction).await;
     }
 
-    /// Installs, for each group, those of its pages that are in its packs. Returns the error of a
-    /// corrupt range, if there is one.
-    async fn load_groups(
+    /// Installs the missing pages of `tiers`. Returns the error of a corrupt range, if there is one.
+    async fn load_tiers(&self, tiers: &[Tier]) -> Result<Option<RestoreError>, RestoreError> {
+        loop {
+            // A VM that refuses pages, as it does when it is stopped or its disk is full, holds no
+            // buffer and no promotion, and nothing is downloaded for it.
+            self.install_refused_chunk().await?;
+            let promotion = Arc::new(Signal::default());
+            let hold_promotion = async {
+                self.promotion_request.wait_until_set().await;
+                let _permit = self.engine.io.promotions.acquire(IoClass::Session, 1).await;
+                record_coverage("vm_promoted");
+                promotion.set();
+                future::pending().await
+            };
+            select_biased! {
+                () = pin!(self.install_queue.stall_signal.notified().fuse()) => {}
+                () = pin!(hold_promotion.fuse()) => {}
+                result = pin!(self.try_load_tiers(tiers, &promotion).fuse()) => return result,
+            }
+        }
+    }
+
+    async fn try_load_tiers(
         &self,
-        operation: &Operation<'_>,
-        groups: &[(&[PackPages], &RoaringBitmap)],
+        tiers: &[Tier],
+        promotion: &Arc<Signal>,
     ) -> Result<Option<RestoreError>, RestoreError> {
-        // Planned as late as possible, so that pages which faults have loaded are skipped.
-        let plan_reads = |(packs, pages): (&[PackPages], &RoaringBitmap), index: usize| {
-            let pack = packs[index].select_pages(pages);
-            let pack = pack.and_then(|pack| pack.select_pages(&self.missing_pages.lock()));
-            let reads = operation.plan_reads(pack.as_slice());
-            reads.map(|(pack, read)| (pack.clone(), read)).collect::<Vec<_>>()
+        let config = &self.engine.config;
+        let create_operation = |tier: &Tier| {
+            let mut operation = Operation::for_class(&self.engine, tier.class);
+            operation.promotion = promotion.clone();
+            operation
         };
-        let indexes: Vec<_> = (0..groups.len())
-            .flat_map(|group| (0..groups[group].0.len()).map(move |it| (group, it)))
+        let operations: Vec<_> = tiers.iter().map(create_operation).collect();
+        let indexes: Vec<_> = (0..tiers.len())
+            .flat_map(|tier| (0..tiers[tier].packs.len()).map(move |it| (tier, it)))
             .collect();
-        let reads = indexes.into_iter().flat_map(|(group, index)| plan_reads(groups[group], index));
+        // Planned as late as possible, so that pages which faults have loaded are skipped.
+        let mut planned_pages = RoaringBitmap::new();
+        let plan_reads = |(tier, index): (usize, usize)| {
+            let (operation, pack) = (&operations[tier], &tiers[tier].packs[index]);
+            let pages = (&pack.pages & &*self.missing_pages.lock()) - &planned_pages;
+            planned_pages |= &pages;
+            let read_bytes = match operation.class.is_urgent() {
+                true => config.range_bytes,
+                false => config.prefetch_read_bytes,
+            };
+            let batches = split_batches(pages, (read_bytes / self.geometry.page_bytes).max(1));
+            let batches: Vec<_> = batches.filter_map(|pages| pack.select_pages(&pages)).collect();
+            operation.plan_reads(&batches).map(|(_, read)| (tier, index, read)).collect::<Vec<_>>()
+        };
+        let reads = indexes.into_iter().flat_map(plan_reads);
         let corruption = Mutex::new(None);
-        let load_range = |(pack, read): (PackPages, FrameRead)| {
+        let load_range = |(tier, index, read): (usize, usize, FrameRead)| {
+            let (operation, pack) = (&operations[tier], &tiers[tier].packs[index]);
             let corruption = &corruption;
             async move {
-                operation.yield_to_restores().await;
-                match self.load_range(operation, &pack, &read, None).await {
+                match self.load_range(operation, pack, &read, None).await {
                     Err(error @ RestoreError::Corrupt(_)) => {
                         *corruption.lock() = Some(error);
-                        self.salvage_frames(operation, &pack, &read).await?;
+                        self.salvage_frames(operation, pack, &read).await?;
                     }
                     result => result?,
                 }
@@ -262,13 +246,13 @@ impl PageLoader {
             }
         };
         let jobs = stream::iter(reads.map(load_range));
-        let concurrency = self.engine.config.prefetch_concurrency.max(1);
+        let concurrency = config.prefetch_concurrency.max(1);
         jobs.buffer_unordered(concurrency).try_collect::<()>().boxed().await?;
         Ok(corruption.into_inner())
     }
 
     /// Installs `read.pages`, from `fetched_data` if that passes verification.
-    async fn load_range(
+    pub(super) async fn load_range(
         &self,
         operation: &Operation<'_>,
         pack: &PackPages,
@@ -276,42 +260,18 @@ impl PageLoader {
         fetched_data: Option<Bytes>,
     ) -> Result<(), RestoreError> {
         let result = operation.read_fetched_pages(pack, read, fetched_data).await;
-        let (data, _reservation) = match result {
+        let (data, reservation) = match result {
             Err(_) if is_bug_planted("r15_unreadable_frame_reads_as_zeros") => {
                 let length = read.pages.len() * u64::from(self.geometry.page_bytes);
                 (vec![0; length as usize].into(), None)
             }
             result => result.map(|(data, reservation)| (data, Some(reservation)))?,
         };
-        self.install_pages(&read.pages, data).await
-    }
-
-    pub(super) async fn install_pages(
-        &self,
-        addresses: &RoaringBitmap,
-        mut data: Bytes,
-    ) -> Result<(), RestoreError> {
-        for (device, pages) in split_devices(addresses) {
-            let length = pages.len() * u64::from(self.geometry.page_bytes);
-            let device_data = data.split_to(length as usize);
-            if let Err(error) = self.pager.install_pages(device, &pages, device_data.clone()).await
-            {
-                let last_page = device_data.rchunks(self.geometry.page_bytes as usize).next();
-                let address = pages.max().map(|page| get_address(device, page));
-                *self.refused_page.lock() = address.zip(last_page.map(Bytes::copy_from_slice));
-                return Err(RestoreError::Writer(error));
-            }
-            self.engine.stats.lock().restored_bytes += length;
-        }
-        *self.missing_pages.lock() -= addresses;
-        Ok(())
-    }
-}
-
-impl Operation<'_> {
-    pub(super) async fn yield_to_restores(&self) {
-        if self.engine.stats.lock().restores_in_flight > 0 {
-            self.engine.runtime.sleep(PREFETCH_DELAY).await;
+        let install = self.install_pages(operation.class, &read.pages, data);
+        match operation.class.is_urgent() {
+            true => hold_during_install(&self.engine.runtime, reservation, install).await,
+            // A bulk load is cancelled instead, which frees its buffers too.
+            false => install.await,
         }
     }
 }

@@ -3,6 +3,8 @@
 //! `docs/restore.md` describes the phases and why each is safe.
 
 mod eager;
+mod faults;
+mod install;
 mod loader;
 mod salvage;
 mod source;
@@ -16,12 +18,14 @@ use futures::future::{self, Either};
 use sandplane_lifecycle::SnapshotRef;
 use sandplane_vm::{Geometry, MissingPages, Pager};
 
+pub use self::faults::ServedFault;
 pub use self::loader::{LoadScope, PageLoader};
 pub use self::source::PageSource;
 pub(crate) use self::source::TemplateCache;
 use self::working_set::WorkingSetFetch;
 use crate::format::address::split_page_sets;
 use crate::format::manifest::Manifest;
+use crate::io::IoClass;
 use crate::stats::GaugeGuard;
 use crate::store::requests::Operation;
 use crate::{RestoreError, SnapshotEngine};
@@ -46,7 +50,7 @@ impl SnapshotEngine {
         let _gauge = GaugeGuard::new(&self.shared.stats, |stats| &mut stats.restores_in_flight);
         self.shared.remove_outdated_cache_files(snapshot);
         let fetch = WorkingSetFetch::start(&self.shared, snapshot);
-        let operation = Operation::for_urgent_read(&self.shared);
+        let operation = Operation::for_class(&self.shared, IoClass::WorkingSet);
         let manifest = std::pin::pin!(operation.read_source_manifest(snapshot));
         let template = std::pin::pin!(operation.read_template(expected_template));
         let manifest = match future::select(manifest, template).await {
@@ -89,7 +93,7 @@ impl SnapshotEngine {
         pager: Arc<dyn Pager>,
         geometry: Geometry,
     ) -> Result<PageLoader, RestoreError> {
-        let operation = Operation::for_urgent_read(&self.shared);
+        let operation = Operation::for_class(&self.shared, IoClass::WorkingSet);
         let manifest = operation.read_source_manifest(snapshot).await?;
         let source = operation.create_page_source(snapshot, &manifest).await?;
         let loader = PageLoader::new(self.shared.clone(), source, pager, geometry);

@@ -19,6 +19,7 @@ impl PageLoader {
         read: &FrameRead,
     ) -> Result<(), RestoreError> {
         let (key, range) = (operation.format_pack_key(source), &read.byte_range);
+        let slot = operation.acquire_bulk_slot(range).await;
         let _reservation = operation.reserve_read_buffer(range.end - range.start).await;
         let read_remainder = || async {
             match operation.get_range(&key, range.clone()).await {
@@ -27,6 +28,7 @@ impl PageLoader {
             }
         };
         let stored_data = operation.retry(&key, read_remainder).await?;
+        drop(slot);
         let to_index = |offset: u64| stored_data.len().min((offset - range.start) as usize);
         let layout = &source.pack.layout;
         for frame_pages in split_batches(layout.pages.clone(), layout.pages_per_frame) {
@@ -37,15 +39,15 @@ impl PageLoader {
             let mut copies =
                 vec![stored_data.slice(to_index(frame_range.start)..to_index(frame_range.end))];
             if let Some(cache) = operation.cache {
-                copies.extend(cache.read_range(&key, frame_range).await);
+                copies.extend(cache.read_range(operation.class, &key, frame_range).await);
             }
             let pack = source.pack.clone();
             let decode =
                 move || copies.iter().find_map(|copy| pack.decode_frames(&frame, copy).ok());
             let work = CpuWork::Decompress(pages.len() * u64::from(layout.page_bytes));
-            if let Some(data) = operation.engine.runtime.compute(work, decode).await {
+            if let Some(data) = operation.compute(work, decode).await {
                 record_coverage("snapshot_frame_salvaged");
-                self.install_pages(&pages, data).await?;
+                self.install_pages(operation.class, &pages, data).await?;
             }
         }
         Ok(())

@@ -12,6 +12,7 @@ use sandplane_testpoint::is_bug_planted;
 use super::template_copy::TemplateCopy;
 use crate::RestoreError;
 use crate::format::manifest::Manifest;
+use crate::io::IoClass;
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
 
@@ -42,6 +43,12 @@ pub struct PageSource {
     pub(crate) working_set: RoaringBitmap,
 }
 
+/// Pages that the background load installs with one priority, in the order of `packs`.
+pub(super) struct Tier {
+    pub(super) class: IoClass,
+    pub(super) packs: Vec<PackPages>,
+}
+
 impl fmt::Debug for PageSource {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_tuple("PageSource").field(&self.snapshot.origin).finish()
@@ -61,6 +68,16 @@ impl PageSource {
 
     pub(crate) fn get_template_packs(&self) -> &[PackPages] {
         self.template.as_ref().map_or(&[], |template| &template.packs)
+    }
+
+    /// Returns the tiers in the order of loading. Together they hold all of `own_pages`. A page
+    /// belongs to the first tier that holds it.
+    pub(super) fn list_tiers(&self) -> Vec<Tier> {
+        let packs = self.own_packs.iter().filter_map(|pack| pack.select_pages(&self.working_set));
+        vec![
+            Tier { class: IoClass::Predicted, packs: packs.collect() },
+            Tier { class: IoClass::Session, packs: self.own_packs.clone() },
+        ]
     }
 
     /// Returns the pack that supplies `address`, restricted to the pages that it supplies.

@@ -68,7 +68,6 @@ impl Operation<'_> {
         if let Some(signal) = copy.pack_evictions.lock().get(&index).and_then(upgrade_pending) {
             return Ok(Some(signal));
         }
-        self.yield_to_restores().await;
         let read = source.pack.plan_reads(&source.pack.layout.pages, 0).pop();
         let read = read.expect("the frames of a valid pack are one range");
         let is_cached = self.cache_range(cache, source, read).await?;
@@ -94,7 +93,7 @@ impl Operation<'_> {
             return Ok(true);
         }
         // A read through the cache would drop its write if the disk is slow.
-        let mut download = Operation::for_prefetch(self.engine);
+        let mut download = Operation::for_class(self.engine, self.class);
         download.cache = None;
         let (data, _reservation) = download.read_verified(target, move |data| verify(data)).await?;
         Ok(cache.store_range(&key, offset, data).await)

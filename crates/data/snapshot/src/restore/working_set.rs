@@ -10,7 +10,7 @@ use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef};
 use sandplane_runtime::Task;
 
 use crate::engine::Shared;
-use crate::store::budget::Reservation;
+use crate::io::{IoClass, Reservation};
 use crate::store::requests::Operation;
 
 struct RangeFetch {
@@ -55,7 +55,11 @@ impl WorkingSetFetch {
         let total_bytes = ranges.iter().map(|(_, range)| range.end - range.start).sum();
         let reserve_buffer = {
             let engine = engine.clone();
-            async move { Arc::new(engine.working_set_budget.reserve(total_bytes).await) }
+            async move {
+                Arc::new(
+                    engine.io.working_set_budget.reserve(IoClass::WorkingSet, total_bytes).await,
+                )
+            }
         };
         let reservation = engine.runtime.spawn(reserve_buffer).shared();
         let start_range = |(key, range): (String, Range<u64>)| {
@@ -65,7 +69,9 @@ impl WorkingSetFetch {
                 async move {
                     reservation.await;
                     let length = range.end - range.start;
-                    let result = Operation::for_urgent_read(&engine).get_range(&key, range).await;
+                    let result = Operation::for_class(&engine, IoClass::WorkingSet)
+                        .get_range(&key, range)
+                        .await;
                     result.ok().filter(|data| data.len() as u64 == length)
                 }
             };

@@ -64,12 +64,12 @@ impl Operation<'_> {
     ) -> Result<Bytes, StoreError> {
         let (engine, config) = (self.engine, &self.engine.config);
         let send_request = || async {
-            let data = self.send(engine.store.get(key, Some(range.clone()))).await?;
+            let data = self.send(self.send_get(key, range.clone())).await?;
             engine.stats.lock().downloaded_bytes += data.len() as u64;
             Ok(data)
         };
         let is_small = range.end - range.start <= 2 * u64::from(config.range_bytes);
-        if !self.is_urgent || !is_small || config.hedge_percent == 0 {
+        if !self.class.is_urgent() || !is_small || config.hedge_percent == 0 {
             return send_request().await;
         }
         let started_at = engine.runtime.now();

@@ -1,6 +1,5 @@
 //! Requests to the object store.
 
-pub(crate) mod budget;
 pub(crate) mod hedging;
 pub(crate) mod reader;
 pub(crate) mod requests;

@@ -13,7 +13,7 @@ use crate::corruption::ReadTarget;
 use crate::format::manifest::{Manifest, PackEntry};
 use crate::format::pack::{FrameRead, Pack, decode_index};
 use crate::format::{FormatError, Hash, MAX_MANIFEST_BYTES, ensure};
-use crate::store::budget::Reservation;
+use crate::io::Reservation;
 use crate::store::requests::Operation;
 
 /// Unneeded frames between two needed ones are read too, up to this many times `frame_bytes`.
@@ -182,6 +182,18 @@ impl Operation<'_> {
         let target = self.create_read_target(source, read);
         let (pack, read) = (source.pack.clone(), read.clone());
         self.read_fetched(target, fetched_data, move |data| pack.decode_frames(&read, data)).await
+    }
+
+    /// Like [`Self::read_pages`], but returns `None` unless the cache holds the range intact.
+    pub(crate) async fn read_cached_pages(
+        &self,
+        source: &PackPages,
+        read: &FrameRead,
+    ) -> Option<(Bytes, Reservation)> {
+        let target = self.create_read_target(source, read);
+        let (pack, read) = (source.pack.clone(), read.clone());
+        let decode = Arc::new(move |data: &[u8]| pack.decode_frames(&read, data));
+        self.read_local_copy(&target, None, &decode).await
     }
 
     pub(crate) fn create_read_target(&self, source: &PackPages, read: &FrameRead) -> ReadTarget {

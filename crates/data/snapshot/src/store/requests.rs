@@ -2,19 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either, select};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use sandplane_runtime::{Backoff, Instant, StoreError};
+use sandplane_runtime::{Backoff, CpuWork, Instant, StoreError};
 use sandplane_testpoint::record_coverage;
 
 use crate::engine::Shared;
-use crate::store::budget::{Budget, Reservation};
+use crate::io::{BulkQueue, BulkSlot, IoClass, ReadSample, Reservation, Signal};
 use crate::{ObjectCache, StallError};
 
 #[derive(Default)]
@@ -38,12 +40,14 @@ impl Drop for RequestGuard<'_> {
 /// One upload, restore, verification or collection step.
 pub(crate) struct Operation<'a> {
     pub(crate) engine: &'a Shared,
-    /// Whether a VM waits for its reads, which are therefore hedged.
-    pub(crate) is_urgent: bool,
+    pub(crate) class: IoClass,
+    /// Once it is set, bulk reads use the elevated queue.
+    pub(crate) promotion: Arc<Signal>,
     /// The cache through which it reads.
     pub(crate) cache: Option<&'a Arc<ObjectCache>>,
-    read_budget: &'a Budget,
-    /// Held while waiting for `read_budget`, so that operations are served in rotation.
+    /// Held while waiting for the bulk window, so that operations are served in rotation.
+    window_admission: tokio::sync::Mutex<()>,
+    /// The same for buffer memory.
     read_admission: tokio::sync::Mutex<()>,
     stall_timeout: Duration,
     progress: Mutex<Progress>,
@@ -56,9 +60,10 @@ impl<'a> Operation<'a> {
     pub(crate) fn new(engine: &'a Shared) -> Self {
         Self {
             engine,
-            is_urgent: false,
+            class: IoClass::Maintenance,
+            promotion: Arc::default(),
             cache: None,
-            read_budget: &engine.restore_budget,
+            window_admission: tokio::sync::Mutex::new(()),
             read_admission: tokio::sync::Mutex::new(()),
             stall_timeout: engine.config.stall_timeout,
             progress: Mutex::default(),
@@ -66,21 +71,14 @@ impl<'a> Operation<'a> {
         }
     }
 
-    /// Starts an operation that reads through the cache, and for which a VM waits.
-    pub(crate) fn for_urgent_read(engine: &'a Shared) -> Self {
-        Self { is_urgent: true, cache: engine.cache.as_ref(), ..Self::new(engine) }
-    }
-
-    /// Starts an operation that reads through the cache, and shares no budget with urgent reads.
-    pub(crate) fn for_prefetch(engine: &'a Shared) -> Self {
-        let read_budget = &engine.prefetch_budget;
-        Self { read_budget, cache: engine.cache.as_ref(), ..Self::new(engine) }
+    /// Starts an operation of `class` that reads through the cache.
+    pub(crate) fn for_class(engine: &'a Shared, class: IoClass) -> Self {
+        Self { class, cache: engine.cache.as_ref(), ..Self::new(engine) }
     }
 
     /// Starts an operation that retries without limit and shares no budget with restores.
     pub(crate) fn for_upload(engine: &'a Shared) -> Self {
-        let read_budget = &engine.upload_read_budget;
-        Self { read_budget, stall_timeout: Duration::MAX, ..Self::new(engine) }
+        Self { class: IoClass::Upload, stall_timeout: Duration::MAX, ..Self::new(engine) }
     }
 
     /// Makes the operation read through the cache.
@@ -90,7 +88,52 @@ impl<'a> Operation<'a> {
 
     pub(crate) async fn reserve_read_buffer(&self, bytes: u64) -> Reservation {
         let _admission = self.read_admission.lock().await;
-        self.read_budget.reserve(bytes).await
+        self.engine.io.reserve_buffer(self.class, bytes).await
+    }
+
+    /// Waits until the bulk window admits a read of `range`, if the operation's class is bulk.
+    pub(crate) async fn acquire_bulk_slot(&self, range: &Range<u64>) -> Option<BulkSlot<'a>> {
+        if !self.class.is_bulk() {
+            return None;
+        }
+        let _admission = self.window_admission.lock().await;
+        let (window, length) = (&self.engine.io.window, range.end - range.start);
+        let acquire_slot = |queue| window.acquire_slot(queue, self.class, length);
+        if self.class != IoClass::Predicted {
+            let promotion = pin!(self.promotion.wait_until_set());
+            let slot = pin!(acquire_slot(BulkQueue::Background));
+            if let Either::Right((slot, _)) = select(promotion, slot).await {
+                return Some(slot);
+            }
+        }
+        Some(acquire_slot(BulkQueue::Elevated).await)
+    }
+
+    /// Runs `job` on the compute pool, with the operation's priority.
+    pub(crate) async fn compute<T: Send + 'static>(
+        &self,
+        work: CpuWork,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.engine.io.compute(self.class, work, job).await
+    }
+
+    /// Sends one GET request for `range`, and reports its timing or its 503 to the bulk window.
+    pub(crate) async fn send_get(&self, key: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
+        let Shared { runtime, store, io, .. } = self.engine;
+        let _guard =
+            (self.class == IoClass::WorkingSet).then(|| io.window.start_working_set_read());
+        let started_at = runtime.now();
+        let body = store.start_get(key, Some(range)).await;
+        if matches!(body, Err(StoreError::Throttled)) {
+            io.window.record_throttling(started_at);
+        }
+        let first_byte_at = runtime.now();
+        let data = body?.await?;
+        let (length, ended_at) = (data.len() as u64, runtime.now());
+        io.window
+            .record_read(self.class, ReadSample { length, started_at, first_byte_at, ended_at });
+        Ok(data)
     }
 
     /// Runs `jobs` within the caller's task, `operation_concurrency` at a time, until one fails.

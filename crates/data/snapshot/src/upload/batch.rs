@@ -127,7 +127,7 @@ impl Upload<'_> {
                 (outcome, data, permit)
             };
             let (outcome, data, permit) =
-                engine.runtime.compute(CpuWork::Compress(batch_bytes), job).await;
+                self.operation.compute(CpuWork::Compress(batch_bytes), job).await;
             if let Some(pack) = &outcome.new_pack
                 && !self.put_pack(pack, data, permit, &mut backoff).await?
             {

@@ -285,7 +285,7 @@ impl Upload<'_> {
             let data = manifest.encode();
             (manifest.create_digest(&data), data)
         };
-        let (digest, data) = engine.runtime.compute(work, encode).await;
+        let (digest, data) = self.operation.compute(work, encode).await;
         let length = data.len() as u64;
         if length > MAX_MANIFEST_BYTES {
             let cause = format!("manifest length is {length}; the limit is {MAX_MANIFEST_BYTES}");

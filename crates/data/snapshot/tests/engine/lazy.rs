@@ -1,5 +1,6 @@
 //! Lazy restore, hedged reads and the cache.
 
+mod io_scheduler;
 mod rewrites;
 mod templates;
 
@@ -11,7 +12,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use sandplane_runtime_sim::{SimDisk, Simulation};
 use sandplane_snapshot::{
-    EngineConfig, LoadScope, ObjectCache, PageLoader, RestoreError, SnapshotEngine, UploadOptions,
+    EngineConfig, LoadScope, ObjectCache, PageLoader, RestoreError, ServedFault, SnapshotEngine,
+    UploadOptions,
 };
 use sandplane_vm::{Device, MissingPages, PageFault, Pager, RoaringBitmap, VmError};
 
@@ -167,9 +169,13 @@ fn working_set_arrives_in_the_round_of_the_manifest() {
         let [memory, disk] = pager.check_contents(&host.session);
         assert_eq!((memory.len(), disk.len()), (0, 252));
         host.fixture.store.set_faults(|_, _| Some(Fault::Fail));
-        loader.serve_fault(PageFault { device: Device::Disk, page: 8 }).await.unwrap();
+        let fault = PageFault { device: Device::Disk, page: 8 };
+        assert_eq!(loader.serve_fault(fault).await.unwrap(), ServedFault::Cache);
         let [_, disk] = pager.check_contents(&host.session);
-        assert_eq!(disk[..8], [0, 1, 2, 3, 4, 5, 19, 20]);
+        assert_eq!(disk[..10], [0, 1, 2, 3, 4, 5, 6, 7, 12, 14]);
+        loader.read_ahead(fault).await.unwrap();
+        let [_, disk] = pager.check_contents(&host.session);
+        assert_eq!(disk[..8], [0, 1, 2, 3, 4, 5, 21, 22]);
     });
 }
 

@@ -108,7 +108,7 @@ pub(super) fn find_unreadable_page(
             match engine.create_loader(snapshot, pager, geometry).await {
                 // A snapshot does not contain a page of zeros.
                 Err(RestoreError::Incompatible(_)) => Ok(()),
-                loader => Ok(loader?.serve_fault(fault).await?),
+                loader => Ok(loader?.serve_fault(fault).await.map(drop)?),
             }
         });
         result.is_err()

@@ -6,14 +6,15 @@ use std::time::Duration;
 use futures::future::{self, Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, select_biased};
+use sandplane_snapshot::ServedFault;
 use sandplane_vm::{PageFault, VmError};
 
 use super::{INITIAL_RETRY_DELAY, MAX_RETRY_DELAY, Paging};
 use crate::metrics::restores::RestorePhase;
 
 const MAX_CONCURRENT_FAULTS: usize = 16;
-/// How long the same faults are left in flight before the VM is asked for others.
-const FAULT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A fault gets no read-ahead while this many are in progress.
+const MAX_CONCURRENT_READ_AHEADS: usize = 2;
 
 impl Paging {
     /// Serves faults until the VM exits. Those that fail are skipped until all of them are retried
@@ -27,7 +28,7 @@ impl Paging {
             };
             wait.boxed().fuse()
         };
-        let mut jobs = FuturesUnordered::new();
+        let (mut jobs, mut read_aheads) = (FuturesUnordered::new(), FuturesUnordered::new());
         let (mut loading_faults, mut failed_faults) = (BTreeSet::new(), BTreeSet::new());
         let (mut retry_timer, mut retry_delay) = (Fuse::terminated(), INITIAL_RETRY_DELAY);
         let mut next_fault = wait_for_fault(None, None);
@@ -40,24 +41,28 @@ impl Paging {
             let mut admitted_fault =
                 future::OptionFuture::from(has_room.then_some(&mut next_fault));
             select_biased! {
-                (fault, is_served) = jobs.select_next_some() => {
+                (fault, served_fault) = jobs.select_next_some() => {
                     loading_faults.remove(&fault);
-                    let is_served: bool = is_served;
-                    failed_faults.extend((!is_served).then_some(fault));
+                    match served_fault {
+                        None => drop(failed_faults.insert(fault)),
+                        Some(ServedFault::Cache) if read_aheads.len() < MAX_CONCURRENT_READ_AHEADS => {
+                            read_aheads.push(self.read_ahead(fault));
+                        }
+                        Some(_) => {}
+                    }
                 }
+                () = read_aheads.select_next_some() => {}
                 () = retry_timer => {
                     failed_faults.clear();
                     next_fault = wait_for_fault(None, None);
                 }
                 result = admitted_fault => next_fault = match result {
-                    Some(Ok(fault)) if failed_faults.contains(&fault) => {
+                    Some(Ok(fault)) => {
+                        if !failed_faults.contains(&fault) && loading_faults.insert(fault) {
+                            jobs.push(async move { (fault, self.serve_fault(fault).await) });
+                        }
                         wait_for_fault(Some(fault), None)
                     }
-                    Some(Ok(fault)) if loading_faults.insert(fault) => {
-                        jobs.push(async move { (fault, self.serve_fault(fault).await) });
-                        wait_for_fault(Some(fault), None)
-                    }
-                    Some(Ok(fault)) => wait_for_fault(Some(fault), Some(FAULT_POLL_INTERVAL)),
                     None | Some(Err(VmError::Exited)) => return,
                     Some(Err(error)) => {
                         tracing::warn!(vm = %self.slot.key, %error, "cannot wait for a page fault");
@@ -68,15 +73,29 @@ impl Paging {
         }
     }
 
-    /// Returns whether the page of `fault` was installed.
-    async fn serve_fault(&self, fault: PageFault) -> bool {
-        let load = self.use_loaders(|loader| async move { loader.serve_fault(fault).await });
-        let Err(error) = self.host.measure_phase(RestorePhase::PageFault, load).await else {
-            return true;
-        };
-        if let Some(sender) = self.state.lock().fault_error_sender.take() {
-            sender.send(error).ok();
+    /// Returns `None` if the page of `fault` was not installed.
+    async fn serve_fault(&self, fault: PageFault) -> Option<ServedFault> {
+        let started_at = self.host.runtime.now();
+        match self.use_loaders(|loader| async move { loader.serve_fault(fault).await }).await {
+            Ok(served_fault) => {
+                let phase = match served_fault {
+                    ServedFault::Cache => RestorePhase::CacheFault,
+                    ServedFault::Store => RestorePhase::StoreFault,
+                };
+                self.host.record_phase(phase, started_at);
+                Some(served_fault)
+            }
+            Err(error) => {
+                if let Some(sender) = self.state.lock().fault_error_sender.take() {
+                    sender.send(error).ok();
+                }
+                None
+            }
         }
-        false
+    }
+
+    /// A failure is logged, and costs only further faults.
+    async fn read_ahead(&self, fault: PageFault) {
+        self.use_loaders(|loader| async move { loader.read_ahead(fault).await }).await.ok();
     }
 }

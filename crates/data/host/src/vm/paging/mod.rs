@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::channel::oneshot;
 use futures::future::{self, select};
 use parking_lot::Mutex;
@@ -101,6 +102,9 @@ impl Paging {
         }
         let mut backoff = Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY);
         loop {
+            if let Ok(Some(loader)) = self.open_base_loader().await {
+                loader.promote();
+            }
             let error = self.load_pages(LoadScope::All).await.err()?;
             // Without a manifest no snapshot can name the missing pages, so the VM must be kept.
             let loader = self.get_saved_loader().or_else(|| self.base_loader.get()?.clone());
@@ -113,14 +117,12 @@ impl Paging {
 
     /// Makes the VM independent of the store.
     async fn load_in_background(&self) {
+        let started_at = self.host.runtime.now();
         if buggify("background_load_delayed") {
             self.host.runtime.sleep(BUGGIFY_DELAY).await;
         }
-        let load = async {
-            self.load_with_retries(LoadScope::Session).await;
-            Ok::<_, RestoreError>(())
-        };
-        self.host.measure_phase(RestorePhase::Background, load).await.ok();
+        self.load_with_retries(LoadScope::Session).await;
+        self.host.record_phase(RestorePhase::StoreDependence, started_at);
         if let Some(Some(loader)) = self.base_loader.get() {
             loader.wait_for_template_eviction().await;
         }
@@ -142,13 +144,16 @@ impl Paging {
     }
 
     /// Runs `load` on the base, and on the saved snapshot if the base is damaged. Logs any error.
-    async fn use_loaders<F: Future<Output = Result<(), RestoreError>>>(
+    async fn use_loaders<T: Default, F: Future<Output = Result<T, RestoreError>>>(
         &self,
         load: impl Fn(Arc<PageLoader>) -> F,
-    ) -> Result<(), RestoreError> {
+    ) -> Result<T, RestoreError> {
+        let run_load = |loader: Arc<PageLoader>| {
+            load(loader.clone()).map_ok(move |output| (output, loader.has_missing_pages()))
+        };
         let mut result = match self.open_base_loader().await {
-            Ok(Some(loader)) => load(loader.clone()).await.map(|()| loader.has_missing_pages()),
-            result => result.map(|_| false),
+            Ok(Some(loader)) => run_load(loader).await,
+            result => result.map(|_| (T::default(), false)),
         };
         let vm = &self.slot.key;
         if let Err(error @ RestoreError::Corrupt(_)) = &result {
@@ -158,13 +163,13 @@ impl Paging {
             if let Some(saved) = self.get_own_snapshot() {
                 tracing::warn!(%vm, %error, "reading missing pages from the saved snapshot instead");
                 result = match self.open_saved_loader(&saved).await {
-                    Ok(loader) => load(loader.clone()).await.map(|()| loader.has_missing_pages()),
+                    Ok(loader) => run_load(loader).await,
                     Err(error) => Err(error),
                 };
             }
         }
         match &result {
-            Ok(has_missing_pages) if !has_missing_pages => self.completion_signal.notify_one(),
+            Ok((_, false)) => self.completion_signal.notify_one(),
             Ok(_) | Err(RestoreError::Writer(VmError::Exited)) => {}
             Err(error @ RestoreError::Corrupt(_)) => {
                 tracing::error!(%vm, %error, "cannot load missing pages; accesses to them block");
@@ -177,7 +182,7 @@ impl Paging {
                 }
             }
         }
-        result.map(drop)
+        result.map(|(output, _)| output)
     }
 
     async fn open_base_loader(&self) -> Result<Option<Arc<PageLoader>>, RestoreError> {

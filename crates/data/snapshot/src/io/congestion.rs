@@ -1,0 +1,168 @@
+//! Congestion control of bulk reads, as a pure state machine.
+//!
+//! A store shares its bandwidth among connections, so the bodies of all hosts slow down together
+//! when it is full. The window shrinks on a small slowdown, which leaves nearly the full speed of a
+//! connection to the urgent reads of every host. `journal/io-scheduler.md` has the measurements.
+
+use std::time::Duration;
+
+use sandplane_runtime::Instant;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
+
+/// The size with which a host starts, and above which it does not restart after being idle.
+pub(super) const INITIAL_SIZE: f64 = 4.0;
+/// The floor that makes every load end: one connection for a quarter of the time.
+const MIN_SIZE: f64 = 0.25;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A round is congested if its median read takes this many times as long as at the baseline rate.
+const MAX_SLOWDOWN: f64 = 1.15;
+/// The median of this many reads is not moved by one slow or fast connection.
+const MIN_ROUND_READS: usize = 3;
+/// Each consecutive uncongested round adds this much more to the size than the one before.
+const GROWTH_STEP: f64 = 0.25;
+/// Time constant with which the baseline follows a store that stays slower at [`MIN_SIZE`].
+const BASELINE_DECAY_TIME: Duration = Duration::from_secs(30);
+/// The floor under 503s: one request in this time.
+pub(super) const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+/// After a 503, the request interval halves in this time, and then falls with its fourth power.
+const INTERVAL_DECAY_TIME: Duration = Duration::from_secs(15);
+
+/// The timing of one successful GET.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ReadSample {
+    pub(crate) length: u64,
+    pub(crate) started_at: Instant,
+    pub(crate) first_byte_at: Instant,
+    pub(crate) ended_at: Instant,
+}
+
+impl ReadSample {
+    fn get_body_seconds(&self) -> f64 {
+        (self.ended_at - self.first_byte_at).as_secs_f64()
+    }
+}
+
+/// The number of bulk reads that a host has in flight, and the least time between their starts.
+pub(super) struct CongestionWindow {
+    size: f64,
+    max_size: f64,
+    /// The least median body time of any round, in seconds per byte.
+    baseline: f64,
+    /// The latest round's latency divided by its body time per byte.
+    round_trip_bytes: Option<f64>,
+    round: Round,
+    /// Number of consecutive rounds that ended with growth.
+    growth_count: u32,
+    /// Reads that started before this time do not show the effect of the latest decrease.
+    decreased_at: Instant,
+    last_active_at: Instant,
+    /// The time of the latest 503 that was counted, and the request interval that it set.
+    throttling: Option<(Instant, Duration)>,
+}
+
+#[derive(Default)]
+struct Round {
+    samples: Vec<ReadSample>,
+    /// Whether a read waited for the window. An unused window has not been shown to be safe.
+    is_limited: bool,
+}
+
+fn compute_median(values: impl Iterator<Item = f64>) -> f64 {
+    let mut values: Vec<_> = values.collect();
+    let index = values.len() / 2;
+    *values.select_nth_unstable_by(index, f64::total_cmp).1
+}
+
+impl CongestionWindow {
+    pub(super) fn new(max_size: u32) -> Self {
+        let max_size = f64::from(max_size.max(1));
+        Self {
+            size: INITIAL_SIZE.min(max_size),
+            max_size,
+            baseline: f64::INFINITY,
+            round_trip_bytes: None,
+            round: Round::default(),
+            growth_count: 0,
+            decreased_at: Instant::default(),
+            last_active_at: Instant::default(),
+            throttling: None,
+        }
+    }
+
+    pub(super) fn get_size(&self) -> f64 {
+        self.size
+    }
+
+    /// Returns the bytes that one connection transfers in the time until a first byte, if known.
+    pub(super) fn get_connection_round_trip_bytes(&self) -> Option<f64> {
+        self.round_trip_bytes
+    }
+
+    /// Records that a bulk read starts or ends. Growth from before an idle time is forgotten.
+    pub(super) fn record_activity(&mut self, now: Instant, was_idle: bool) {
+        if was_idle && now - self.last_active_at > IDLE_TIMEOUT {
+            self.size = self.size.min(INITIAL_SIZE);
+            self.round = Round::default();
+        }
+        self.last_active_at = now;
+    }
+
+    /// Records a bulk read. `is_limited` says whether others are waiting for the window.
+    pub(super) fn record_read(&mut self, sample: ReadSample, is_limited: bool) {
+        if sample.started_at < self.decreased_at {
+            return;
+        }
+        self.round.is_limited |= is_limited;
+        self.round.samples.push(sample);
+        if self.round.samples.len() >= MIN_ROUND_READS.max(self.size as usize) {
+            let round = std::mem::take(&mut self.round);
+            self.finish_round(&round, sample.ended_at);
+        }
+    }
+
+    fn finish_round(&mut self, round: &Round, now: Instant) {
+        let samples = || round.samples.iter();
+        let byte_time =
+            compute_median(samples().map(|it| it.get_body_seconds() / it.length as f64));
+        self.baseline = self.baseline.min(byte_time);
+        let min_size = if is_bug_planted("io_window_has_no_floor") { 0.0 } else { MIN_SIZE };
+        if self.size <= min_size {
+            let elapsed = now - round.samples[0].started_at;
+            let weight = elapsed.div_duration_f64(BASELINE_DECAY_TIME).min(1.0);
+            self.baseline += (byte_time - self.baseline) * weight;
+        }
+        // The latency only weights the body time, so that jitter in bodies that are short beside it
+        // is ignored. It is the same in both terms, and a slow first byte is thus no signal.
+        let latency =
+            compute_median(samples().map(|it| (it.first_byte_at - it.started_at).as_secs_f64()));
+        let length = compute_median(samples().map(|it| it.length as f64));
+        self.round_trip_bytes = Some(latency / byte_time).filter(|bytes| bytes.is_finite());
+        if latency + length * byte_time > MAX_SLOWDOWN * (latency + length * self.baseline) {
+            record_coverage("bulk_window_reduced");
+            self.size = (self.size * (self.baseline / byte_time).max(0.25)).max(min_size);
+            (self.growth_count, self.decreased_at) = (0, now);
+        } else if round.is_limited {
+            self.growth_count += 1;
+            let growth = (GROWTH_STEP * f64::from(self.growth_count)).min(self.size);
+            self.size = (self.size + growth).min(self.max_size);
+        }
+    }
+
+    /// Returns the least time between the starts of two bulk reads.
+    pub(super) fn get_request_interval(&self, now: Instant) -> Duration {
+        let Some((throttled_at, interval)) = self.throttling else { return Duration::ZERO };
+        let age = (now - throttled_at).div_duration_f64(INTERVAL_DECAY_TIME);
+        interval.div_f64(1.0 + age * age * age * age)
+    }
+
+    /// Records a 503 for a read of any class. It halves the request rate, unless the read started
+    /// before the last such change.
+    pub(super) fn record_throttling(&mut self, started_at: Instant, now: Instant) {
+        if self.throttling.is_none_or(|(throttled_at, _)| throttled_at <= started_at) {
+            record_coverage("bulk_request_rate_reduced");
+            let unpaced_interval = (now - started_at).div_f64(self.size.max(1.0));
+            let interval = 2 * self.get_request_interval(now).max(unpaced_interval);
+            self.throttling = Some((now, interval.min(MAX_REQUEST_INTERVAL)));
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! The host's I/O scheduler: urgent work never waits behind bulk work.
+//!
+//! Each resource has a limit that bulk work cannot exceed, and the rest is left to the urgent
+//! classes. `docs/restore.md` lists the limits. An operation acquires a slot of the bulk window,
+//! then memory, and then the disk, a core or its VM's install queue, and never in another order.
+
+mod budget;
+mod class;
+mod congestion;
+mod semaphore;
+mod signal;
+mod window;
+
+use sandplane_runtime::{CpuWork, Runtime};
+
+pub(crate) use self::budget::{Budget, INSTALL_TIMEOUT, Reservation, hold_during_install};
+pub(crate) use self::class::IoClass;
+pub(crate) use self::congestion::ReadSample;
+pub(crate) use self::semaphore::{Permit, PrioritySemaphore};
+pub(crate) use self::signal::Signal;
+use self::window::BulkWindow;
+pub(crate) use self::window::{BulkQueue, BulkSlot};
+use crate::EngineConfig;
+
+/// Number of VMs whose loads use the elevated queue at a time.
+const MAX_PROMOTED_VMS: u64 = 2;
+/// One core in this many is reserved for the urgent classes.
+const CORES_PER_RESERVED_CORE: usize = 4;
+
+/// The resources that the operations of one engine share.
+pub(crate) struct IoScheduler {
+    runtime: Runtime,
+    pub(crate) window: BulkWindow,
+    /// One unit for each promoted VM.
+    pub(crate) promotions: PrioritySemaphore,
+    /// A holder of this budget may wait for `restore_budget`, but never the reverse.
+    pub(crate) working_set_budget: Budget,
+    restore_budget: Budget,
+    prefetch_budget: Budget,
+    upload_read_budget: Budget,
+    urgent_cores: PrioritySemaphore,
+    shared_cores: PrioritySemaphore,
+}
+
+impl IoScheduler {
+    pub(crate) fn new(runtime: Runtime, config: &EngineConfig) -> Self {
+        let create_budget = |bytes| Budget::new(bytes, config.max_requests);
+        let core_count = runtime.get_core_count();
+        let reserved_count = core_count.div_ceil(CORES_PER_RESERVED_CORE);
+        Self {
+            window: BulkWindow::new(runtime.clone(), config),
+            promotions: PrioritySemaphore::new(MAX_PROMOTED_VMS),
+            working_set_budget: create_budget(config.restore_buffer_bytes),
+            restore_budget: create_budget(config.restore_buffer_bytes),
+            prefetch_budget: create_budget(config.prefetch_buffer_bytes),
+            upload_read_budget: create_budget(config.upload_buffer_bytes / 4),
+            urgent_cores: PrioritySemaphore::new(core_count as u64),
+            shared_cores: PrioritySemaphore::new((core_count - reserved_count) as u64),
+            runtime,
+        }
+    }
+
+    /// Waits for `bytes` of the buffer memory of `class`.
+    pub(crate) async fn reserve_buffer(&self, class: IoClass, bytes: u64) -> Reservation {
+        let budget = match class {
+            IoClass::Fault | IoClass::WorkingSet | IoClass::Maintenance => &self.restore_budget,
+            IoClass::Predicted | IoClass::Session | IoClass::Template => &self.prefetch_budget,
+            IoClass::Upload => &self.upload_read_budget,
+        };
+        budget.reserve(class, bytes).await
+    }
+
+    /// Runs `job` on the compute pool when `class` gets a core.
+    pub(crate) async fn compute<T: Send + 'static>(
+        &self,
+        class: IoClass,
+        work: CpuWork,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let cores = if class.is_urgent() { &self.urgent_cores } else { &self.shared_cores };
+        let permit = cores.acquire(class, 1).await;
+        // The job keeps the permit, because it runs even if this future is dropped.
+        let job = move || {
+            let _permit = permit;
+            job()
+        };
+        self.runtime.compute(work, job).await
+    }
+}

@@ -1,0 +1,123 @@
+//! Serving the page faults of one VM.
+
+use std::sync::atomic::Ordering;
+
+use roaring::RoaringBitmap;
+use sandplane_testpoint::record_coverage;
+use sandplane_vm::PageFault;
+
+use crate::format::address::get_address;
+use crate::format::pack::FrameRead;
+use crate::io::{IoClass, hold_during_install};
+use crate::store::reader::PackPages;
+use crate::store::requests::Operation;
+use crate::{PageLoader, RestoreError};
+
+/// A VM is promoted at this many faults that the store had to serve.
+const PROMOTION_FAULT_COUNT: u32 = 3;
+
+/// The extent of the latest read-around, which doubles while faults are sequential.
+#[derive(Default)]
+pub(super) struct ReadAround {
+    last_address: Option<u32>,
+    page_count: u32,
+}
+
+/// Where the page of a fault came from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ServedFault {
+    /// The cache. Only the page's frame was installed; see [`PageLoader::read_ahead`].
+    #[default]
+    Cache,
+    /// The store. The missing pages around it came in the same read.
+    Store,
+}
+
+impl PageLoader {
+    /// Installs the page of `fault`.
+    pub async fn serve_fault(&self, fault: PageFault) -> Result<ServedFault, RestoreError> {
+        record_coverage("page_fault_served");
+        let address = get_address(fault.device, fault.page);
+        let pack = self.source.find_pack(address);
+        let pack = pack.ok_or_else(|| self.describe_unknown_page(address))?;
+        let operation = Operation::for_class(&self.engine, IoClass::Fault);
+        let frame = self.plan_read(&pack, address, &self.select_frame(&pack, address));
+        if self.load_cached_range(&operation, &pack, &frame).await? {
+            return Ok(ServedFault::Cache);
+        }
+        if self.store_fault_count.fetch_add(1, Ordering::Relaxed) + 1 == PROMOTION_FAULT_COUNT {
+            self.promote();
+        }
+        let read = self.plan_read_around(&pack, address);
+        match self.load_range(&operation, &pack, &read, None).await {
+            // The damage may be in a neighbouring frame.
+            Err(RestoreError::Corrupt(_)) => self.load_range(&operation, &pack, &frame, None).await,
+            result => result,
+        }?;
+        Ok(ServedFault::Store)
+    }
+
+    /// Installs the missing pages around that of `fault` if they are cached. No guest waits for it.
+    pub async fn read_ahead(&self, fault: PageFault) -> Result<(), RestoreError> {
+        let address = get_address(fault.device, fault.page);
+        let Some(pack) = self.source.find_pack(address) else { return Ok(()) };
+        let operation = Operation::for_class(&self.engine, IoClass::Predicted);
+        let read = self.plan_read_around(&pack, address);
+        self.load_cached_range(&operation, &pack, &read).await.map(drop)
+    }
+
+    /// Installs `read.pages` and returns `true` if the cache holds them.
+    async fn load_cached_range(
+        &self,
+        operation: &Operation<'_>,
+        pack: &PackPages,
+        read: &FrameRead,
+    ) -> Result<bool, RestoreError> {
+        let Some((data, reservation)) = operation.read_cached_pages(pack, read).await else {
+            return Ok(false);
+        };
+        let install = self.install_pages(operation.class, &read.pages, data);
+        hold_during_install(&self.engine.runtime, reservation, install).await.map(|()| true)
+    }
+
+    /// Returns `address` and the other missing pages of its frame.
+    fn select_frame(&self, pack: &PackPages, address: u32) -> RoaringBitmap {
+        let layout = &pack.pack.layout;
+        let index = layout.pages.rank(address) as u32 - 1;
+        let first_address = layout.pages.select(index - index % layout.pages_per_frame);
+        let frame = layout.pages.range(first_address.unwrap_or(address)..);
+        let missing_pages = self.missing_pages.lock();
+        let is_needed = |page: &u32| {
+            *page == address || pack.pages.contains(*page) && missing_pages.contains(*page)
+        };
+        frame.take(layout.pages_per_frame as usize).filter(is_needed).collect()
+    }
+
+    /// Plans the one read that holds `address` and as many of `pages` as are near it.
+    fn plan_read(&self, pack: &PackPages, address: u32, pages: &RoaringBitmap) -> FrameRead {
+        let reads = pack.pack.plan_reads(pages, self.engine.config.read_around_bytes.into());
+        let read = reads.into_iter().find(|read| read.pages.contains(address));
+        read.expect("`pages` holds `address`")
+    }
+
+    fn plan_read_around(&self, pack: &PackPages, address: u32) -> FrameRead {
+        let read = self.plan_read(pack, address, &self.select_read_around(pack, address));
+        self.read_around.lock().last_address = read.pages.max();
+        read
+    }
+
+    fn select_read_around(&self, pack: &PackPages, address: u32) -> RoaringBitmap {
+        let (config, page_bytes) = (&self.engine.config, self.geometry.page_bytes);
+        let mut state = self.read_around.lock();
+        state.page_count = match state.last_address == address.checked_sub(1) {
+            true => (state.page_count * 2).min(config.pages_per_pack(page_bytes)),
+            false => 0,
+        };
+        state.page_count = state.page_count.max(config.read_around_bytes / page_bytes);
+        let candidates = &pack.pages & &*self.missing_pages.lock();
+        let earlier_count = pack.pack.layout.pages_per_frame.min(state.page_count / 4);
+        let earlier = candidates.range(..address).rev().take(earlier_count as usize);
+        let later = candidates.range(address..).take(state.page_count as usize);
+        earlier.chain([address]).chain(later).collect()
+    }
+}

@@ -1,0 +1,345 @@
+//! The guarantees of the I/O scheduler, on a store whose bandwidth all hosts share.
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
+use sandplane_lifecycle::SnapshotRef;
+use sandplane_runtime::{Runtime, Task};
+use sandplane_runtime_sim::{CpuConfig, MachineConfig, SimStore, StoreConfig};
+use sandplane_testpoint::run_with_planted_bug;
+use sandplane_throttle::{ByteSize, Latency, StoreProfile};
+
+use super::*;
+use crate::model::DEVICE_PAGES;
+
+const FIRST_BYTE_LATENCY: Duration = Duration::from_millis(25);
+/// A pack takes about 40 ms on one connection.
+const CONNECTION_BANDWIDTH: u64 = 27 * PACK_BYTES as u64;
+const SECOND: Duration = Duration::from_secs(1);
+/// A page that the background load installs last.
+const LAST_PAGE: PageFault = PageFault { device: Device::Disk, page: DEVICE_PAGES - 1 };
+
+/// A store that holds a session of 64 packs, two of which are its working set.
+struct Fleet<'a> {
+    simulation: &'a Simulation,
+    runtime: Runtime,
+    store: SimStore,
+    snapshot: SnapshotRef,
+}
+
+/// A host without a cache, so that each restore is cold.
+#[derive(Clone)]
+struct TestHost {
+    runtime: Runtime,
+    engine: SnapshotEngine,
+    snapshot: SnapshotRef,
+}
+
+/// Accepts one install at a time, at `page_time` for each page.
+struct SlowPager {
+    runtime: Runtime,
+    page_time: Duration,
+    model: ModelPager,
+    /// Held during an install. A test holds it to stop the VM.
+    thread: tokio::sync::Mutex<()>,
+}
+
+#[async_trait]
+impl Pager for SlowPager {
+    async fn mark_missing(&self, missing: MissingPages) -> Result<(), VmError> {
+        self.model.mark_missing(missing).await
+    }
+
+    async fn install_pages(
+        &self,
+        device: Device,
+        pages: &RoaringBitmap,
+        data: Bytes,
+    ) -> Result<(), VmError> {
+        let _thread = self.thread.lock().await;
+        self.runtime.sleep(self.page_time * pages.len() as u32).await;
+        self.model.install_pages(device, pages, data).await
+    }
+
+    async fn get_missing_pages(&self) -> Result<MissingPages, VmError> {
+        self.model.get_missing_pages().await
+    }
+
+    async fn wait_for_fault(&self, previous: Option<PageFault>) -> Result<PageFault, VmError> {
+        self.model.wait_for_fault(previous).await
+    }
+}
+
+fn run_fleet_test<T>(test: impl AsyncFnOnce(Fleet<'_>) -> T) -> T {
+    let simulation = Simulation::new(0).with_time_limit(10_000 * SECOND);
+    let runtime = simulation.start_process("uploader").runtime();
+    let fixture =
+        Fixture::new(runtime.clone(), TestStore::new(runtime.clone()).into(), create_config());
+    simulation.block_on(async {
+        fixture.engine.write_cluster_marker().await.unwrap();
+        let mut session = Session::new("alice");
+        Device::ALL.into_iter().for_each(|device| session.vm.write(device, 0..DEVICE_PAGES, 1));
+        let mut options = UploadOptions::default();
+        options.working_set.pages = vec![[(0..64).collect(), RoaringBitmap::new()]];
+        let upload = fixture.engine.upload_with_options(session.create_request(false), options);
+        let snapshot = upload.await.unwrap();
+        let store = SimStore::new(&simulation, StoreConfig::default()).unwrap();
+        for (key, data) in &*fixture.store.objects.lock() {
+            store.insert_object(key, data.clone());
+        }
+        let fleet = Fleet { simulation: &simulation, runtime, store, snapshot };
+        fleet.configure_store(|_| {});
+        test(fleet).await
+    })
+}
+
+impl Fleet<'_> {
+    fn configure_store(&self, change: impl FnOnce(&mut StoreProfile)) {
+        let mut profile = StoreProfile {
+            connection_bandwidth: Some(ByteSize(CONNECTION_BANDWIDTH)),
+            get_latency: Latency::Constant(FIRST_BYTE_LATENCY),
+            ..StoreProfile::default()
+        };
+        change(&mut profile);
+        self.store.model().set_profile(profile).unwrap();
+    }
+
+    fn limit_store(&self, connection_count: f64) {
+        let bandwidth = ByteSize((connection_count * CONNECTION_BANDWIDTH as f64) as u64);
+        self.configure_store(|profile| profile.download_bandwidth = Some(bandwidth));
+    }
+
+    fn add_host(&self, cpu: CpuConfig) -> TestHost {
+        let machine = self.simulation.add_machine("host", MachineConfig { cpu, ..<_>::default() });
+        let runtime = machine.start_process().runtime();
+        let config = EngineConfig {
+            range_bytes: PACK_BYTES / 4,
+            read_around_bytes: 4 * PAGE_BYTES as u32,
+            prefetch_buffer_bytes: 64 * PACK_BYTES,
+            restore_buffer_bytes: 64 * PACK_BYTES,
+            hedge_percent: 0,
+            ..create_config()
+        };
+        let (store, cluster) = (self.store.connect(&machine), "blue".parse().unwrap());
+        let engine = SnapshotEngine::new(runtime.clone(), store, cluster, config);
+        TestHost { runtime, engine, snapshot: self.snapshot.clone() }
+    }
+
+    fn add_hosts(&self, host_count: usize) -> Vec<TestHost> {
+        (0..host_count).map(|_| self.add_host(CpuConfig::default())).collect()
+    }
+
+    /// Returns the mean duration of `operation`, over 20 runs that are spread over some seconds.
+    async fn measure_mean<T>(&self, operation: impl AsyncFn() -> T) -> Duration {
+        let mut total = Duration::ZERO;
+        for _ in 0..20 {
+            self.runtime.sleep(SECOND / 7).await;
+            total += self.measure_time(operation()).await;
+        }
+        total / 20
+    }
+
+    async fn measure_time(&self, operation: impl Future) -> Duration {
+        let started_at = self.runtime.now();
+        operation.await;
+        self.runtime.now() - started_at
+    }
+}
+
+impl TestHost {
+    async fn restore_vm(&self, page_time: Duration) -> (Arc<SlowPager>, Arc<PageLoader>) {
+        let (runtime, model, thread) = (self.runtime.clone(), <_>::default(), <_>::default());
+        let pager = Arc::new(SlowPager { runtime, page_time, model, thread });
+        let open = self.engine.open_snapshot(&self.snapshot, None).await.unwrap();
+        let (loader, _) = open.install_working_set(pager.clone(), GEOMETRY).await.unwrap();
+        (pager, loader.into())
+    }
+
+    async fn load_new_vm(&self) {
+        load_session(self.restore_vm(Duration::ZERO).await.1).await;
+    }
+
+    /// Restores `vm_count` VMs, and starts their background loads.
+    async fn start_loads(&self, vm_count: usize) -> Vec<Task<()>> {
+        let vms = join_all((0..vm_count).map(|_| self.restore_vm(Duration::ZERO))).await;
+        vms.into_iter().map(|(_, loader)| self.runtime.spawn(load_session(loader))).collect()
+    }
+}
+
+fn load_session(loader: Arc<PageLoader>) -> BoxFuture<'static, ()> {
+    async move {
+        loader.load_pages(LoadScope::Session).await.unwrap();
+        assert!(!loader.has_missing_pages());
+    }
+    .boxed()
+}
+
+#[test]
+fn window_grows_on_a_store_with_spare_bandwidth() {
+    run_fleet_test(async |fleet| {
+        let host = fleet.add_host(CpuConfig::default());
+        let initial_size = host.engine.get_bulk_window();
+        join_all(host.start_loads(4).await).await;
+        assert!(host.engine.get_bulk_window() >= 4.0 * initial_size);
+    });
+}
+
+#[test]
+fn background_loads_of_many_hosts_fill_the_store_and_barely_delay_a_resume() {
+    run_fleet_test(async |fleet| {
+        const CONNECTION_COUNT: f64 = 24.0;
+        fleet.limit_store(CONNECTION_COUNT);
+        let (hosts, idle_host) = (fleet.add_hosts(12), fleet.add_host(CpuConfig::default()));
+        let time_alone =
+            fleet.measure_mean(async || idle_host.restore_vm(Duration::ZERO).await).await;
+        let mut loads = Vec::new();
+        for host in &hosts {
+            host.load_new_vm().await;
+        }
+        for host in &hosts {
+            loads.extend(host.start_loads(8).await);
+        }
+        let link = fleet.store.model().download_link();
+        let (started_at, previous_bytes) = (fleet.runtime.now(), link.measure_total_bytes());
+        for host in [&idle_host, &hosts[11]] {
+            let time = fleet.measure_mean(async || host.restore_vm(Duration::ZERO).await).await;
+            assert!(time < time_alone.mul_f64(1.3), "{time:?} against {time_alone:?}");
+        }
+        let capacity = CONNECTION_COUNT * CONNECTION_BANDWIDTH as f64;
+        let utilization = (link.measure_total_bytes() - previous_bytes) as f64
+            / (capacity * (fleet.runtime.now() - started_at).as_secs_f64());
+        assert!(utilization > 0.8, "{utilization}");
+    });
+}
+
+/// Returns the duration of a load after bodies have become three times slower.
+fn measure_load_on_congested_store() -> Duration {
+    run_fleet_test(async |fleet| {
+        let host = fleet.add_host(CpuConfig::default());
+        host.load_new_vm().await;
+        let bandwidth = Some(ByteSize(CONNECTION_BANDWIDTH / 3));
+        fleet.configure_store(|profile| profile.connection_bandwidth = bandwidth);
+        host.load_new_vm().await;
+        assert!(host.engine.get_bulk_window() < 1.0);
+        fleet.measure_time(host.load_new_vm()).await
+    })
+}
+
+#[test]
+fn load_ends_at_the_floor_of_the_window() {
+    // 62 reads of 150 ms, on one connection for a quarter of the time.
+    let max_duration = 62 * 4 * Duration::from_millis(150);
+    assert!(measure_load_on_congested_store() < max_duration);
+    assert!(
+        run_with_planted_bug("io_window_has_no_floor", measure_load_on_congested_store)
+            > max_duration
+    );
+}
+
+#[test]
+fn bulk_reads_back_off_under_a_request_limit_and_recover_without_it() {
+    run_fleet_test(async |fleet| {
+        let hosts = fleet.add_hosts(4);
+        let unlimited_time = fleet.measure_time(hosts[0].load_new_vm()).await;
+        let loads = join_all(hosts.iter().map(|host| host.start_loads(4))).await;
+        fleet.configure_store(|profile| profile.prefix_get_rate = Some(40));
+        let count_requests = || {
+            let stats = hosts.iter().map(|host| host.engine.stats());
+            stats.fold((0, 0), |sums, it| (sums.0 + it.requests, sums.1 + it.retries))
+        };
+        fleet.runtime.sleep(3 * SECOND).await;
+        let before = count_requests();
+        fleet.runtime.sleep(20 * SECOND).await;
+        let after = count_requests();
+        let (request_count, refused_count) = (after.0 - before.0, after.1 - before.1);
+        assert!(
+            request_count > 20 * 40 / 4 && refused_count * 50 < request_count,
+            "{before:?} {after:?}"
+        );
+        fleet.configure_store(|_| {});
+        join_all(loads.into_iter().flatten()).await;
+        fleet.runtime.sleep(60 * SECOND).await;
+        assert!(fleet.measure_time(hosts[0].load_new_vm()).await < 2 * unlimited_time);
+    });
+}
+
+#[test]
+fn only_two_faulting_vms_are_promoted_at_a_time() {
+    run_fleet_test(async |fleet| {
+        fleet.limit_store(2.0);
+        let host = fleet.add_host(CpuConfig::default());
+        host.load_new_vm().await;
+        let mut loaders = Vec::new();
+        for fault_count in [2, 3, 3, 3] {
+            let (_, loader) = host.restore_vm(Duration::ZERO).await;
+            for page in (0..fault_count).map(|index| index * 100) {
+                loader.serve_fault(PageFault { device: Device::Disk, page }).await.unwrap();
+            }
+            loaders.push(loader);
+        }
+        let loads = loaders.into_iter().map(|loader| fleet.measure_time(load_session(loader)));
+        let times = join_all(loads).await;
+        let promoted_time = times[1].max(times[2]).mul_f64(1.2);
+        assert!(promoted_time < times[3] && times[3] < times[0], "{times:?}");
+    });
+}
+
+/// Returns whether a VM's load ends while two VMs of its host are stopped during theirs.
+fn is_loaded_beside_stopped_vms() -> bool {
+    run_fleet_test(async |fleet| {
+        let host = fleet.add_host(CpuConfig::default());
+        let vms = join_all([(); 2].map(|()| host.restore_vm(Duration::ZERO))).await;
+        let stops = join_all(vms.iter().map(|(pager, _)| pager.thread.lock())).await;
+        let start_load = |(_, loader): &(_, Arc<_>)| {
+            PageLoader::promote(loader);
+            fleet.runtime.spawn(load_session(loader.clone()))
+        };
+        let stopped_loads: Vec<_> = vms.iter().map(start_load).collect();
+        fleet.runtime.sleep(5 * SECOND).await;
+        let is_loaded = fleet.runtime.timeout(5 * SECOND, host.load_new_vm()).await.is_ok();
+        let request_count = host.engine.stats().requests;
+        fleet.runtime.sleep(60 * SECOND).await;
+        assert_eq!(host.engine.stats().requests, request_count);
+        drop(stops);
+        join_all(stopped_loads).await;
+        is_loaded
+    })
+}
+
+#[test]
+fn stopped_vms_hold_no_shared_budget_and_load_once_they_continue() {
+    assert!(is_loaded_beside_stopped_vms());
+    assert!(!run_with_planted_bug("io_stopped_vm_keeps_budget", is_loaded_beside_stopped_vms));
+}
+
+#[test]
+fn load_of_a_vm_whose_installs_outlast_the_timeout_ends() {
+    run_fleet_test(async |fleet| {
+        let host = fleet.add_host(CpuConfig::default());
+        load_session(host.restore_vm(SECOND / 4).await.1).await;
+        assert!(host.engine.stats().requests < 4 * 64, "{:?}", host.engine.stats());
+    });
+}
+
+/// Returns the duration of a fault, less that of its read, during its VM's background load.
+fn measure_fault_wait(cpu: CpuConfig, page_time: Duration) -> Duration {
+    run_fleet_test(async |fleet| {
+        let (_, loader) = fleet.add_host(cpu).restore_vm(page_time).await;
+        let first_fault = PageFault { page: LAST_PAGE.page - 100, ..LAST_PAGE };
+        let time_alone = fleet.measure_time(loader.serve_fault(first_fault)).await;
+        let _load = fleet.runtime.spawn(load_session(loader.clone()));
+        fleet.runtime.sleep(SECOND).await;
+        fleet.measure_time(loader.serve_fault(LAST_PAGE)).await.saturating_sub(time_alone)
+    })
+}
+
+#[test]
+fn fault_waits_for_no_bulk_decode() {
+    let cpu = CpuConfig { core_count: 2, decompress_rate: PACK_BYTES.into(), ..<_>::default() };
+    assert!(measure_fault_wait(cpu, Duration::ZERO) < Duration::from_millis(10));
+}
+
+#[test]
+fn fault_waits_for_at_most_one_chunk_of_bulk_installs() {
+    let page_time = Duration::from_millis(10);
+    assert!(measure_fault_wait(CpuConfig::default(), page_time) <= 8 * page_time);
+}
