@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sandplane_consensus::{Applied, ReplicaConfig};
-use sandplane_lifecycle::{Effect, HostId, Instant, SessionId};
+use sandplane_lifecycle::{Effect, HostId, Instant, SessionId, VmId};
 use sandplane_runtime::Runtime;
 use tokio::sync::Notify;
 
@@ -23,6 +23,8 @@ pub(crate) struct Changes {
     pub(crate) outdated_hosts: WorkSet<HostId>,
     /// This replica's share of the sessions that may have unreachable objects.
     pub(crate) collectable_sessions: WorkSet<SessionId>,
+    /// Restores that began, and that the leader may move.
+    pub(crate) movable_restores: WorkSet<(SessionId, VmId)>,
     pub(crate) history: Mutex<History>,
     resume_timers: Mutex<ResumeTimers>,
     /// The end time, session and duration of each resume that is not recorded yet.
@@ -37,6 +39,7 @@ impl Changes {
             session_signals: Mutex::default(),
             outdated_hosts: WorkSet::new(),
             collectable_sessions: WorkSet::new(),
+            movable_restores: WorkSet::new(),
             history: Mutex::default(),
             resume_timers: Mutex::default(),
             completed_resumes: WorkSet::new(),
@@ -73,6 +76,7 @@ impl Changes {
             tracing::error!(%session, %epoch, "epoch alarm: the epoch is newer than the coordinators' state");
         }
         effect.outdated_hosts.into_iter().for_each(|host| self.outdated_hosts.insert(host));
+        effect.movable_restores.into_iter().for_each(|it| self.movable_restores.insert(it));
         for session in effect.collectable_sessions {
             if crc32fast::hash(session.as_str().as_bytes()) as usize % self.replica_count
                 == self.replica_index

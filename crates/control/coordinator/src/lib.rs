@@ -16,6 +16,7 @@ mod leases;
 mod metrics;
 mod node;
 mod peers;
+mod placement;
 mod push;
 mod recovery;
 mod resume_times;
@@ -102,6 +103,7 @@ impl Coordinator {
             runtime.spawn(resume_times::record_resume_times(node.clone())),
             runtime.spawn(push::push_assignments(node.clone())),
             runtime.spawn(push::push_after_elections(node.clone())),
+            runtime.spawn(placement::observe_hosts(node.clone())),
             runtime.spawn(run_store_tasks(node.clone(), store)),
         ];
         Ok(Self { node, tasks: Arc::new(Mutex::new(tasks)) })

@@ -3,7 +3,7 @@
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use sandplane_lifecycle::{HostState, SessionState};
+use sandplane_lifecycle::{HostHealth, HostState, SessionState};
 
 use crate::node::Node;
 use crate::resume_times::ResumeTimes;
@@ -22,9 +22,15 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
         let host_count = cluster.hosts().filter(|host| host.state() == state).count();
         hosts.get_or_create(&[("state", state.as_str())]).set(host_count as i64);
     }
+    let host_health = StateGauges::default();
+    for &health in HostHealth::ALL {
+        let host_count = cluster.hosts().filter(|host| host.health() == health).count();
+        host_health.get_or_create(&[("health", health.as_str())]).set(host_count as i64);
+    }
     let mut registry = Registry::with_prefix("sandplane");
     registry.register("sessions", "Sessions by state", sessions);
     registry.register("hosts", "Hosts by state", hosts);
+    registry.register("host_health", "Hosts by health", host_health);
     let ResumeTimes { histogram, failure_count, .. } = &node.resume_times;
     registry.register(
         "resume_seconds",

@@ -39,7 +39,7 @@ pub use lease_timers::{GrantDecision, LeaseTimers};
 pub use names::{ClusterId, HostId, InvalidName, SessionId, TemplateName, VmKey, VmPlatform};
 pub use snapshot::{ManifestDigest, PackLocation, SnapshotId, SnapshotOrigin, SnapshotRef};
 pub use spec::{Capacity, VmSize};
-pub use states::{DeadReason, EventCause, HostState, SessionState};
+pub use states::{DeadReason, EventCause, HostHealth, HostState, SessionState};
 pub use time::Instant;
 pub use timeouts::{
     BASE_SETTLING_TIME, InvalidDuration, InvalidTimeout, MAX_CLOCK_DRIFT_PPM, MAX_TIMEOUT,

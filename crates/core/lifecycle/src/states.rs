@@ -77,6 +77,23 @@ define_states! {
         /// Silent for `host_lost_timeout`, or confirmed lost by an operator.
         Lost = "lost",
     }
+
+    /// Whether a host can carry out restores. An unhealthy host gets a new VM only if the request
+    /// names it or no healthy host has room.
+    #[derive(Default)]
+    HostHealth {
+        /// No problem is known.
+        #[default]
+        Healthy = "healthy",
+        /// It did not answer the leader while other hosts did.
+        Unresponsive = "unresponsive",
+        /// Its requests to the object store fail or make no progress.
+        StoreUnreachable = "store_unreachable",
+        /// Its data directory has almost no free space.
+        DiskFull = "disk_full",
+        /// It reported a failed restore.
+        RestoreFailed = "restore_failed",
+    }
 }
 
 define_states! {
@@ -114,6 +131,8 @@ define_states! {
         VmRestored = "vm_restored",
         /// Its host could not restore the VM.
         RestoreFailed = "restore_failed",
+        /// The leader moved the restore away from an unhealthy host.
+        RestoreMoved = "restore_moved",
         /// Its host applied the binding.
         VmServing = "vm_serving",
         /// The VM had no activity for the idle timeout.

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use sandplane_lifecycle::{
-    ClusterId, DeadReason, Epoch, Generation, HostId, HostState, Incarnation, Integrity, SessionId,
-    SessionState, SnapshotOrigin, SnapshotRef, TemplateName, VmId, VmPlatform, VmSize,
+    ClusterId, DeadReason, Epoch, Generation, HostHealth, HostId, HostState, Incarnation,
+    Integrity, SessionId, SessionState, SnapshotOrigin, SnapshotRef, TemplateName, VmId,
+    VmPlatform, VmSize,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -206,6 +207,11 @@ pub struct Host {
     /// `ready`, `draining`, `drained`, `suspect`, `expired` or `lost`.
     #[schema(value_type = String)]
     pub state: HostState,
+    /// `healthy`, `unresponsive`, `store_unreachable`, `disk_full` or `restore_failed`. It affects
+    /// only the placement of new VMs.
+    #[schema(value_type = String)]
+    #[serde(default)]
+    pub health: HostHealth,
     /// Number of VMs that are assigned, and neither destroyed nor lost.
     pub vm_count: u64,
 }

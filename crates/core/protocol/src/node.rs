@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use sandplane_lifecycle::{
-    AssignmentUpdate, Capacity, ClusterId, HostId, Incarnation, LogIndex, SessionId, Timeouts,
-    VmKey, VmPlatform, VmReport,
+    AssignmentUpdate, Capacity, ClusterId, HostHealth, HostId, Incarnation, LogIndex, SessionId,
+    Timeouts, VmId, VmKey, VmPlatform, VmReport,
 };
 use serde::{Deserialize, Serialize};
 
@@ -149,6 +149,22 @@ pub struct ListVms {
 impl Rpc for ListVms {
     const PATH: &'static str = "/node/v1/vms";
     type Reply = Vec<VmKey>;
+}
+
+/// Leader to host: asks whether it can carry out restores. The host answers when a read of the object
+/// store has ended, so the delay of the reply is part of the answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProbeHost {
+    /// The agent that may answer.
+    pub recipient: HostIdentity,
+    /// A VM that the host should be restoring. If the host has read from the store since the VM was
+    /// assigned or last probed, it answers at once.
+    pub restoring_vm: Option<(SessionId, VmId)>,
+}
+
+impl Rpc for ProbeHost {
+    const PATH: &'static str = "/node/v2/probe";
+    type Reply = HostHealth;
 }
 
 /// Coordinator to host: asks for the uploads between their capture and their record.

@@ -1,6 +1,7 @@
 //! The state that an incarnation's tasks share.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use tokio::sync::Notify;
 use crate::HostConfig;
 use crate::coordinator::client::Coordinators;
 use crate::coordinator::report_schedule::ChangedVms;
+use crate::health::HealthMonitor;
 use crate::metrics::restores::RestoreMetrics;
 use crate::metrics::uploads::create_pause_histogram;
 use crate::vm::access_sampler::AccessSampler;
@@ -45,6 +47,7 @@ pub(crate) struct Host {
     /// Signals that a new lease period has started.
     pub(crate) lease_signal: Notify,
     pub(crate) eviction_pauses: Histogram,
+    pub(crate) health_monitor: HealthMonitor,
 }
 
 pub(crate) struct HostState {
@@ -74,6 +77,8 @@ pub(crate) struct VmSlot {
     pub(crate) access_sampler: AccessSampler,
     /// Shared by the VM's uploads, of which there is one at a time.
     pub(crate) upload_handle: UploadHandle,
+    /// The engine's downloaded bytes when the slot was created or last probed.
+    pub(crate) probed_download_bytes: AtomicU64,
     /// Keeps one VM that hangs or is flooded from taking all of the host's requests.
     pub(crate) request_limit: RequestLimit,
 }
@@ -85,8 +90,8 @@ impl Host {
         driver: Arc<dyn VmDriver>,
         engine: SnapshotEngine,
         coordinators: Coordinators,
-        identity: HostIdentity,
-        timeouts: Timeouts,
+        (identity, timeouts): (HostIdentity, Timeouts),
+        health_monitor: HealthMonitor,
     ) -> Self {
         let state = HostState {
             lease: HostLease::default(),
@@ -108,6 +113,7 @@ impl Host {
             driver,
             coordinators,
             identity,
+            health_monitor,
         }
     }
 
@@ -196,6 +202,7 @@ impl Host {
             task_signal: Notify::new(),
             request_signal: Notify::new(),
             access_sampler: AccessSampler::default(),
+            probed_download_bytes: self.engine.stats().downloaded_bytes.into(),
             upload_handle: UploadHandle::default(),
             request_limit: RequestLimit::new(
                 self.config.max_requests.div_ceil(4),

@@ -7,6 +7,7 @@
 
 mod cache_purge;
 mod coordinator;
+mod health;
 mod host;
 mod metrics;
 mod proxy;
@@ -149,9 +150,11 @@ async fn run_agent(
     cache_disk: Arc<dyn Disk>,
     registered: Arc<OnceLock<Arc<Host>>>,
 ) -> AgentError {
+    let health_monitor = health::HealthMonitor::new(cache_disk.clone());
     let cache = ObjectCache::open(runtime.clone(), cache_disk, config.cache_bytes).await;
     let _space_task = runtime.spawn(cache.clone().watch_free_space());
-    let registration = registration::register_host(config, runtime, driver, store, cache.clone());
+    let registration =
+        registration::register_host(config, runtime, driver, store, cache.clone(), health_monitor);
     let host = match registration.await {
         Ok(host) => registered.get_or_init(|| host),
         Err(error) => return error,
@@ -160,6 +163,7 @@ async fn run_agent(
     let heartbeats = host.runtime.spawn(heartbeat::send_heartbeats(host.clone()));
     let reports = host.runtime.spawn(reporter::send_reports(host.clone()));
     let _lease_task = host.runtime.spawn(heartbeat::watch_lease(host.clone()));
+    let _health_task = host.runtime.spawn(health::watch_health(host.clone()));
     let _purge_task = host.runtime.spawn(cache_purge::run_cache_purges(host.clone(), cache));
     let (fenced, _) = futures::future::select(heartbeats, reports).await.factor_first();
     fenced.into()

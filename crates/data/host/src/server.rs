@@ -6,10 +6,11 @@ use axum::Router;
 use axum::extract::{Path, State};
 use axum::middleware::from_fn_with_state;
 use axum::routing::{any, get, post};
-use sandplane_lifecycle::{LogIndex, VmKey};
+use sandplane_lifecycle::{HostHealth, LogIndex, VmKey};
 use sandplane_protocol::json::Checked;
 use sandplane_protocol::node::{
-    GUEST_PATH_PREFIX, HostIdentity, ListUploads, ListVms, PushAssignments, UploadProgress,
+    GUEST_PATH_PREFIX, HostIdentity, ListUploads, ListVms, ProbeHost, PushAssignments,
+    UploadProgress,
 };
 use sandplane_protocol::proxy::GuestPath;
 use sandplane_protocol::rpc::{Message, Rpc};
@@ -32,6 +33,7 @@ pub(crate) fn create_router(
     let require_metrics_token = from_fn_with_state(metrics_tokens, require_any_token);
     let router = Router::new()
         .route(PushAssignments::PATH, post(apply_assignments))
+        .route(ProbeHost::PATH, post(answer_probe))
         .route(ListVms::PATH, post(list_vms))
         .route(ListUploads::PATH, post(list_uploads))
         .route_layer(from_fn_with_state(config.host_tokens.clone(), require_token))
@@ -58,6 +60,14 @@ fn get_recipient<'a>(
         );
     }
     Ok(host)
+}
+
+async fn answer_probe(
+    State(registered): State<Registered>,
+    Message(probe): Message<ProbeHost>,
+) -> Result<Message<HostHealth>, ApiError> {
+    let host = get_recipient(&registered, &probe.recipient)?;
+    Ok(Message(host.answer_probe(probe.restoring_vm).await))
 }
 
 async fn list_vms(

@@ -104,6 +104,7 @@ pub(super) fn to_api_host(host: &Host) -> api::Host {
             .collect(),
         generation: host.generation(),
         state: host.state(),
+        health: host.health(),
         vm_count: host.vm_count(),
     }
 }

@@ -6,9 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Capacity, ClusterId, DeadReason, Epoch, Generation, HostId, Incarnation, LeaseId, LeaseState,
-    LogIndex, RecoveryPhase, RecoveryStep, ResumeStage, RulesVersion, SessionEvent, SessionId,
-    SessionState, SnapshotId, Template, TemplateName, Term, VmPlatform, VmReport,
+    Capacity, ClusterId, DeadReason, Epoch, Generation, HostHealth, HostId, Incarnation, LeaseId,
+    LeaseState, LogIndex, RecoveryPhase, RecoveryStep, ResumeStage, RulesVersion, SessionEvent,
+    SessionId, SessionState, SnapshotId, Template, TemplateName, Term, VmId, VmPlatform, VmReport,
 };
 
 /// A request to change the cluster's state. Each names the version that it expects and is checked
@@ -105,6 +105,24 @@ pub enum Command {
     ReportTemplateDamage(TemplateName),
     /// Records that a coordinator found the template intact after the report at the given index.
     ClearTemplateDamage(TemplateName, LogIndex),
+    /// Records the leader's observation of a host. It affects only later placements.
+    SetHostHealth {
+        /// The host.
+        host: HostId,
+        /// The incarnation that was observed.
+        incarnation: Incarnation,
+        /// The observation.
+        health: HostHealth,
+    },
+    /// Moves a restore that no request pinned to another host.
+    MoveRestore {
+        /// The session.
+        session: SessionId,
+        /// The VM that is expected to be starting.
+        vm: VmId,
+        /// The hosts among which the new one is chosen.
+        targets: Vec<HostId>,
+    },
 }
 
 impl Command {
@@ -279,6 +297,8 @@ pub struct Effect {
     pub epoch_alarms: Vec<(SessionId, Epoch)>,
     /// The transitions and rejected actions.
     pub events: Vec<(SessionId, SessionEvent)>,
+    /// The restores that began and that [`Command::MoveRestore`] can move.
+    pub movable_restores: Vec<(SessionId, VmId)>,
     /// The stages that resumes reached.
     pub resume_stages: Vec<(SessionId, ResumeStage)>,
 }

@@ -11,9 +11,9 @@ use serde::de::{self, DeserializeSeed, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::extension::SessionExtension;
-use super::placement::AvailableHosts;
+use super::placement::{AvailableHosts, RebalancingBudget};
 use super::{ClusterState, Host, RecoveryPhase, RulesVersion, Session, Template, TemplateDamage};
-use crate::{ClusterId, HostId, LogIndex, SnapshotOrigin, TemplateName};
+use crate::{ClusterId, HostHealth, HostId, Intent, LogIndex, SnapshotOrigin, TemplateName};
 
 /// The first field of the state, which selects the encoding of the sessions. Format version 2 has
 /// an `Option<ClusterId>` there, which has the encoding of the first two variants.
@@ -21,7 +21,15 @@ use crate::{ClusterId, HostId, LogIndex, SnapshotOrigin, TemplateName};
 enum Preamble {
     Version2Uninitialized,
     Version2(ClusterId),
-    Version3(Option<ClusterId>, RulesVersion, OrdMap<TemplateName, TemplateDamage>),
+    Version3(Option<ClusterId>, RulesVersion, OrdMap<TemplateName, TemplateDamage>, PlacementFacts),
+}
+
+/// What placement knows from format version 3 on.
+#[derive(Default, Serialize, Deserialize)]
+struct PlacementFacts {
+    health: Vec<(HostId, HostHealth)>,
+    unhealthy_hosts: AvailableHosts,
+    rebalancing_budget: RebalancingBudget,
 }
 
 /// A session in format version 3.
@@ -75,6 +83,10 @@ impl ClusterState {
             lease_order,
             recovery_phase,
             counter_floor,
+            rebalancing_budget,
+            unhealthy_hosts,
+            host_ring: _,
+            template_hosts: _,
             sessions: _,
             sessions_by_state: _,
             idle_count: _,
@@ -82,7 +94,10 @@ impl ClusterState {
             shared_specs: _,
             epoch_alarm_count: _,
         } = self.clone();
-        let preamble = Preamble::Version3(id, rules_version, damaged_templates);
+        let health = self.hosts().map(|host| (host.id.clone(), host.health));
+        let health = health.filter(|(_, health)| *health != HostHealth::Healthy).collect();
+        let placement = PlacementFacts { health, unhealthy_hosts, rebalancing_budget };
+        let preamble = Preamble::Version3(id, rules_version, damaged_templates, placement);
         Header {
             preamble,
             hosts,
@@ -95,14 +110,22 @@ impl ClusterState {
     }
 
     fn from_header(header: Header) -> Self {
-        let Header { preamble, hosts, templates, available_hosts, lease_order, .. } = header;
+        let Header { preamble, mut hosts, templates, available_hosts, lease_order, .. } = header;
         let Header { recovery_phase, counter_floor, .. } = header;
-        let (id, rules_version, damaged_templates) = match preamble {
-            Preamble::Version2Uninitialized => (None, RulesVersion::Version2, OrdMap::new()),
-            Preamble::Version2(id) => (Some(id), RulesVersion::Version2, OrdMap::new()),
-            Preamble::Version3(id, version, templates) => (id, version, templates),
+        let create_version2 = |id| (id, RulesVersion::Version2, OrdMap::new(), Default::default());
+        let (id, rules_version, damaged_templates, placement) = match preamble {
+            Preamble::Version2Uninitialized => create_version2(None),
+            Preamble::Version2(id) => create_version2(Some(id)),
+            Preamble::Version3(id, version, templates, facts) => (id, version, templates, facts),
         };
+        for (id, health) in placement.health {
+            if let Some(host) = hosts.get_mut(&id) {
+                Arc::make_mut(host).health = health;
+            }
+        }
         Self {
+            unhealthy_hosts: placement.unhealthy_hosts,
+            rebalancing_budget: placement.rebalancing_budget,
             id,
             rules_version,
             damaged_templates,
@@ -147,9 +170,11 @@ impl ClusterState {
                         format!("host {id} has VM {vm}, which session {session_id} lacks")
                     })?;
                 host.change_order.insert((index, assignment.session.clone(), vm));
+                host.restore_count += u64::from(assignment.intent == Intent::Restore);
                 host.assignments
                     .insert((assignment.session.clone(), vm), (index, Arc::new(assignment)));
             }
+            self.host_ring.insert(&id);
             self.hosts.insert(id, Arc::new(host));
         }
         Ok(())

@@ -44,6 +44,7 @@ impl Command {
             Self::DegradeLease { state: LeaseState::Lost, .. } => EventCause::HostLost,
             Self::DegradeLease { state: LeaseState::Expired, .. } => EventCause::LeaseExpired,
             Self::DegradeLease { .. } => EventCause::HostSuspect,
+            Self::MoveRestore { .. } => EventCause::RestoreMoved,
             Self::RenewLease(_) => EventCause::HostReturned,
             Self::Recover(_) => EventCause::BackupRestored,
             Self::RequestVerification(_) => EventCause::VerificationRequested,

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::placement::HostLoad;
 use crate::{
-    Assignment, AssignmentUpdate, Capacity, Generation, HostId, HostState, Incarnation, LogIndex,
-    Refusal, SessionId, VmId, VmPlatform, VmSize,
+    Assignment, AssignmentUpdate, Capacity, Generation, HostHealth, HostId, HostState, Incarnation,
+    Intent, LogIndex, Refusal, SessionId, VmId, VmPlatform, VmSize,
 };
 
 /// How long a lease has been silent, in ascending order.
@@ -79,6 +79,12 @@ pub struct Host {
     /// Log index at which the current lease generation began.
     pub(super) lease_index: LogIndex,
     pub(super) used: VmSize,
+    /// Number of `assignments` with [`Intent::Restore`].
+    #[serde(skip)]
+    pub(super) restore_count: u64,
+    /// Encoded in the state's preamble, from format version 3 on.
+    #[serde(skip)]
+    pub(super) health: HostHealth,
 }
 
 impl Host {
@@ -110,6 +116,11 @@ impl Host {
     /// Returns whether it is set to drain.
     pub fn is_draining(&self) -> bool {
         self.is_draining
+    }
+
+    /// Returns whether it can carry out restores, as last observed.
+    pub fn health(&self) -> HostHealth {
+        self.health
     }
 
     /// Returns the number of VMs that are assigned to it, and neither destroyed nor lost.
@@ -243,6 +254,7 @@ impl Host {
         }
         self.used.memory_bytes += assignment.size.memory_bytes;
         self.used.disk_bytes += assignment.size.disk_bytes;
+        self.restore_count += u64::from(assignment.intent == Intent::Restore);
         // The size can change: a failed create may be repeated with another.
         if let Some(previous) = self.assignments.insert(key, (index, Arc::new(assignment))) {
             self.release_assignment(previous);
@@ -262,6 +274,7 @@ impl Host {
         self.change_order.remove(&(index, assignment.session.clone(), assignment.vm));
         self.used.memory_bytes -= assignment.size.memory_bytes;
         self.used.disk_bytes -= assignment.size.disk_bytes;
+        self.restore_count -= u64::from(assignment.intent == Intent::Restore);
     }
 
     pub(super) fn remove_unused_leases(&mut self) {

@@ -10,7 +10,7 @@ use sandplane_testpoint::is_bug_planted;
 use super::session::{Contact, Eviction};
 use super::transaction::Transaction;
 use super::{Host, Lease, LeaseId, LeaseState, Refusal, Registration, Session};
-use crate::{Generation, HostId, Incarnation, VmSize};
+use crate::{Generation, HostHealth, HostId, Incarnation, VmSize};
 
 impl Transaction<'_> {
     /// Commits a new incarnation. Activated VMs stay under the previous incarnation's lease until
@@ -54,14 +54,17 @@ impl Transaction<'_> {
             assignment_index: self.index(),
             lease_index: self.index(),
             used: VmSize { memory_bytes: 0, disk_bytes: 0 },
+            restore_count: 0,
+            health: HostHealth::Healthy,
         };
         let Some(previous) = previous else {
-            self.state.available_hosts.update(&id, None, host.compute_load());
+            self.state.index_host(&id, None, host.get_availability());
             self.state.lease_order.insert((host.lease_index, id.clone()));
             self.state.hosts.insert(id, Arc::new(host));
             return Ok(());
         };
         host.leases.extend(&previous.leases);
+        host.restore_count = previous.restore_count;
         let Host { generation, is_draining, used, assignments, change_order, .. } =
             previous.clone();
         self.update_host(&id, |stored| {

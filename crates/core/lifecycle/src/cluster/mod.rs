@@ -33,7 +33,7 @@ pub use self::history::SessionEvent;
 pub use self::host::{Host, Lease, LeaseId, LeaseState};
 pub use self::integrity::Integrity;
 use self::integrity::VerificationKey;
-use self::placement::AvailableHosts;
+use self::placement::{AvailableHosts, HostRing, RebalancingBudget, TemplateHosts};
 use self::records::SessionRecords;
 pub use self::recovery::{FoundSnapshot, RecoveryPhase, RecoveryStep};
 pub use self::resume_stage::ResumeStage;
@@ -60,7 +60,14 @@ pub struct ClusterState {
     idle_count: usize,
     pending_verifications: OrdSet<VerificationKey>,
     shared_specs: SharedSpecs,
+    /// The healthy hosts that accept VMs.
     available_hosts: AvailableHosts,
+    /// The other hosts that accept VMs.
+    unhealthy_hosts: AvailableHosts,
+    /// Every host.
+    host_ring: HostRing,
+    template_hosts: TemplateHosts,
+    rebalancing_budget: RebalancingBudget,
     /// Every host, by the log index at which its current lease generation began.
     lease_order: OrdSet<(LogIndex, HostId)>,
     epoch_alarm_count: u64,
@@ -126,6 +133,12 @@ impl ClusterState {
             }
             Command::DegradeLease { lease, state, .. } => transaction.degrade_lease(&lease, state),
             Command::RenewLease(lease) => transaction.renew_lease(&lease),
+            Command::SetHostHealth { host, incarnation, health } => {
+                transaction.set_host_health(&host, incarnation, health)
+            }
+            Command::MoveRestore { session, vm, targets } => {
+                transaction.move_restore(&session, vm, &targets)
+            }
         };
         if let (Some(id), Err(refusal)) = (session_id, &result) {
             transaction.record_rejection(&id, refusal.to_string());

@@ -10,8 +10,9 @@ use super::session::{Contact, Eviction, Placement};
 use super::transaction::Transaction;
 use super::{Integrity, LeaseState, Refusal, RulesVersion, SavedSnapshot, Session, SessionSpec};
 use crate::{
-    Epoch, HostId, Incarnation, RestoreFailure, RestoreFailureKind, SnapshotBasis, SnapshotOrigin,
-    SnapshotPurpose, SnapshotRef, StoredSnapshot, VmContents, VmEvent, VmReport, VmSize,
+    Epoch, HostHealth, HostId, Incarnation, RestoreFailure, RestoreFailureKind, SnapshotBasis,
+    SnapshotOrigin, SnapshotPurpose, SnapshotRef, StoredSnapshot, VmContents, VmEvent, VmReport,
+    VmSize,
 };
 
 impl Transaction<'_> {
@@ -35,6 +36,11 @@ impl Transaction<'_> {
                 self.raise_epoch_alarm(&mut session, report.epoch);
             } else {
                 self.record_template_suspicion(&session, &report.event);
+                if matches!(report.event, VmEvent::RestoreFailed(_))
+                    && session.starting.as_ref().is_some_and(|vm| vm.placement == reporter)
+                {
+                    self.record_health(host, HostHealth::RestoreFailed);
+                }
                 self.apply_event(&mut session, reporter, report, unix_millis);
             }
             self.store_session(session);

@@ -19,7 +19,8 @@ pub enum RulesVersion {
     #[default]
     Version2,
     /// A deleted session and a failed create keep no metadata, and the last snapshot of a VM that
-    /// has exited is recorded even on top of a damaged one.
+    /// has exited is recorded even on top of a damaged one. Placement considers the health of hosts,
+    /// their templates and their restores in flight.
     Version3,
 }
 

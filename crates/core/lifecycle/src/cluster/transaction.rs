@@ -1,8 +1,10 @@
 //! The application of one command. Every write goes through here, which keeps the hosts'
 //! assignments and the indexes consistent with the session records.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
+use super::placement::RebalancingBudget;
 use super::{Accepted, ClusterState, Effect, Host, Refusal, ResumeStage, Session};
 use crate::{EventCause, HostId, LogIndex, SessionId, SessionState};
 
@@ -12,11 +14,14 @@ pub(super) struct Transaction<'a> {
     pub(super) effect: Effect,
     /// The cause of the transitions that are stored from now on.
     pub(super) cause: EventCause,
+    /// The budget after the placements so far. It is stored with their sessions.
+    pub(super) rebalancing_budget: Cell<RebalancingBudget>,
 }
 
 impl<'a> Transaction<'a> {
     pub(super) fn new(state: &'a mut ClusterState, index: LogIndex, cause: EventCause) -> Self {
         Self {
+            rebalancing_budget: Cell::new(state.rebalancing_budget),
             state,
             accepted: Accepted { index, is_new: true, rollback_count: 0 },
             effect: Effect::default(),
@@ -62,6 +67,11 @@ impl<'a> Transaction<'a> {
         }
         self.state.update_indexes(previous.as_deref(), &session);
         self.record_transition(previous.as_deref(), &session);
+        self.state.rebalancing_budget = self.rebalancing_budget.get();
+        let movable_vm = session.get_movable_vm();
+        if movable_vm != previous.as_deref().and_then(Session::get_movable_vm) {
+            self.effect.movable_restores.extend(movable_vm.map(|vm| (session.id.clone(), vm)));
+        }
         let index = self.index();
         for (host, assignment) in session.assignments() {
             if self.update_host(host, |host| host.set_assignment(assignment, index))
@@ -94,18 +104,19 @@ impl<'a> Transaction<'a> {
         let index = self.index();
         let host = Arc::make_mut(self.state.hosts.get_mut(id).expect("the host is registered"));
         let get_lease_version = |host: &Host| (host.incarnation, host.lease().generation);
-        let (load, lease_version, lease_index) =
-            (host.compute_load(), get_lease_version(host), host.lease_index);
+        let (availability, lease_version, lease_index) =
+            (host.get_availability(), get_lease_version(host), host.lease_index);
         let output = change(host);
         if host.leases.len() > 1 {
             host.remove_unused_leases();
         }
-        self.state.available_hosts.update(id, load, host.compute_load());
+        let new_availability = host.get_availability();
         if get_lease_version(host) != lease_version {
             host.lease_index = index;
             self.state.lease_order.remove(&(lease_index, id.clone()));
             self.state.lease_order.insert((index, id.clone()));
         }
+        self.state.index_host(id, Some(availability), new_availability);
         output
     }
 }
@@ -133,6 +144,7 @@ impl ClusterState {
                 None => {}
             }
         }
+        self.template_hosts.update(previous, session);
         if let Some(key) = previous.and_then(Session::get_verification_key) {
             self.pending_verifications.remove(&key);
         }

@@ -106,6 +106,16 @@ fn create_command(rng: &mut ChaCha8Rng, fixture: &Fixture) -> Command {
         },
         Command::DegradeLease { lease: lease.clone(), term: TERM, state },
         Command::RenewLease(lease),
+        Command::SetHostHealth {
+            host: parse_name(host),
+            incarnation: fixture.get_host(host).incarnation(),
+            health: choose_item(rng, [HostHealth::Healthy, HostHealth::Unresponsive]),
+        },
+        Command::MoveRestore {
+            session: get_session_id(),
+            vm: VmId(vm),
+            targets: vec![parse_name(host)],
+        },
         fixture.create_registration(host),
         fixture.wrap_report(host, unassigned_report),
     ];

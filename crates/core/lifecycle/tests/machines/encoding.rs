@@ -4,8 +4,8 @@ use sandplane_lifecycle::*;
 
 use crate::fixture::*;
 
-/// Returns a state with a retired, a starting and a deleted VM, an older lease and a pending
-/// verification.
+/// Returns a state with a retired, a starting and a deleted VM, an older lease, a pending
+/// verification and an unhealthy host.
 fn create_state() -> ClusterState {
     let mut fixture = Fixture::with_saved_session();
     fixture.commit(Command::Evict(get_session_id(), Epoch(1)));
@@ -15,6 +15,8 @@ fn create_state() -> ClusterState {
     fixture.commit(Command::Delete(parse_name("t"), None));
     fixture.register_host("b");
     fixture.commit(Command::RequestVerification(get_session_id()));
+    let (incarnation, health) = (fixture.get_host("b").incarnation(), HostHealth::DiskFull);
+    fixture.commit(Command::SetHostHealth { host: parse_name("b"), incarnation, health });
     fixture.state
 }
 

@@ -1,6 +1,9 @@
 //! The choice of a host for a new VM.
 
+use std::collections::BTreeSet;
+
 use sandplane_lifecycle::*;
+use sandplane_testpoint::run_with_planted_bug;
 
 use crate::fixture::*;
 
@@ -85,4 +88,194 @@ fn update_has_only_the_assignments_that_changed() {
     assert_eq!(list_sessions(LogIndex(0)), ["u", "s"]);
     assert_eq!(list_sessions(since_index), ["s"]);
     assert!(list_sessions(fixture.index).is_empty());
+}
+
+fn set_health(fixture: &mut Fixture, host: &str, health: HostHealth) {
+    let incarnation = fixture.get_host(host).incarnation();
+    fixture.commit(Command::SetHostHealth { host: parse_name(host), incarnation, health });
+}
+
+fn create_move(fixture: &Fixture, target: &str) -> Command {
+    let vm = VmId(fixture.get_session().epoch().0);
+    Command::MoveRestore { session: get_session_id(), vm, targets: vec![parse_name(target)] }
+}
+
+#[test]
+fn unhealthy_last_host_is_avoided_until_it_recovers_or_restarts() {
+    let recoveries: [(fn(&mut Fixture), _); 3] = [
+        (|_| {}, "a"),
+        (|fixture| set_health(fixture, "b", HostHealth::Healthy), "b"),
+        (|fixture| fixture.register_host("b"), "b"),
+    ];
+    for (recover, expected_host) in recoveries {
+        let mut fixture = create_idle_session_of_host_b();
+        set_health(&mut fixture, "b", HostHealth::StoreUnreachable);
+        recover(&mut fixture);
+        fixture.resume().unwrap();
+        assert_eq!(get_host_name(&fixture, "s"), expected_host);
+    }
+}
+
+#[test]
+fn health_is_ignored_when_no_host_is_healthy() {
+    let resume_session = || {
+        let mut fixture = create_idle_session_of_host_b();
+        set_health(&mut fixture, "a", HostHealth::DiskFull);
+        set_health(&mut fixture, "b", HostHealth::Unresponsive);
+        fixture.resume().map(|_| get_host_name(&fixture, "s"))
+    };
+    assert_eq!(resume_session().as_deref(), Ok("b"));
+    let outcome = run_with_planted_bug("r26_unhealthy_host_is_ineligible", resume_session);
+    assert_eq!(outcome, Err(Refusal::NoCapacity));
+}
+
+#[test]
+fn health_and_moves_leave_an_activated_vm_and_its_lease_alone() {
+    let mut fixture = Fixture::with_active_session();
+    let (session, lease) = (fixture.get_session(), *fixture.get_host("a").lease());
+    set_health(&mut fixture, "a", HostHealth::Unresponsive);
+    assert_eq!((fixture.get_session(), fixture.get_host("a").lease()), (session, &lease));
+    let outcome = fixture.assert_no_effect(create_move(&fixture, "b"));
+    assert_eq!(outcome, Err(Refusal::StaleObservation));
+}
+
+#[test]
+fn failed_restore_marks_its_host_from_version_3_on() {
+    for (version, expected) in [
+        (RulesVersion::Version2, HostHealth::Healthy),
+        (RulesVersion::Version3, HostHealth::RestoreFailed),
+    ] {
+        let mut fixture = Fixture::with_rules(version);
+        fixture.commit(Command::CreateSession(create_request("s")));
+        fixture.report("a", create_restore_failure(RestoreFailureKind::Other));
+        assert_eq!(fixture.get_host("a").health(), expected);
+    }
+}
+
+#[test]
+fn moves_never_fail_a_resume_and_apply_once() {
+    let mut fixture = create_idle_session_of_host_b();
+    fixture.resume().unwrap();
+    for (source, target) in [("b", "a"), ("a", "b")].into_iter().cycle().take(10) {
+        let outcome = fixture.assert_no_effect(create_move(&fixture, source));
+        assert_eq!(outcome, Err(Refusal::NoCapacity));
+        let (command, epoch) = (create_move(&fixture, target), fixture.get_session().epoch());
+        fixture.commit(command.clone());
+        fixture.assert_state(SessionState::Resuming, epoch.0 + 1);
+        assert_eq!(fixture.get_assignment(source).intent, Intent::Retire);
+        fixture.report(source, VmEvent::Destroyed { was_found: true });
+        assert_eq!(fixture.assert_no_effect(command), Err(Refusal::StaleObservation));
+    }
+    fixture.report("b", create_restore_failure(RestoreFailureKind::Other));
+    assert_eq!(get_host_name(&fixture, "s"), "a");
+}
+
+#[test]
+fn pinned_restore_does_not_move() {
+    let mut fixture = create_idle_session_of_host_b();
+    resume_on(&mut fixture, "b");
+    let outcome = fixture.assert_no_effect(create_move(&fixture, "a"));
+    assert_eq!(outcome, Err(Refusal::StaleObservation));
+}
+
+/// A cluster of hosts with 64 slots each, whose sessions use `template_count` templates in rotation.
+struct Fleet {
+    fixture: Fixture,
+    template_count: usize,
+    session_count: usize,
+}
+
+impl Fleet {
+    fn new(version: RulesVersion, template_count: usize) -> Self {
+        let mut fixture = Fixture { state: ClusterState::default(), index: LogIndex(0) };
+        fixture.commit(Command::UpgradeRules(version));
+        for number in 0..template_count {
+            let name: TemplateName = parse_name(&format!("t{number}"));
+            let origin =
+                SnapshotOrigin::Template { name: name.clone(), upload_id: 1, platform: None };
+            let snapshot = SnapshotRef { origin, manifest: ManifestDigest::new(1, [0; 32]) };
+            fixture.commit(Command::AddTemplate(Template {
+                name,
+                size: VmSize::DEFAULT,
+                snapshot,
+            }));
+        }
+        Self { fixture, template_count, session_count: 0 }
+    }
+
+    fn add_hosts(&mut self, prefix: &str, host_count: usize) {
+        for number in 0..host_count {
+            let command = self.fixture.create_registration(&format!("{prefix}{number}"));
+            let Command::RegisterHost(registration) = command else { unreachable!() };
+            let capacity = Capacity { max_vms: 64, memory_bytes: 1 << 50, disk_bytes: 1 << 50 };
+            self.fixture.commit(Command::RegisterHost(Registration { capacity, ..registration }));
+        }
+    }
+
+    /// Creates a session, and returns its host.
+    fn start_session(&mut self, is_restored: bool) -> String {
+        self.session_count += 1;
+        let id = format!("s{}", self.session_count);
+        let template = Some(parse_name(&format!("t{}", self.session_count % self.template_count)));
+        self.fixture.commit(Command::CreateSession(NewSession { template, ..create_request(&id) }));
+        let host = get_host_name(&self.fixture, &id);
+        if is_restored {
+            self.fixture.report(&host, VmEvent::Restored);
+        }
+        host
+    }
+
+    /// Returns the number of distinct pairs of a host and a template that it runs.
+    fn count_template_copies(&self) -> usize {
+        let sessions = self.fixture.state.list_sessions(None, None, None);
+        let pairs = sessions
+            .map(|it| (it.host().cloned(), it.spec().template.as_ref().map(|it| it.name.clone())));
+        pairs.collect::<BTreeSet<_>>().len()
+    }
+}
+
+#[test]
+fn templates_concentrate_on_few_hosts_while_the_load_stays_balanced() {
+    let [before, after] = [RulesVersion::Version2, RulesVersion::Version3].map(|version| {
+        let mut fleet = Fleet::new(version, 41);
+        fleet.add_hosts("h", 40);
+        (0..40 * 48).for_each(|_| drop(fleet.start_session(true)));
+        fleet
+    });
+    let (old_count, new_count) = (before.count_template_copies(), after.count_template_copies());
+    assert!(new_count * 4 < old_count, "{new_count} copies, against {old_count}");
+    let vm_counts: Vec<_> = after.fixture.state.hosts().map(Host::vm_count).collect();
+    assert!(vm_counts.iter().all(|count| (36..=60).contains(count)), "{vm_counts:?}");
+}
+
+#[test]
+fn small_cluster_spreads_one_template_over_all_hosts() {
+    let mut fleet = Fleet::new(RulesVersion::LATEST, 1);
+    fleet.add_hosts("h", 4);
+    let hosts: BTreeSet<_> = (0..4).map(|_| fleet.start_session(true)).collect();
+    assert_eq!(hosts.len(), 4);
+}
+
+#[test]
+fn empty_hosts_do_not_attract_every_placement() {
+    let [before, after] = [RulesVersion::Version2, RulesVersion::Version3].map(|version| {
+        let mut fleet = Fleet::new(version, 7);
+        fleet.add_hosts("old", 50);
+        (0..50 * 40).for_each(|_| drop(fleet.start_session(true)));
+        let copy_count = fleet.count_template_copies();
+        fleet.add_hosts("new", 30);
+        (0..200).for_each(|_| drop(fleet.start_session(true)));
+        fleet.count_template_copies() - copy_count
+    });
+    assert!((30..=60).contains(&after) && before > 150, "{after} copies, against {before}");
+}
+
+#[test]
+fn restores_in_flight_count_as_load() {
+    let mut fleet = Fleet::new(RulesVersion::LATEST, 1);
+    fleet.add_hosts("old", 1);
+    (0..12).for_each(|_| drop(fleet.start_session(true)));
+    fleet.add_hosts("new", 1);
+    let hosts: Vec<_> = (0..8).map(|_| fleet.start_session(false)).collect();
+    assert_eq!(hosts.iter().filter(|host| *host == "old0").count(), 2, "{hosts:?}");
 }

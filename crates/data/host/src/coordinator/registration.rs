@@ -12,6 +12,7 @@ use sandplane_testpoint::is_bug_planted;
 use sandplane_vm::VmDriver;
 
 use crate::coordinator::client::{Coordinators, OpenCalls, create_backoff};
+use crate::health::HealthMonitor;
 use crate::host::Host;
 use crate::{AgentError, HostConfig};
 
@@ -28,6 +29,7 @@ pub(crate) async fn register_host(
     driver: Arc<dyn VmDriver>,
     store: Arc<dyn ObjectStore>,
     cache: Arc<ObjectCache>,
+    health_monitor: HealthMonitor,
 ) -> Result<Arc<Host>, AgentError> {
     let rpc = RpcClient::new(runtime.clone(), config.host_tokens.clone());
     let coordinators = Coordinators::new(&runtime, rpc, config.coordinator_urls.clone())?;
@@ -56,8 +58,16 @@ pub(crate) async fn register_host(
         config.snapshot.clone(),
         Some(cache),
     );
-    let host =
-        Arc::new(Host::new(config, runtime, driver, engine, coordinators, identity, timeouts));
+    let host = Host::new(
+        config,
+        runtime,
+        driver,
+        engine,
+        coordinators,
+        (identity, timeouts),
+        health_monitor,
+    );
+    let host = Arc::new(host);
     host.load_vms(own_vms, update);
     Ok(host)
 }

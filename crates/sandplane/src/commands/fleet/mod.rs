@@ -194,18 +194,23 @@ async fn update_throttle(
 
 fn format_hosts(hosts: &[Host]) -> String {
     let rows = hosts.iter().map(|host| {
-        let Host { id, state, vm_count, incarnation, earlier_incarnations, generation } = host;
+        let Host { id, state, health, vm_count, incarnation, earlier_incarnations, generation } =
+            host;
         let earlier: Vec<_> = earlier_incarnations.iter().map(ToString::to_string).collect();
         [
             id.to_string(),
             state.to_string(),
+            health.to_string(),
             vm_count.to_string(),
             incarnation.to_string(),
             generation.to_string(),
             format_optional((!earlier.is_empty()).then(|| earlier.join(","))),
         ]
     });
-    format_table(["ID", "STATE", "VMS", "INCARNATION", "GENERATION", "EARLIER INCARNATIONS"], rows)
+    format_table(
+        ["ID", "STATE", "HEALTH", "VMS", "INCARNATION", "GENERATION", "EARLIER INCARNATIONS"],
+        rows,
+    )
 }
 
 fn format_profile(profile: &StoreProfile) -> String {

@@ -230,6 +230,7 @@ fn describe_command(command: &Command) -> Vec<(Option<SessionId>, String)> {
         | Command::UpdateIdleTimeout { session, .. }
         | Command::RequestVerification(session)
         | Command::RecordVerification { session, .. }
+        | Command::MoveRestore { session, .. }
         | Command::Delete(session, _)
         | Command::ApproveCollection { session, .. } => Some(session),
         _ => None,

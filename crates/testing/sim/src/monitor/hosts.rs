@@ -24,7 +24,9 @@ impl HostCommand {
         let mut drain_request = None;
         let id = match command {
             Command::RegisterHost(registration) => &registration.host,
-            Command::Report { host, .. } | Command::ConfirmLost(host, _) => host,
+            Command::Report { host, .. }
+            | Command::SetHostHealth { host, .. }
+            | Command::ConfirmLost(host, _) => host,
             Command::DegradeLease { lease, .. } | Command::RenewLease(lease) => &lease.host,
             Command::SetDraining { host, generation, is_draining } => {
                 drain_request = Some((*generation, *is_draining));

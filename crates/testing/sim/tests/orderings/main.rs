@@ -6,6 +6,7 @@
 mod activity;
 mod cleanup;
 mod damage;
+mod moves;
 mod node_loss;
 mod saving;
 mod script;

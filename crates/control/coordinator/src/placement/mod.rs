@@ -1,0 +1,55 @@
+//! What the leader observes for placement: the health of hosts, and restores that do not advance.
+//!
+//! A host is judged against other hosts that answer the same probe at the same time. So when the
+//! network, the store or the leader is slow for all, nothing moves.
+
+mod adaptive_delay;
+mod health;
+mod moves;
+mod search;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sandplane_lifecycle::{Command, Host, HostHealth, SessionId, VmId};
+use sandplane_protocol::node::ProbeHost;
+
+use crate::host_rpc::get_identity;
+use crate::node::Node;
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A host always has this long to answer, which covers the scheduling delays of a busy machine.
+const MIN_VERDICT_DELAY: Duration = Duration::from_millis(100);
+/// A host is unhealthy if its probe takes this many times as long as the fastest of other hosts.
+const SLOWNESS_FACTOR: u32 = 4;
+
+/// Runs both observers. They act only while this replica leads.
+pub(crate) async fn observe_hosts(node: Arc<Node>) {
+    futures::join!(moves::move_stalled_restores(&node), health::update_host_health(&node));
+}
+
+/// Sends a [`ProbeHost`]. A host that does not answer within `timeout` is unresponsive.
+async fn probe_host(
+    node: &Node,
+    host: &Host,
+    restoring_vm: Option<(SessionId, VmId)>,
+    timeout: Duration,
+) -> HostHealth {
+    let Ok(recipient) = node.read(|state| get_identity(state, host)) else {
+        return HostHealth::Unresponsive;
+    };
+    let probe = ProbeHost { recipient, restoring_vm };
+    let reply = node.create_host_client(host.id()).call(host.url(), &probe, timeout).await;
+    reply.unwrap_or(HostHealth::Unresponsive)
+}
+
+/// Commits `health` for the incarnation of `host`, unless the state has it. A failure is not
+/// retried, because the next observation repeats it.
+async fn record_health(node: &Node, host: &Host, health: HostHealth) {
+    if node.read(|state| state.get_host(host.id()).map(Host::health)) == Some(health) {
+        return;
+    }
+    tracing::info!(host = %host.id(), %health, "host health changed");
+    let (host, incarnation) = (host.id().clone(), host.incarnation());
+    node.propose(Command::SetHostHealth { host, incarnation, health }).await.ok();
+}

@@ -1,0 +1,200 @@
+//! Moving a restore whose host does not carry it out to a host that has just answered.
+//!
+//! 1. A restore that is overdue makes the leader probe its host.
+//! 2. If that reply is overdue or bad, the leader probes a sample of other hosts.
+//! 3. If one of those is healthy and the first host is not, or is much slower, the restore moves.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, select_biased};
+use parking_lot::Mutex;
+use sandplane_lifecycle::{
+    ClusterState, Command, Host, HostHealth, Session, SessionId, SessionState, Term, VmId,
+};
+use sandplane_testpoint::record_coverage;
+use tokio::sync::Semaphore;
+
+use super::adaptive_delay::AdaptiveDelay;
+use super::search::Search;
+use super::{MIN_VERDICT_DELAY, PROBE_TIMEOUT, SLOWNESS_FACTOR, probe_host, record_health};
+use crate::node::Node;
+
+/// Minimum age at which a restore's host is probed.
+const MIN_RESTORE_DELAY: Duration = Duration::from_millis(150);
+/// Minimum age of that probe at which other hosts are probed.
+const MIN_REPLY_DELAY: Duration = Duration::from_millis(50);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_CHECKS: usize = 512;
+/// The cost of one search for another host. Each restore earns one credit, as does each check that
+/// found too few, so that a stalled restore is never left to wait for other restores.
+const SEARCH_CREDITS: u32 = 2;
+const MAX_CREDITS: u32 = 256 * SEARCH_CREDITS;
+
+struct Mover<'a> {
+    node: &'a Node,
+    restore_delay: AdaptiveDelay,
+    reply_delay: AdaptiveDelay,
+    credits: Mutex<u32>,
+    check_slots: Semaphore,
+}
+
+/// A restore, and its host when the check began.
+struct Restore {
+    session: SessionId,
+    vm: VmId,
+    host: Host,
+}
+
+/// Watches each movable restore while this replica leads.
+pub(super) async fn move_stalled_restores(node: &Node) {
+    let mover = Mover {
+        node,
+        restore_delay: AdaptiveDelay::new(MIN_RESTORE_DELAY),
+        reply_delay: AdaptiveDelay::new(MIN_REPLY_DELAY),
+        credits: Mutex::new(MAX_CREDITS),
+        check_slots: Semaphore::new(MAX_CONCURRENT_CHECKS),
+    };
+    let mut watches = FuturesUnordered::new();
+    let wait_for_term = |term| Box::pin(node.replica.wait_for_leadership_after(term)).fuse();
+    let mut election = wait_for_term(Term::default());
+    loop {
+        let restores: Vec<_> = select_biased! {
+            term = election => {
+                election = wait_for_term(term);
+                watches.clear();
+                node.read(list_movable_restores)
+            }
+            restores = node.changes.movable_restores.take_all().fuse() => Vec::from_iter(restores),
+            () = watches.select_next_some() => continue,
+        };
+        if node.replica.leader_term().is_some() {
+            watches.extend(restores.into_iter().map(|(id, vm)| mover.watch_restore(id, vm)));
+        }
+    }
+}
+
+fn list_movable_restores(state: &ClusterState) -> Vec<(SessionId, VmId)> {
+    let sessions = state.list_sessions(Some(SessionState::Resuming), None, None);
+    sessions.filter_map(|it| Some((it.id().clone(), it.get_movable_vm()?))).collect()
+}
+
+fn find_movable(state: &ClusterState, id: &SessionId, vm: VmId) -> Option<Arc<Session>> {
+    state.get_session(id).filter(|session| session.get_movable_vm() == Some(vm))
+}
+
+impl Mover<'_> {
+    /// Checks the restore at growing intervals until it has ended or moved.
+    async fn watch_restore(&self, session: SessionId, vm: VmId) {
+        self.earn_credit();
+        let mut interval = self.restore_delay.get();
+        self.node.runtime.sleep(interval).await;
+        let mut health = self.check_restore(&session, vm).await;
+        if health.is_none_or(|health| health == HostHealth::Healthy) {
+            self.restore_delay.record(health.is_some());
+        }
+        while health.is_some() {
+            self.node.runtime.sleep(interval).await;
+            interval = (interval * 2).min(MAX_CHECK_INTERVAL);
+            health = self.check_restore(&session, vm).await;
+        }
+    }
+
+    /// Moves the restore if its host is unhealthy and another is not. Returns the health of its
+    /// host, or `None` if there is nothing to watch any more.
+    async fn check_restore(&self, id: &SessionId, vm: VmId) -> Option<HostHealth> {
+        let _slot = self.check_slots.acquire().await;
+        self.node.replica.leader_term()?;
+        let host = self
+            .node
+            .read(|state| state.get_host(find_movable(state, id, vm)?.host()?).cloned())?;
+        // Most restores end before their first check, so their futures stay small.
+        Some(Box::pin(self.check_host(&Restore { session: id.clone(), vm, host })).await)
+    }
+
+    async fn check_host(&self, restore: &Restore) -> HostHealth {
+        let (node, runtime) = (self.node, &self.node.runtime);
+        let earliest_verdict_at = runtime.now() + MIN_VERDICT_DELAY;
+        let restoring_vm = Some((restore.session.clone(), restore.vm));
+        let mut probe = pin!(probe_host(node, &restore.host, restoring_vm, PROBE_TIMEOUT).fuse());
+        let mut search = Search::new(node);
+        let mut health = None;
+        // Before the search has a target, this widens the search. Afterwards it ends the wait.
+        let mut delay = self.reply_delay.get();
+        let mut timer = runtime.sleep(delay).fuse();
+        let health = loop {
+            let mut is_search_due = false;
+            select_biased! {
+                reply = probe => (health, is_search_due) = (Some(reply), !search.has_started()),
+                latency = search.wait_for_first_target().fuse() => {
+                    let deadline = runtime.now() + latency * (SLOWNESS_FACTOR - 1);
+                    timer = runtime.sleep_until(deadline.max(earliest_verdict_at)).fuse();
+                }
+                () = timer => match health {
+                    _ if search.has_target() => break HostHealth::Unresponsive,
+                    Some(health) => break health,
+                    None => is_search_due = true,
+                },
+            }
+            match health {
+                Some(health) if health == HostHealth::Healthy || search.has_target() => {
+                    break health;
+                }
+                _ if is_search_due => {
+                    search.add_candidates(self.list_candidates(restore));
+                    delay *= 2;
+                    let timeout =
+                        if health.is_some() { delay.max(MAX_CHECK_INTERVAL) } else { delay };
+                    timer = runtime.sleep(timeout).fuse();
+                }
+                _ => {}
+            }
+        };
+        if health == HostHealth::Healthy {
+            self.reply_delay.record(search.has_started());
+        } else if search.has_target() {
+            self.move_restore(restore, health, search).await;
+        }
+        health
+    }
+
+    /// Returns the hosts to probe, or none if the budget is spent.
+    fn list_candidates(&self, restore: &Restore) -> Vec<Host> {
+        let remaining_credits = self.credits.lock().checked_sub(SEARCH_CREDITS);
+        let Some(remaining_credits) = remaining_credits else {
+            record_coverage("move_budget_spent");
+            self.earn_credit();
+            return Vec::new();
+        };
+        *self.credits.lock() = remaining_credits;
+        let seed = self.node.runtime.random_u64();
+        self.node.read(|state| {
+            let session = find_movable(state, &restore.session, restore.vm);
+            session.into_iter().flat_map(|it| state.list_move_targets(&it, seed)).cloned().collect()
+        })
+    }
+
+    fn earn_credit(&self) {
+        let mut credits = self.credits.lock();
+        *credits = MAX_CREDITS.min(*credits + 1);
+    }
+
+    /// Commits the move, and the health of every host that the check found unhealthy.
+    async fn move_restore(&self, restore: &Restore, health: HostHealth, search: Search<'_>) {
+        let (node, Restore { session, vm, host }) = (self.node, restore);
+        if node.read(|state| find_movable(state, session, *vm).is_none()) {
+            return;
+        }
+        tracing::warn!(%session, host = %host.id(), %health, "moving a restore to another host");
+        let targets = search.list_targets();
+        let command = Command::MoveRestore { session: session.clone(), vm: *vm, targets };
+        // A move that fails is repeated by the next check.
+        let _ = futures::join!(
+            node.propose(command),
+            record_health(node, host, health),
+            search.record_unhealthy_hosts(),
+        );
+    }
+}

@@ -1,0 +1,168 @@
+//! The policy that chooses a host: health first, then caches, within limits on the imbalance.
+//!
+//! It runs during replay, so a released version of it never changes (rule R24).
+
+use sandplane_testpoint::is_bug_planted;
+
+use super::index::HostLoad;
+use crate::{ClusterState, Host, HostHealth, HostId, RulesVersion, Session};
+
+/// A session returns to its last host unless that host's cost exceeds the lowest by more than this.
+const MAX_LAST_HOST_IMBALANCE: u64 = HostLoad::ALL_SLOTS / 4;
+/// A host with the session's template may exceed the lowest cost by that cost divided by this. The
+/// limit is relative, so that an almost empty cluster spreads its VMs evenly.
+const TEMPLATE_IMBALANCE_DIVISOR: u64 = 4;
+/// What a restore in flight adds to its host's cost: restores share the host's link and cores.
+const RESTORE_COST: u64 = HostLoad::ALL_SLOTS / 32;
+/// Number of eligible hosts in a sample.
+const SAMPLE_LENGTH: usize = 8;
+/// Number of hosts that are examined to fill a sample.
+const MAX_EXAMINED_COUNT: usize = 64;
+/// In the long run, one placement in this many may give up a cache to balance the load.
+const PLACEMENTS_PER_REBALANCING: u32 = 8;
+/// Number of consecutive placements that may do so.
+const MAX_REBALANCING_BURST: u32 = 32;
+
+/// Limits the placements that give up a cache to balance the load, so that hosts that join empty do
+/// not make every resume cold. Its clock is the number of placements.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub(in crate::cluster) struct RebalancingBudget {
+    debt: u32,
+}
+
+impl RebalancingBudget {
+    fn record_placement(&mut self) {
+        self.debt = self.debt.saturating_sub(1);
+    }
+
+    fn try_spend(&mut self) -> bool {
+        let is_available = self.debt < MAX_REBALANCING_BURST * PLACEMENTS_PER_REBALANCING;
+        self.debt += if is_available { PLACEMENTS_PER_REBALANCING } else { 0 };
+        is_available
+    }
+}
+
+/// The search for a host for one VM.
+pub(super) struct HostSearch<'a, 'b> {
+    pub(super) state: &'a ClusterState,
+    pub(super) session: &'b Session,
+    pub(super) excluded: &'b [HostId],
+    /// Selects the samples.
+    pub(super) seed: u64,
+}
+
+impl<'a> HostSearch<'a, '_> {
+    /// Returns the host `id` if it can take the VM, whatever its health.
+    pub(super) fn find_eligible(&self, id: &HostId) -> Option<&'a Host> {
+        let host = self.state.get_host(id).filter(|host| is_compatible(host, self.session));
+        host.filter(|it| it.has_capacity_for(self.session.spec.size) && !self.excluded.contains(id))
+    }
+
+    fn find_in_class(&self, id: &HostId, is_healthy: bool) -> Option<&'a Host> {
+        self.find_eligible(id).filter(|host| (host.health == HostHealth::Healthy) == is_healthy)
+    }
+
+    /// Chooses a healthy host, or another if no healthy one can take the VM (rule R26).
+    pub(super) fn choose_host(&self, budget: &mut RebalancingBudget) -> Option<&'a Host> {
+        if self.state.rules_version < RulesVersion::Version3 {
+            return self.choose_host_version2();
+        }
+        self.choose_in_class(true, budget).or_else(|| {
+            let may_use_unhealthy = !is_bug_planted("r26_unhealthy_host_is_ineligible");
+            self.choose_in_class(false, budget).filter(|_| may_use_unhealthy)
+        })
+    }
+
+    fn choose_in_class(
+        &self,
+        is_healthy: bool,
+        budget: &mut RebalancingBudget,
+    ) -> Option<&'a Host> {
+        let cheapest = self.find_cheapest(is_healthy)?;
+        let lowest_cost = compute_cost(cheapest);
+        budget.record_placement();
+        let last_host = self.session.last_host.as_ref();
+        let last_host = last_host.and_then(|id| self.find_in_class(id, is_healthy));
+        if last_host.is_some_and(|it| compute_cost(it) <= lowest_cost + MAX_LAST_HOST_IMBALANCE) {
+            return last_host;
+        }
+        let template_hosts = self.state.template_hosts.list_from(self.session, self.seed);
+        let template_host =
+            self.take_sample(template_hosts, is_healthy).min_by_key(|host| compute_cost(host));
+        let max_cost = lowest_cost + lowest_cost / TEMPLATE_IMBALANCE_DIVISOR;
+        let balanced = template_host.filter(|it| compute_cost(it) <= max_cost).unwrap_or(cheapest);
+        let cached = last_host.or(template_host).unwrap_or(balanced);
+        Some(if cached.id == balanced.id || budget.try_spend() { balanced } else { cached })
+    }
+
+    fn find_cheapest(&self, is_healthy: bool) -> Option<&'a Host> {
+        let hosts = self.state.get_available_hosts(is_healthy);
+        let mut cheapest: Option<(u64, &Host)> = None;
+        for (slot_share, id) in hosts.list_least_loaded() {
+            if cheapest.is_some_and(|(cost, _)| cost <= *slot_share) {
+                break;
+            }
+            let candidate = self.find_eligible(id).map(|host| (compute_cost(host), host));
+            cheapest = cheapest.into_iter().chain(candidate).min_by_key(|(cost, _)| *cost);
+        }
+        cheapest.map(|(_, host)| host).or_else(|| {
+            let mut most_free = hosts.list_most_free(self.session.spec.size.memory_bytes);
+            most_free.find_map(|id| self.find_eligible(id))
+        })
+    }
+
+    fn take_sample(
+        &self,
+        ids: impl Iterator<Item = &'a HostId>,
+        is_healthy: bool,
+    ) -> impl Iterator<Item = &'a Host> {
+        let ids = ids.take(MAX_EXAMINED_COUNT);
+        ids.filter_map(move |id| self.find_in_class(id, is_healthy)).take(SAMPLE_LENGTH)
+    }
+
+    /// Returns a sample of healthy hosts that can take the VM: those with its template make up half,
+    /// and the cheapest is among them, since a sample can miss the only host with room.
+    pub(super) fn list_alternatives(&self) -> Vec<&'a Host> {
+        let template_hosts = self.state.template_hosts.list_from(self.session, self.seed);
+        let template_hosts = self.take_sample(template_hosts, true).take(SAMPLE_LENGTH / 2);
+        let any_hosts = self.take_sample(self.state.host_ring.list_from(!self.seed), true);
+        let mut hosts: Vec<&Host> = Vec::new();
+        for host in template_hosts.chain(self.find_cheapest(true)).chain(any_hosts) {
+            if hosts.len() < SAMPLE_LENGTH && hosts.iter().all(|listed| listed.id != host.id) {
+                hosts.push(host);
+            }
+        }
+        hosts
+    }
+
+    /// Returns the eligible host in `ids` with the lowest cost.
+    pub(super) fn choose_among(&self, ids: &[HostId]) -> Option<&'a Host> {
+        ids.iter().filter_map(|id| self.find_eligible(id)).min_by_key(|host| compute_cost(host))
+    }
+
+    fn choose_host_version2(&self) -> Option<&'a Host> {
+        let hosts = &self.state.available_hosts;
+        let least_loaded = hosts.list_least_loaded().map(|(_, id)| id);
+        let least_loaded = least_loaded
+            .chain(hosts.list_most_free(self.session.spec.size.memory_bytes))
+            .find_map(|id| self.find_eligible(id))?;
+        let max_share = compute_slot_share(least_loaded) + MAX_LAST_HOST_IMBALANCE;
+        let last_host = self.session.last_host.as_ref().and_then(|id| self.find_eligible(id));
+        last_host.filter(|host| compute_slot_share(host) <= max_share).or(Some(least_loaded))
+    }
+}
+
+fn compute_slot_share(host: &Host) -> u64 {
+    host.compute_load().map_or(0, |load| load.slot_share)
+}
+
+fn compute_cost(host: &Host) -> u64 {
+    compute_slot_share(host) + host.restore_count * RESTORE_COST
+}
+
+pub(super) fn is_compatible(host: &Host, session: &Session) -> bool {
+    match (&host.platform, session.spec.get_platform()) {
+        (Some(platform), Some(required)) => platform.can_run(required),
+        (platform, required) => platform.is_none() && required.is_none(),
+    }
+}

@@ -1,0 +1,123 @@
+//! Host health, and moving a restore away from a host that does not carry it out.
+//!
+//! Health affects placement only (rule R26). Neither command reads or changes a lease or an
+//! activated VM, so a wrong observation costs time and nothing else.
+
+use sandplane_testpoint::{is_bug_planted, record_coverage};
+
+use super::choice::HostSearch;
+use super::create_placement;
+use super::index::{AvailableHosts, HostLoad};
+use crate::cluster::transaction::Transaction;
+use crate::{
+    ClusterState, Host, HostHealth, HostId, Incarnation, LeaseId, LeaseState, Refusal,
+    RulesVersion, Session, SessionId, VmId,
+};
+
+/// A restore does not move while its session has this many VMs whose destruction is not reported.
+/// That bounds the record of a session whose hosts all fail.
+const MAX_RETIRED_VM_COUNT: usize = 16;
+
+/// What the indexes of available hosts hold of one host.
+#[derive(Clone, Copy)]
+pub(in crate::cluster) struct Availability {
+    is_healthy: bool,
+    load: Option<HostLoad>,
+}
+
+impl Host {
+    pub(in crate::cluster) fn get_availability(&self) -> Availability {
+        Availability { is_healthy: self.health == HostHealth::Healthy, load: self.compute_load() }
+    }
+}
+
+impl Session {
+    /// Returns the VM that is being restored, if no request named its host.
+    pub fn get_movable_vm(&self) -> Option<VmId> {
+        let vm = self.starting.as_ref().filter(|vm| vm.pinned_host.is_none())?;
+        (self.retired.len() < MAX_RETIRED_VM_COUNT).then_some(vm.placement.vm)
+    }
+
+    /// Returns the hosts to which its restore must not move.
+    fn list_excluded_hosts(&self) -> Vec<HostId> {
+        let vm = self.starting.iter();
+        vm.flat_map(|vm| vm.refusing_hosts.iter().chain([&vm.placement.host])).cloned().collect()
+    }
+}
+
+impl ClusterState {
+    /// Returns a few healthy hosts to which the restore of `session` could move. `seed` selects
+    /// them.
+    pub fn list_move_targets(&self, session: &Session, seed: u64) -> Vec<&Host> {
+        let excluded = &session.list_excluded_hosts();
+        HostSearch { state: self, session, excluded, seed }.list_alternatives()
+    }
+
+    pub(super) fn get_available_hosts(&self, is_healthy: bool) -> &AvailableHosts {
+        if is_healthy { &self.available_hosts } else { &self.unhealthy_hosts }
+    }
+
+    /// Updates the indexes for a host that changed from `old`, which is `None` if it is new.
+    pub(in crate::cluster) fn index_host(
+        &mut self,
+        id: &HostId,
+        old: Option<Availability>,
+        new: Availability,
+    ) {
+        if old.is_none() {
+            self.host_ring.insert(id);
+        }
+        let indexes = [(true, &mut self.available_hosts), (false, &mut self.unhealthy_hosts)];
+        for (is_healthy, hosts) in indexes {
+            let get_load = |it: Availability| it.load.filter(|_| it.is_healthy == is_healthy);
+            hosts.update(id, old.and_then(get_load), get_load(new));
+        }
+    }
+}
+
+impl Transaction<'_> {
+    pub(in crate::cluster) fn set_host_health(
+        &mut self,
+        id: &HostId,
+        incarnation: Incarnation,
+        health: HostHealth,
+    ) -> Result<(), Refusal> {
+        let host = self.state.require_host(id)?;
+        host.check_incarnation(incarnation)?;
+        if health != HostHealth::Healthy && is_bug_planted("r26_unhealthy_host_loses_lease") {
+            let lease = LeaseId::new(host, incarnation, host.lease());
+            self.degrade_lease(&lease, LeaseState::Expired)?;
+        }
+        self.record_health(id, health);
+        Ok(())
+    }
+
+    pub(in crate::cluster) fn record_health(&mut self, id: &HostId, health: HostHealth) {
+        if self.state.rules_version >= RulesVersion::Version3 {
+            self.update_host(id, |host| host.health = health);
+        }
+    }
+
+    /// Replaces the starting VM `vm` with one on the best of `targets`. The move does not count
+    /// toward the placements after which a resume fails, and without a target nothing changes.
+    pub(in crate::cluster) fn move_restore(
+        &mut self,
+        id: &SessionId,
+        vm: VmId,
+        targets: &[HostId],
+    ) -> Result<(), Refusal> {
+        self.update_session(id, |transaction, session| {
+            if session.get_movable_vm() != Some(vm) {
+                return Err(Refusal::StaleObservation);
+            }
+            let excluded = &session.list_excluded_hosts();
+            let search = HostSearch { state: transaction.state, session, excluded, seed: 0 };
+            let host = search.choose_among(targets).ok_or(Refusal::NoCapacity)?;
+            record_coverage("restore_moved");
+            let mut vm = session.retire_starting_vm().expect("the VM is movable");
+            vm.placement = create_placement(session, host);
+            session.starting = Some(vm);
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,101 @@
+//! Finding out whether this host can carry out restores. The result affects only placement.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::{join, select_ok};
+use parking_lot::Mutex;
+use sandplane_lifecycle::{HostHealth, SessionId, VmId};
+use sandplane_runtime::Disk;
+
+use crate::host::Host;
+
+const WATCH_INTERVAL: Duration = Duration::from_secs(2);
+/// The store is unreachable if no read of the cluster marker ends within this.
+const STORE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Number of concurrent reads of the marker, so that one slow request decides nothing.
+const MARKER_READ_COUNT: usize = 2;
+/// The disk is full with less than this available. The cache has given way long before.
+const MIN_AVAILABLE_BYTES: u64 = 64 << 20;
+/// How long a probe waits for the assignment of the VM that it names.
+const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(1);
+const ASSIGNMENT_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The latest findings about the host.
+pub(crate) struct HealthMonitor {
+    /// The cache's directory, which shares its file system with the VMs.
+    disk: Arc<dyn Disk>,
+    health: Mutex<HostHealth>,
+}
+
+impl HealthMonitor {
+    pub(crate) fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { disk, health: Mutex::default() }
+    }
+
+    async fn is_disk_full(&self) -> bool {
+        self.disk.get_space().await.is_ok_and(|space| space.available_bytes < MIN_AVAILABLE_BYTES)
+    }
+}
+
+impl Host {
+    /// Returns the result of the latest check.
+    pub(crate) fn get_health(&self) -> HostHealth {
+        *self.health_monitor.health.lock()
+    }
+
+    /// Answers a `ProbeHost`.
+    pub(crate) async fn answer_probe(&self, restoring_vm: Option<(SessionId, VmId)>) -> HostHealth {
+        let Some(key) = restoring_vm else { return self.check_health(true).await };
+        let find_slot = async {
+            loop {
+                if let Some(slot) = self.state.lock().vms.get(&key) {
+                    return slot.clone();
+                }
+                self.runtime.sleep(ASSIGNMENT_POLL_INTERVAL).await;
+            }
+        };
+        let Ok(slot) = self.runtime.timeout(ASSIGNMENT_TIMEOUT, find_slot).await else {
+            return HostHealth::Unresponsive;
+        };
+        let downloaded_bytes = self.engine.stats().downloaded_bytes;
+        let previous_bytes = slot.probed_download_bytes.swap(downloaded_bytes, Ordering::Relaxed);
+        self.check_health(downloaded_bytes == previous_bytes).await
+    }
+
+    /// Measures the free space, and reads from the store if `is_store_in_doubt`.
+    async fn check_health(&self, is_store_in_doubt: bool) -> HostHealth {
+        let check_store = async { !is_store_in_doubt || self.read_marker().await };
+        let health = match join(self.health_monitor.is_disk_full(), check_store).await {
+            (true, _) => HostHealth::DiskFull,
+            (false, false) => HostHealth::StoreUnreachable,
+            (false, true) => HostHealth::Healthy,
+        };
+        if std::mem::replace(&mut *self.health_monitor.health.lock(), health) != health {
+            tracing::warn!(%health, "host health changed");
+        }
+        health
+    }
+
+    async fn read_marker(&self) -> bool {
+        let reads = [(); MARKER_READ_COUNT].map(|()| Box::pin(self.engine.has_cluster_marker()));
+        matches!(self.runtime.timeout(STORE_TIMEOUT, select_ok(reads)).await, Ok(Ok((true, _))))
+    }
+}
+
+/// Checks the host periodically. It reads from the store only while the host is unhealthy, or after
+/// an interval in which requests were open or sent and none transferred data.
+pub(crate) async fn watch_health(host: Arc<Host>) {
+    loop {
+        let before = host.engine.stats();
+        host.runtime.sleep(WATCH_INTERVAL).await;
+        let after = host.engine.stats();
+        let has_progress = after.downloaded_bytes > before.downloaded_bytes
+            || after.uploaded_bytes > before.uploaded_bytes;
+        let has_work = after.requests > before.requests
+            || before.uploads_in_flight + before.restores_in_flight > 0;
+        let is_unhealthy = host.get_health() != HostHealth::Healthy;
+        host.check_health(is_unhealthy || (has_work && !has_progress)).await;
+    }
+}
