@@ -16,7 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::exchange::{Request, decode_json};
-use crate::failover::Latency;
+use crate::failover::{HedgePolicies, Latency};
 use crate::{ClientConfig, ClientError, InvalidConfig, parse_base_url};
 
 /// A cheaply cloned connection to a cluster's coordinators.
@@ -24,6 +24,7 @@ use crate::{ClientConfig, ClientError, InvalidConfig, parse_base_url};
 pub struct Client {
     pub(crate) runtime: Runtime,
     pub(crate) config: Arc<ClientConfig>,
+    pub(crate) hedge_policies: Arc<HedgePolicies>,
     /// Index of the coordinator that is tried first: the last one that gave a final answer.
     pub(crate) preferred_index: Arc<AtomicUsize>,
 }
@@ -39,6 +40,7 @@ impl Client {
             .ok_or(InvalidConfig::NoCoordinator)?;
         Ok(Self {
             runtime,
+            hedge_policies: Arc::new(HedgePolicies::new(&config)),
             config: Arc::new(config),
             preferred_index: Arc::new(preferred_index.into()),
         })
@@ -57,7 +59,7 @@ impl Client {
 
     /// Creates an active session. A repeat returns its current state without resuming it.
     pub async fn create_session(&self, request: &CreateSession) -> Result<Session, ClientError> {
-        self.post_json("/v1/sessions".into(), request, Latency::Transfer).await
+        self.post_json("/v1/sessions".into(), request, Latency::Restore).await
     }
 
     /// Reads a session linearizably. This does not count as activity.
@@ -93,7 +95,7 @@ impl Client {
         id: &SessionId,
         request: &ResumeSession,
     ) -> Result<Session, ClientError> {
-        self.post_json(format!("/v1/sessions/{id}/resume"), request, Latency::Transfer).await
+        self.post_json(format!("/v1/sessions/{id}/resume"), request, Latency::Restore).await
     }
 
     /// Starts an eviction. [`Self::wait_for_eviction`] waits for its end.

@@ -27,12 +27,13 @@ pub struct ClientConfig {
     /// Replaces `timeout` for calls that wait for a snapshot transfer: create, resume, checkpoint,
     /// and the `wait_for_*` methods. Default: 15 min.
     pub transfer_timeout: Duration,
-    /// Time without a response after which a request is also sent to the next coordinator. The
-    /// earlier attempts stay open. Default: 400 ms, so that a request to a failed leader has reached
-    /// another replica when the election ends.
-    pub hedge_delay: Duration,
-    /// Time without a response after which a request is sent to the same coordinator again. It
-    /// doubles with each repeat. Default: 5 s.
+    /// Upper bound of the time without a response after which a request is also sent to the next
+    /// coordinator. That time follows the recent latencies, down to a quarter of this bound.
+    /// Default: 400 ms, so that a request to a failed leader has reached another replica when the
+    /// election ends.
+    pub max_hedge_delay: Duration,
+    /// Time without a response after which an attempt fails. It doubles with each such failure, and
+    /// is 6 times as long where `transfer_timeout` applies. Default: 5 s.
     pub attempt_timeout: Duration,
     /// Limit on one guest request. Default: 60 s.
     pub guest_timeout: Duration,
@@ -46,7 +47,7 @@ impl ClientConfig {
             api_token,
             timeout: Duration::from_secs(30),
             transfer_timeout: Duration::from_secs(15 * 60),
-            hedge_delay: Duration::from_millis(400),
+            max_hedge_delay: Duration::from_millis(400),
             attempt_timeout: Duration::from_secs(5),
             guest_timeout: Duration::from_secs(60),
         }

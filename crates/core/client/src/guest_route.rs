@@ -83,7 +83,7 @@ async fn send_to_coordinator(
     id: &SessionId,
     request: &Request,
 ) -> Result<Response, AttemptError> {
-    let Client { runtime, config, preferred_index } = client;
+    let Client { runtime, config, preferred_index, .. } = client;
     let index = preferred_index.load(Ordering::Relaxed);
     let base_url = format!("{}/v1/sessions/{id}/guest", config.coordinator_urls[index]);
     let result = request.send(runtime, &base_url, &config.api_token, config.guest_timeout).await;

@@ -138,7 +138,34 @@ fn dead_replicas_are_skipped_without_delay() {
 fn first_attempt_stays_open_while_others_are_hedged() {
     let fixture = Fixture::new(&[Reply::SlowSuccess(20 * SECOND), Reply::Silence]);
     fixture.resume_session().unwrap();
+    assert_eq!(fixture.simulation.now().as_secs(), 20);
+}
+
+#[test]
+fn checkpoint_is_sent_once_to_each_replica_while_it_runs() {
+    let fixture = Fixture::new(&[Reply::SlowSuccess(20 * SECOND), Reply::Silence]);
+    let id = get_session_id();
+    fixture.simulation.block_on(fixture.client.checkpoint_session(&id, Epoch(1))).unwrap();
     assert_eq!(fixture.list_servers_called().len(), 3);
+}
+
+#[test]
+fn silent_replica_does_not_get_every_attempt_while_the_others_are_overloaded() {
+    let overloaded = Reply::Error(ErrorCode::Overloaded);
+    let fixture = Fixture::new(&[Reply::Silence, overloaded, overloaded, Reply::Success("h1")]);
+    let id = get_session_id();
+    fixture.simulation.block_on(fixture.client.checkpoint_session(&id, Epoch(1))).unwrap();
+    let servers = fixture.list_servers_called();
+    assert!(!servers[1..].contains(&servers[0]), "{servers:?}");
+}
+
+#[test]
+fn resume_is_repeated_after_every_replica_lost_its_reply() {
+    let mut script = vec![Reply::Silence; 4];
+    script.push(Reply::Success("h1"));
+    let fixture = Fixture::new(&script);
+    fixture.resume_session().unwrap();
+    assert!(fixture.simulation.now() < 3 * SECOND);
 }
 
 #[test]
@@ -157,7 +184,8 @@ fn retry_after_is_honored_for_each_replica() {
     assert_eq!(error.code(), Some(ErrorCode::Overloaded));
     let times: Vec<_> =
         fixture.requests.lock().iter().filter(|it| it.0 == "c1").map(|it| it.1).collect();
-    assert!(times.len() > 10 && times.windows(2).all(|pair| pair[1] - pair[0] >= SECOND));
+    assert!(times.len() > 5 && fixture.requests.lock().len() > 20);
+    assert!(times.windows(2).all(|pair| pair[1] - pair[0] >= SECOND));
 }
 
 #[test]

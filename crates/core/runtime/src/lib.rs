@@ -4,15 +4,15 @@
 //! Each has two implementations, in `sandplane-runtime-tokio` and `sandplane-runtime-sim`.
 //! Implementations never retry; retries, scheduling and recovery are written once, above them.
 
-mod backoff;
 mod disk;
 mod object_store;
+mod retry;
 mod scheduler;
 mod transport;
 
-pub use backoff::Backoff;
 pub use disk::{Disk, DiskSpace, File};
 pub use object_store::{ObjectBody, ObjectInfo, ObjectPage, ObjectStore, StoreError};
+pub use retry::{Backoff, HedgeConfig, HedgePolicy, HedgedCall};
 pub use sandplane_lifecycle::Instant;
 pub use scheduler::{CpuWork, Elapsed, Runtime, Scheduler, Task};
 pub use transport::{

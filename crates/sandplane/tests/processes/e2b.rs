@@ -49,7 +49,7 @@ fn create_adapter_config(cluster: &TestCluster) -> ClientConfig {
     ClientConfig {
         api_token: description.client_token.clone(),
         timeout: WAIT_TIMEOUT,
-        hedge_delay: WAIT_TIMEOUT,
+        max_hedge_delay: WAIT_TIMEOUT,
         attempt_timeout: WAIT_TIMEOUT,
         ..description.create_client_config()
     }

@@ -79,7 +79,7 @@ pub(crate) fn create_client_config(description: &ClusterDescription) -> ClientCo
         timeout: CLIENT_TIMEOUT,
         transfer_timeout: CLIENT_TIMEOUT,
         guest_timeout: CLIENT_TIMEOUT,
-        hedge_delay: Duration::from_millis(200),
+        max_hedge_delay: Duration::from_millis(200),
         ..description.create_client_config()
     }
 }

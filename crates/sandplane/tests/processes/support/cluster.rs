@@ -190,7 +190,7 @@ fn create_client_config(cluster: &LocalCluster) -> ClientConfig {
     ClientConfig {
         timeout: WAIT_TIMEOUT,
         transfer_timeout: WAIT_TIMEOUT,
-        hedge_delay: WAIT_TIMEOUT,
+        max_hedge_delay: WAIT_TIMEOUT,
         attempt_timeout: WAIT_TIMEOUT,
         ..cluster.get_description().create_client_config()
     }

@@ -19,10 +19,15 @@ impl Backoff {
         Self { delay: initial_delay.min(max_delay), max_delay }
     }
 
-    /// Sleeps for 50% to 100% of the current delay, and doubles the delay.
-    pub async fn wait(&mut self, runtime: &Runtime) {
+    /// Returns 50% to 100% of the current delay, and doubles the delay.
+    pub fn draw_delay(&mut self, runtime: &Runtime) -> Duration {
         let delay = runtime.create_rng().random_range(self.delay / 2..=self.delay);
         self.delay = self.delay.saturating_mul(2).min(self.max_delay);
-        runtime.sleep(delay).await;
+        delay
+    }
+
+    /// Sleeps for the result of [`Self::draw_delay`].
+    pub async fn wait(&mut self, runtime: &Runtime) {
+        runtime.sleep(self.draw_delay(runtime)).await;
     }
 }
