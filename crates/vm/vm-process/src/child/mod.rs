@@ -22,7 +22,7 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::Notify;
 
 pub use self::monitor::{Monitor, MonitoredGuest, MonitoredVm, PausedGuest, ProcessGuest};
-use self::storage::FileStorage;
+use self::storage::{FileStorage, MemoryBacking};
 use crate::directory::VmDirectory;
 use crate::identity::{Service, VmName, require_same_user};
 use crate::shared_page::SharedPage;
@@ -78,11 +78,18 @@ impl VmServer {
 ///
 /// Call this outside any tokio runtime. It returns only if the VM cannot start.
 pub fn run_vm_process() -> io::Result<()> {
-    run_monitored_vm_process(|_| Ok(None))
+    serve_vm(MemoryBacking::Anonymous, |_| Ok(None))
 }
 
 /// Like [`run_vm_process`], with the monitor that `start_monitor` returns inside the runtime.
 pub fn run_monitored_vm_process(
+    start_monitor: impl FnOnce(MonitoredVm) -> io::Result<Option<Arc<dyn Monitor>>>,
+) -> io::Result<()> {
+    serve_vm(MemoryBacking::File, start_monitor)
+}
+
+fn serve_vm(
+    memory_backing: MemoryBacking,
     start_monitor: impl FnOnce(MonitoredVm) -> io::Result<Option<Arc<dyn Monitor>>>,
 ) -> io::Result<()> {
     let arguments: Vec<_> = std::env::args_os().collect();
@@ -101,7 +108,7 @@ pub fn run_monitored_vm_process(
         rustix::stdio::dup2_stdin(fs::File::open("/dev/null")?)?;
         stream.set_nonblocking(true)?;
         let mut stream = UnixStream::from_std(stream)?;
-        match start_server(data_dir, &name, start_monitor) {
+        match start_server(data_dir, &name, memory_backing, start_monitor) {
             Ok(server) => {
                 tokio::spawn(control::serve_connection(server.clone(), stream));
                 make_background_writes(&server).await
@@ -144,6 +151,7 @@ fn detach_from_agent() -> io::Result<()> {
 fn start_server(
     data_dir: &Path,
     name: &VmName,
+    memory_backing: MemoryBacking,
     start_monitor: impl FnOnce(MonitoredVm) -> io::Result<Option<Arc<dyn Monitor>>>,
 ) -> io::Result<Arc<VmServer>> {
     // Binding fails if another process is this VM.
@@ -153,7 +161,8 @@ fn start_server(
     validate_geometry(geometry).map_err(io::Error::other)?;
     let change_counter = Arc::new(SharedPage::create()?);
     let directory = VmDirectory::new(data_dir, &name.key);
-    let storage = FileStorage::create(&directory, geometry, change_counter.clone())?;
+    let storage =
+        FileStorage::create(&directory, geometry, memory_backing, change_counter.clone())?;
     let [memory, disk] =
         Device::ALL.map(|it| storage.files[Area::Live(it).index()].file.try_clone());
     let guest = Arc::new(Guest::new(ProcessPlatform::default(), storage, geometry));

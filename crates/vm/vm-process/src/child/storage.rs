@@ -1,4 +1,4 @@
-//! A VM's pages in sparse files.
+//! A VM's pages in sparse files and anonymous memory.
 
 use std::fs::File;
 use std::io;
@@ -6,7 +6,8 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use sandplane_vm::Geometry;
+use rustix::fs::{MemfdFlags, memfd_create};
+use sandplane_vm::{Device, Geometry};
 use sandplane_vm_stand_in::{Area, Storage};
 
 use super::exit_vm_process;
@@ -16,6 +17,15 @@ use crate::wire::FileStamp;
 
 /// Exit code of a VM whose memory or disk file was overwritten by another process.
 const OVERWRITTEN_EXIT_CODE: i32 = 65;
+
+/// What holds a VM's memory.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum MemoryBacking {
+    /// A memfd, so that no access waits for the writeback of a busy disk.
+    Anonymous,
+    /// A file, whose cached pages the kernel can reclaim. A monitor maps a second copy of them.
+    File,
+}
 
 pub(super) struct AreaFile {
     pub(super) file: File,
@@ -46,12 +56,18 @@ impl FileStorage {
     pub(super) fn create(
         directory: &VmDirectory,
         geometry: Geometry,
+        memory_backing: MemoryBacking,
         change_counter: Arc<SharedPage>,
     ) -> io::Result<Self> {
         let mut options = File::options();
         options.read(true).write(true).create_new(true).mode(0o600);
         let create_file = |area| {
             let (file, device) = match area {
+                Area::Live(Device::Memory) | Area::Preserved(Device::Memory)
+                    if memory_backing == MemoryBacking::Anonymous =>
+                {
+                    (memfd_create("sandplane-memory", MemfdFlags::CLOEXEC)?.into(), Device::Memory)
+                }
                 Area::Live(device) => (options.open(directory.get_device_path(device))?, device),
                 Area::Preserved(device) => (tempfile::tempfile_in(&directory.path)?, device),
             };

@@ -73,11 +73,10 @@ async fn files_are_sparse_and_private_and_destroy_leaves_nothing() {
     let vm = boot_vm(&*driver, &key, VmSize::DEFAULT).await;
     call(&*vm, "PUT", "/disk?offset=10737418239", "x").await.unwrap();
     let directory = machine.get_vm_directory(&key);
-    for (name, expected_length) in [("memory", 2 << 30), ("disk", 10 << 30)] {
-        let metadata = fs::metadata(directory.join(name)).unwrap();
-        assert_eq!((metadata.len(), metadata.mode() & 0o077), (expected_length, 0));
-        assert!(metadata.blocks() * 512 <= 4 << 20);
-    }
+    let metadata = fs::metadata(directory.join("disk")).unwrap();
+    assert_eq!((metadata.len(), metadata.mode() & 0o077), (10 << 30, 0));
+    assert!(metadata.blocks() * 512 <= 4 << 20);
+    assert!(!directory.join("memory").exists(), "memory must not wait for the disk");
     let pid = machine.find_pid(&key).unwrap().as_raw_pid();
     destroy_vm(&*driver, &key).await;
     assert!(!directory.exists());
@@ -154,14 +153,15 @@ async fn vm_exits_if_its_files_are_overwritten_in_place() {
     let uploading = boot_vm(&*driver, &create_key(2), SMALL).await;
     let copy = machine.root.path().join("copy");
     copy_directory(&machine.data_dir, &copy);
-    fill_memory_page(&*serving, 0, 1).await;
-    fill_memory_page(&*uploading, 0, 1).await;
+    for vm in [&serving, &uploading] {
+        call(&**vm, "PUT", "/disk?offset=0", "x").await.unwrap();
+    }
     let captured = capture(&*uploading, 1, None).await;
     // Older kernels advance file times only every 10 ms.
     tokio::time::sleep(Duration::from_millis(20)).await;
     copy_directory(&copy, &machine.data_dir);
-    assert_eq!(call(&*serving, "GET", "/memory?offset=0&length=1", ()).await, Err(VmError::Exited));
-    assert_eq!(read_captured(&*captured, Device::Memory).await, Err(VmError::Exited));
+    assert_eq!(call(&*serving, "GET", "/disk?offset=0&length=1", ()).await, Err(VmError::Exited));
+    assert_eq!(read_captured(&*captured, Device::Disk).await, Err(VmError::Exited));
     let reason = machine.open_driver().await.read_exit_reason(&create_key(1)).await;
     assert_eq!(reason.as_deref(), Some("another process wrote to the VM's files"));
 }
