@@ -87,7 +87,7 @@ pub(crate) fn create_client_config(description: &ClusterDescription) -> ClientCo
 /// Returns the base image of some of the load's sessions.
 pub fn create_template() -> TemplateImage {
     let page_words = NonZeroU16::new(PAGE_BYTES as u16 / 8).expect("a page has several words");
-    let entropy = Entropy { page_words, random_pages: 51, random_words: 16 };
+    let entropy = Entropy { page_words, random_pages: 51, random_words: 16, structured_words: 0 };
     let create_extent = |(device, key)| Extent {
         range: ByteRange { device, offset: 1000, length: VM_SIZE.memory_bytes / 2 },
         fill: Fill { key, entropy },

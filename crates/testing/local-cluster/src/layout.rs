@@ -85,7 +85,6 @@ pub(crate) fn write_configuration(
     let node_token_file = create_secret("node-token")?;
     let (coordinator_ports, store_port) = (&ports[..COORDINATOR_COUNT], &ports[COORDINATOR_COUNT]);
 
-    let program = convert_path(&std::path::absolute(&options.program)?)?;
     let store_access = write_store_secrets(options, root, store_port)?;
     let bucket_settings = toml! {
         s3_bucket = (store_access.bucket.as_str())
@@ -103,6 +102,8 @@ pub(crate) fn write_configuration(
             data_dir = (convert_path(&data_dir)?)
         });
         replace_file(&config_file, &settings.to_string())?;
+        let program = options.store_program.as_ref().filter(|_| command == "store");
+        let program = convert_path(&std::path::absolute(program.unwrap_or(&options.program))?)?;
         let argv =
             [&program, command, "--config", &convert_path(&config_file)?, "--ignore-environment"];
         Ok::<_, ClusterError>(NodeDescription {

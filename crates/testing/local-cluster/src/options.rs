@@ -37,6 +37,8 @@ pub trait ProxyFactory: Debug + Send + Sync {
 pub struct ClusterOptions {
     /// The `sandplane` executable.
     pub program: PathBuf,
+    /// The executable of the local store, if it is not `program`.
+    pub store_program: Option<PathBuf>,
     /// Holds all files of the cluster. State from an earlier run is kept.
     pub data_dir: PathBuf,
     /// Number of hosts, named `host-1` and up.
@@ -62,6 +64,7 @@ impl ClusterOptions {
     pub fn new(program: impl Into<PathBuf>, data_dir: impl Into<PathBuf>) -> Self {
         Self {
             program: program.into(),
+            store_program: None,
             data_dir: data_dir.into(),
             host_count: 3,
             port: 0,

@@ -14,6 +14,13 @@ use sha2::{Digest, Sha256};
 const WORD_BYTES: usize = 8;
 /// Addresses put both devices in one space: the device in the high bits, then the offset.
 const DEVICE_SHIFT: u32 = 48;
+/// A structured word is one of this many words of its page, and in half of the cases its two lowest
+/// bits are random. That gives zstd a short match and a literal for nearly every word, so it
+/// decompresses these pages as slowly as those of a Linux guest.
+const DICTIONARY_WORD_COUNT: usize = 16;
+/// The compressed size of a 4 KiB page of structured words as a share of its size, measured with
+/// zstd level 1 on 64 KiB frames.
+pub(crate) const STRUCTURED_COMPRESSED_SHARE: f64 = 0.227;
 const HASH_BUFFER_BYTES: u64 = 64 << 10;
 
 /// Combines two numbers into a pseudo-random one with the SplitMix64 finalizer.
@@ -22,6 +29,10 @@ pub(crate) fn mix(key: u64, index: u64) -> u64 {
     value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     value ^ (value >> 31)
+}
+
+fn append_words(output: &mut Vec<u8>, indexes: Range<u64>, generate_word: impl Fn(u64) -> u64) {
+    output.extend(indexes.flat_map(|index| generate_word(index).to_le_bytes()));
 }
 
 fn to_addresses(range: ByteRange) -> Range<u64> {
@@ -37,14 +48,22 @@ pub struct Entropy {
     pub page_words: NonZeroU16,
     /// Share of the pages that are entirely random, in 255ths.
     pub random_pages: u8,
-    /// Share of each other page that is random, in 255ths. The remainder repeats one word.
+    /// Share of each other page that is random, in 255ths.
     pub random_words: u8,
+    /// Share of such a page that follows with structured words, in 255ths. The remainder repeats
+    /// one word.
+    #[serde(default)]
+    pub structured_words: u8,
 }
 
 impl Entropy {
     /// Incompressible data.
-    pub const MAX: Self =
-        Self { page_words: NonZeroU16::MAX, random_pages: u8::MAX, random_words: u8::MAX };
+    pub const MAX: Self = Self {
+        page_words: NonZeroU16::MAX,
+        random_pages: u8::MAX,
+        random_words: u8::MAX,
+        structured_words: 0,
+    };
 }
 
 /// One version of the data, defined at every address.
@@ -68,7 +87,9 @@ impl Fill {
             return output.resize(start + length, 0);
         }
         let page_words = u64::from(self.entropy.page_words.get());
-        let prefix_words = (page_words * u64::from(self.entropy.random_words)).div_ceil(255);
+        let [prefix_words, structured_words] =
+            [self.entropy.random_words, self.entropy.structured_words]
+                .map(|share| (page_words * u64::from(share)).div_ceil(255));
         let end_word = addresses.end.div_ceil(WORD_BYTES as u64);
         let mut word = addresses.start / WORD_BYTES as u64;
         output.reserve(length + 2 * WORD_BYTES);
@@ -78,9 +99,19 @@ impl Fill {
             let is_random = page_hash % 255 < u64::from(self.entropy.random_pages);
             let random_end = page_start + if is_random { page_words } else { prefix_words };
             let page_end = end_word.min(page_start + page_words);
-            output.extend((word..page_end).flat_map(|index| {
-                if index < random_end { mix(self.key, index) } else { page_hash }.to_le_bytes()
-            }));
+            let [random_end, structured_end] =
+                [random_end, random_end + structured_words].map(|end| end.clamp(word, page_end));
+            append_words(output, word..random_end, |index| mix(self.key, index));
+            if random_end < structured_end {
+                let dictionary: [u64; DICTIONARY_WORD_COUNT] =
+                    std::array::from_fn(|index| mix(page_hash, index as u64));
+                append_words(output, random_end..structured_end, |index| {
+                    let bits = mix(self.key, index);
+                    let low_bits = (bits >> 8) & 3 & (bits as i64 >> 63) as u64;
+                    dictionary[bits as usize % DICTIONARY_WORD_COUNT] ^ low_bits
+                });
+            }
+            append_words(output, structured_end..page_end, |_| page_hash);
             word = page_end;
         }
         output.drain(start..start + addresses.start as usize % WORD_BYTES);
@@ -221,8 +252,12 @@ mod tests {
     #[test]
     fn image_matches_byte_arrays_after_random_writes() {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
-        let entropy =
-            Entropy { page_words: NonZeroU16::new(8).unwrap(), random_pages: 51, random_words: 64 };
+        let entropy = Entropy {
+            page_words: NonZeroU16::new(8).unwrap(),
+            random_pages: 51,
+            random_words: 64,
+            structured_words: 128,
+        };
         let mut image = Image::default();
         let mut devices = [vec![0; 2000], vec![0; 2000]];
         for key in 0..500 {

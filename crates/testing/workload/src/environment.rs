@@ -53,6 +53,11 @@ pub trait Environment: Send + Sync {
         Ok(false)
     }
 
+    /// The last step of the setup.
+    async fn complete_setup(&self) -> Result<(), EnvironmentError> {
+        Ok(())
+    }
+
     /// Called after the setup. The timeline starts when it returns.
     async fn begin_load(&self) {}
 

@@ -70,6 +70,8 @@ define_kinds! {
     DrainingHostReturn = "draining_host_return" [DrainingHostReturnBind, DrainingHostReturnAnswer],
     /// Return to a session that was unreachable, dead, already resuming or in need of a rollback.
     OtherResume = "other_resume",
+    /// Any first answer of a class that only provides load.
+    BackgroundReturn = "background_return",
     /// First answer of a work period on a VM that kept running.
     RunningVm = "running_vm",
     /// A later request of a work period, with all of its writes and reads.

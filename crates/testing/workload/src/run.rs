@@ -127,6 +127,7 @@ impl Run<'_> {
         if let Load::OpenLoop(generator) = &self.load {
             generator.set_up(self.environment).await?;
         }
+        self.environment.complete_setup().await.map_err(RunError::Setup)?;
         self.environment.begin_load().await;
         let initial_usage = self.environment.read_store_usage().await;
         let start = runtime.now();

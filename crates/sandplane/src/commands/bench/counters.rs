@@ -1,14 +1,14 @@
-//! Restore phases and CPU time of a local cluster's processes, during the measurement.
+//! The hosts' restore metrics and the CPU time of local processes, during the measurement.
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use sandplane_local_cluster::{ClusterDescription, NodeDescription};
+use bytesize::ByteSize;
+use sandplane_local_cluster::ClusterDescription;
 use sandplane_protocol::Token;
 use sandplane_protocol::json::read_body;
-use sandplane_runtime::Body;
-use sandplane_runtime_tokio::create_runtime;
+use sandplane_runtime::{Body, Runtime};
 use serde::Serialize;
 
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -23,57 +23,81 @@ struct PhaseTotal {
     total_seconds: f64,
 }
 
-#[derive(Default)]
-struct ProcessCounters {
-    restore_phases: BTreeMap<String, PhaseTotal>,
-    cpu_seconds: BTreeMap<&'static str, f64>,
-}
-
-/// The counters of each process at one instant, by pid.
-#[derive(Default)]
-pub(super) struct CounterSample(BTreeMap<u32, ProcessCounters>);
-
-/// What the counters gained between two samples. It omits the processes that ended in between.
+/// The counters of one or more processes.
 #[derive(Debug, Default, Serialize)]
-pub(super) struct ClusterCounters {
-    /// By phase name, over all hosts.
+pub(super) struct Counters {
+    /// By phase name.
     restore_phases: BTreeMap<String, PhaseTotal>,
+    /// The hosts' counters by name, without the prefix and the suffix `_total`.
+    host_counters: BTreeMap<String, u64>,
     /// By kind of process.
     cpu_seconds: BTreeMap<&'static str, f64>,
 }
 
+/// Where the counters are read.
+pub(super) struct CounterSources<'a> {
+    pub(super) runtime: &'a Runtime,
+    /// Its processes run on this machine.
+    pub(super) local_cluster: Option<ClusterDescription>,
+    /// Hosts besides those of `local_cluster`.
+    pub(super) host_urls: &'a [String],
+    pub(super) metrics_token: Option<&'a Token>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum ProcessKey {
+    Pid(u32),
+    Url(String),
+}
+
+/// The counters of each process at one instant.
+#[derive(Default)]
+pub(super) struct CounterSample(BTreeMap<ProcessKey, Counters>);
+
 impl CounterSample {
     /// Reads the counters. One that cannot be read, as on a killed host, is left out.
-    pub(super) async fn read(description: &ClusterDescription, metrics_token: &Token) -> Self {
+    pub(super) async fn read(sources: CounterSources<'_>) -> Self {
         let mut sample = Self::default();
-        let nodes = (description.hosts.iter().map(|node| ("agents", node.pid)))
-            .chain(description.coordinators.iter().map(|node| ("coordinators", node.pid)))
-            .chain(description.store.iter().map(|node| ("store", node.pid)))
-            .chain([("load", std::process::id())]);
-        for (kind, pid) in nodes {
+        let mut processes = vec![("load", std::process::id())];
+        let mut hosts: Vec<_> =
+            sources.host_urls.iter().map(|url| (ProcessKey::Url(url.clone()), url)).collect();
+        if let Some(cluster) = &sources.local_cluster {
+            processes.extend(cluster.hosts.iter().map(|node| ("agents", node.pid)));
+            processes.extend(cluster.coordinators.iter().map(|node| ("coordinators", node.pid)));
+            processes.extend(cluster.store.iter().map(|node| ("store", node.pid)));
+            hosts.extend(cluster.hosts.iter().map(|node| (ProcessKey::Pid(node.pid), &node.url)));
+        }
+        for (key, url) in hosts {
+            if let Some(token) = sources.metrics_token
+                && let Some(metrics) = scrape_metrics(sources.runtime, url, token).await
+            {
+                sample.0.insert(key, parse_metrics(&metrics));
+            }
+        }
+        for (kind, pid) in processes {
             let Some([own_seconds, child_seconds]) = read_cpu_seconds(pid) else { continue };
-            let cpu_seconds = &mut sample.0.entry(pid).or_default().cpu_seconds;
+            let cpu_seconds = &mut sample.0.entry(ProcessKey::Pid(pid)).or_default().cpu_seconds;
             cpu_seconds.insert(kind, own_seconds);
             if kind == "agents" {
                 cpu_seconds.insert("ended_vms", child_seconds);
             }
         }
-        for host in &description.hosts {
-            if let Some(metrics) = scrape_metrics(host, metrics_token).await {
-                sample.0.entry(host.pid).or_default().restore_phases = parse_phases(&metrics);
-            }
-        }
         sample
     }
 
-    pub(super) fn subtract(&self, earlier: &Self) -> ClusterCounters {
-        let mut difference = ClusterCounters::default();
-        let new_process = ProcessCounters::default();
-        for (pid, counters) in &self.0 {
-            let earlier = earlier.0.get(pid).unwrap_or(&new_process);
+    /// Returns the sum of what the counters gained. It omits the processes that ended in between.
+    pub(super) fn subtract(&self, earlier: &Self) -> Counters {
+        let mut difference = Counters::default();
+        let new_process = Counters::default();
+        for (key, counters) in &self.0 {
+            let earlier = earlier.0.get(key).unwrap_or(&new_process);
             for (kind, seconds) in &counters.cpu_seconds {
                 *difference.cpu_seconds.entry(kind).or_default() +=
                     seconds - earlier.cpu_seconds.get(kind).unwrap_or(&0.0);
+            }
+            for (name, value) in &counters.host_counters {
+                *difference.host_counters.entry(name.clone()).or_default() +=
+                    value.saturating_sub(*earlier.host_counters.get(name).unwrap_or(&0));
             }
             for (name, phase) in &counters.restore_phases {
                 let earlier = earlier.restore_phases.get(name).copied().unwrap_or_default();
@@ -88,15 +112,41 @@ impl CounterSample {
     }
 }
 
-impl fmt::Display for ClusterCounters {
+impl Counters {
+    /// Returns what the hosts did in the measurement, uploads and guest requests included, divided
+    /// by the number of restores and by the bytes that those installed.
+    fn describe_costs(&self) -> Option<String> {
+        let restore_count = self.restore_phases.get("total")?.count;
+        let get_mean = |name: &str| Some(self.host_counters.get(name)? / restore_count);
+        let mut cells: Vec<_> = ["downloaded", "cached", "installed", "uploaded"]
+            .into_iter()
+            .filter_map(|it| Some(format!("{} {it}", ByteSize(get_mean(&format!("{it}_bytes"))?))))
+            .collect();
+        cells.extend(get_mean("store_requests").map(|count| format!("{count} store requests")));
+        let host_kinds = ["agents", "ended_vms"].into_iter();
+        if let Some(seconds) = host_kinds.map(|it| self.cpu_seconds.get(it)).sum::<Option<f64>>() {
+            cells.push(format!("{:.2} s of host CPU", seconds / restore_count as f64));
+            if let Some(&bytes @ 1..) = self.host_counters.get("installed_bytes") {
+                let gibibytes = bytes as f64 / bytesize::GIB as f64;
+                cells.push(format!("{:.2} s for each GiB installed", seconds / gibibytes));
+            }
+        }
+        Some(cells.join(", "))
+    }
+}
+
+impl fmt::Display for Counters {
     /// Starts each line with a line break.
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         if !self.restore_phases.is_empty() {
-            write!(formatter, "\n  {:<23}{:>10}{:>10}", "RESTORE PHASE", "COUNT", "MEAN MS")?;
+            write!(formatter, "\n  {:<33}{:>10}{:>10}", "RESTORE PHASE", "COUNT", "MEAN MS")?;
         }
         for (name, PhaseTotal { count, total_seconds }) in &self.restore_phases {
             let mean_ms = total_seconds * 1e3 / *count as f64;
-            write!(formatter, "\n  {name:<23}{count:>10}{mean_ms:>10.1}")?;
+            write!(formatter, "\n  {name:<33}{count:>10}{mean_ms:>10.1}")?;
+        }
+        if let Some(costs) = self.describe_costs() {
+            write!(formatter, "\nfor each restore: {costs}")?;
         }
         if self.cpu_seconds.is_empty() {
             return Ok(());
@@ -115,34 +165,38 @@ fn read_cpu_seconds(pid: u32) -> Option<[f64; 2]> {
     Some([read_field()? + read_field()?, read_field()? + read_field()?])
 }
 
-async fn scrape_metrics(host: &NodeDescription, token: &Token) -> Option<String> {
-    let request = http::Request::get(format!("{}/metrics", host.url))
+async fn scrape_metrics(runtime: &Runtime, host_url: &str, token: &Token) -> Option<String> {
+    let request = http::Request::get(format!("{host_url}/metrics"))
         .header(http::header::AUTHORIZATION, token.to_header_value())
         .body(Body::empty());
     let scrape = async {
-        let response = create_runtime().send(request.ok()?).await.ok()?;
+        let response = runtime.send(request.ok()?).await.ok()?;
         let body = read_body(response.into_body(), MAX_METRICS_BYTES).await.ok()?;
         String::from_utf8(body.into()).ok()
     };
     tokio::time::timeout(SCRAPE_TIMEOUT, scrape).await.ok()?
 }
 
-/// Returns the totals of the histograms `sandplane_host_restore_PHASE_seconds` in `metrics`.
-fn parse_phases(metrics: &str) -> BTreeMap<String, PhaseTotal> {
-    let mut phases = BTreeMap::<_, PhaseTotal>::new();
+/// Returns the unlabelled counters in a host's `metrics`, and the totals of its histograms
+/// `sandplane_host_restore_PHASE_seconds`.
+fn parse_metrics(metrics: &str) -> Counters {
+    let mut counters = Counters::default();
     let samples = metrics.lines().filter_map(|line| {
-        let (name, rest) = line.strip_prefix("sandplane_host_restore_")?.split_once("_seconds_")?;
-        let (field, value) = rest.split_once(' ')?;
-        Some((name.to_owned(), field, value.parse::<f64>().ok()?))
+        let (name, value) = line.strip_prefix("sandplane_host_")?.split_once(' ')?;
+        Some((name, value.parse::<f64>().ok()?))
     });
-    for (name, field, value) in samples {
-        match field {
-            "sum" => phases.entry(name).or_default().total_seconds = value,
-            "count" => phases.entry(name).or_default().count = value as u64,
-            _ => {}
+    for (name, value) in samples {
+        let phases = &mut counters.restore_phases;
+        match name.strip_prefix("restore_").and_then(|rest| rest.split_once("_seconds_")) {
+            Some((phase, "sum")) => phases.entry(phase.into()).or_default().total_seconds = value,
+            Some((phase, "count")) => phases.entry(phase.into()).or_default().count = value as u64,
+            _ => {
+                let counter = name.strip_suffix("_total").map(|name| (name.into(), value as u64));
+                counters.host_counters.extend(counter);
+            }
         }
     }
-    phases
+    counters
 }
 
 #[cfg(test)]
@@ -151,12 +205,15 @@ mod tests {
 
     fn create_sample(hosts: &[(u32, u64, f64)]) -> CounterSample {
         let create_counters = |&(pid, count, sum): &(u32, u64, f64)| {
-            let name = "sandplane_host_restore_working_set_seconds";
+            let name = "sandplane_host_restore_total_seconds";
             let metrics = format!(
                 "# TYPE {name} histogram\n{name}_sum {sum}\n{name}_count {count}\n\
-                 {name}_bucket{{le=\"+Inf\"}} 99\nsandplane_host_vms 3\n"
+                 {name}_bucket{{le=\"+Inf\"}} 99\nsandplane_host_vms 3\n\
+                 sandplane_host_installed_bytes_total {}\n",
+                count << 29
             );
-            (pid, ProcessCounters { restore_phases: parse_phases(&metrics), ..Default::default() })
+            let cpu_seconds = [("agents", sum * 4.0), ("ended_vms", sum * 2.0)].into();
+            (ProcessKey::Pid(pid), Counters { cpu_seconds, ..parse_metrics(&metrics) })
         };
         CounterSample(hosts.iter().map(create_counters).collect())
     }
@@ -166,7 +223,12 @@ mod tests {
         let earlier = create_sample(&[(1, 10, 4.0), (2, 50, 9.0)]);
         let later = create_sample(&[(1, 13, 4.5), (3, 1, 0.25)]);
         let expected = PhaseTotal { count: 4, total_seconds: 0.75 };
-        let expected = BTreeMap::from([("working_set".to_owned(), expected)]);
-        assert_eq!(later.subtract(&earlier).restore_phases, expected);
+        let expected = BTreeMap::from([("total".to_owned(), expected)]);
+        let difference = later.subtract(&earlier);
+        assert_eq!(difference.restore_phases, expected);
+        assert_eq!(
+            difference.describe_costs().unwrap(),
+            "512.0 MiB installed, 1.12 s of host CPU, 2.25 s for each GiB installed"
+        );
     }
 }

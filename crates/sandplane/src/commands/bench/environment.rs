@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, bail};
 use async_trait::async_trait;
 use futures::future::try_join_all;
-use sandplane_client::Client;
+use sandplane_client::{Client, ClientConfig};
 use sandplane_local_cluster::{ClusterDescription, LocalCluster};
 use sandplane_local_store::AdminClient;
 use sandplane_protocol::Token;
@@ -16,18 +16,24 @@ use sandplane_workload::{
     Environment, EnvironmentError, GeneratedCapture, StoreUsage, TemplateImage,
 };
 
-use super::counters::{ClusterCounters, CounterSample};
-use crate::arguments::S3Arguments;
+use super::BenchArguments;
+use super::counters::{CounterSample, CounterSources, Counters};
+use super::foreign_template::build_template_with;
+use super::machine::choose_temporary_directory;
 use crate::commands::template::upload_template;
 
 pub(super) struct RealEnvironment<'a> {
+    pub(super) arguments: &'a BenchArguments,
     pub(super) client: &'a Client,
+    pub(super) client_config: ClientConfig,
     /// `None` with `--coordinators`.
     pub(super) description: Option<ClusterDescription>,
-    pub(super) s3: &'a S3Arguments,
     /// Faults are injected only into processes that this command started.
     pub(super) own_cluster: Option<&'a LocalCluster>,
-    /// Of `own_cluster`.
+    /// `None` unless the store is a `sandplane store` whose admin token is known.
+    pub(super) store_admin: Option<AdminClient>,
+    /// The workload's profile, if this command may change the store.
+    pub(super) store_profile: Option<&'a StoreProfile>,
     pub(super) metrics_token: Option<Token>,
     /// From the start and from the end of the measurement.
     pub(super) counter_samples: [OnceLock<CounterSample>; 2],
@@ -58,27 +64,52 @@ fn flatten_error(error: anyhow::Error) -> EnvironmentError {
 impl RealEnvironment<'_> {
     fn get_own_cluster(&self) -> anyhow::Result<&LocalCluster> {
         self.own_cluster.context(
-            "`fault` and `set_store` need a cluster that `bench` starts; omit --cluster and \
-             --coordinators",
+            "`fault` needs a cluster that `bench` starts; omit --cluster and --coordinators",
         )
     }
 
-    async fn sample_counters(&self, index: usize) {
-        if let (Some(cluster), Some(token)) = (self.own_cluster, &self.metrics_token) {
-            let sample = CounterSample::read(&cluster.get_description(), token).await;
+    fn get_controlled_store(&self) -> anyhow::Result<&AdminClient> {
+        self.store_profile.and(self.store_admin.as_ref()).context(
+            "`set_store` needs the local store of a cluster that `bench` starts, or \
+             --store-admin-token-file",
+        )
+    }
+
+    /// Gives the store the workload's profile without its total bandwidths, for the setup and the
+    /// audit.
+    pub(super) async fn lift_store_bandwidth(&self) -> anyhow::Result<()> {
+        let Some((admin, profile)) = self.store_admin.as_ref().zip(self.store_profile) else {
+            return Ok(());
+        };
+        let profile =
+            StoreProfile { upload_bandwidth: None, download_bandwidth: None, ..profile.clone() };
+        admin.set_profile(&profile).await.context("cannot set the store's profile")
+    }
+
+    async fn read_counters(&self) -> Option<CounterSample> {
+        let sources = CounterSources {
+            runtime: &self.arguments.connection.create_runtime(&self.client_config).ok()?,
+            local_cluster: self.own_cluster.map(LocalCluster::get_description),
+            host_urls: &self.arguments.host_urls,
+            metrics_token: self.metrics_token.as_ref(),
+        };
+        Some(CounterSample::read(sources).await)
+    }
+
+    /// Keeps the first sample of the start (`index` 0) or the end (1) of the measurement.
+    pub(super) async fn sample_counters(&self, index: usize) {
+        if self.counter_samples[index].get().is_none()
+            && let Some(sample) = self.read_counters().await
+        {
             self.counter_samples[index].get_or_init(|| sample);
         }
     }
 
-    pub(super) fn get_counters(&self) -> ClusterCounters {
+    pub(super) fn get_counters(&self) -> Counters {
         match self.counter_samples.each_ref().map(OnceLock::get) {
             [Some(start), Some(end)] => end.subtract(start),
-            _ => ClusterCounters::default(),
+            _ => Counters::default(),
         }
-    }
-
-    fn create_store_admin(&self) -> Option<AdminClient> {
-        self.description.as_ref()?.create_store_admin(create_runtime()).ok()
     }
 
     async fn upload_image(&self, image: &TemplateImage) -> anyhow::Result<()> {
@@ -87,8 +118,15 @@ impl RealEnvironment<'_> {
         }
         let s3_config = match &self.description {
             Some(description) => description.read_s3_config()?,
-            None => self.s3.read_config()?,
+            None => self.arguments.s3.read_config()?,
         };
+        if let Some(program) = self.arguments.program.clone() {
+            let (image, cluster) = (image.clone(), self.client_config.clone());
+            let directory = choose_temporary_directory();
+            let build =
+                move || build_template_with(&program, &image, &directory, &cluster, &s3_config);
+            return tokio::task::spawn_blocking(build).await?;
+        }
         let capture = GeneratedCapture::new(create_runtime(), image.geometry, &image.extents);
         upload_template(self.client, s3_config, image.name.clone(), None, Arc::new(capture))
             .await?;
@@ -140,13 +178,13 @@ impl RealEnvironment<'_> {
 #[async_trait]
 impl Environment for RealEnvironment<'_> {
     fn check_action(&self, action: &Action) -> Result<(), EnvironmentError> {
-        if matches!(action, Action::Fault(_) | Action::SetStore(_)) {
-            self.get_own_cluster()?;
-        }
-        if let Action::Fault(Fault { target: FaultTarget::Store, .. }) | Action::SetStore(_) =
-            action
-        {
-            self.get_own_cluster()?.get_description().get_local_store()?;
+        match action {
+            Action::Fault(Fault { target: FaultTarget::Store, .. }) => {
+                self.get_own_cluster()?.get_description().get_local_store()?;
+            }
+            Action::Fault(_) => _ = self.get_own_cluster()?,
+            Action::SetStore(_) => _ = self.get_controlled_store()?,
+            _ => {}
         }
         Ok(check_local_action(action)?)
     }
@@ -155,12 +193,21 @@ impl Environment for RealEnvironment<'_> {
         self.upload_image(template).await.map_err(flatten_error)
     }
 
+    async fn complete_setup(&self) -> Result<(), EnvironmentError> {
+        match self.store_admin.as_ref().zip(self.store_profile) {
+            Some((admin, profile)) => Ok(admin.set_profile(profile).await?),
+            None => Ok(()),
+        }
+    }
+
     async fn begin_load(&self) {
         self.sample_counters(0).await;
     }
 
     async fn end_load(&self) {
         self.sample_counters(1).await;
+        // A failure only makes the audit slower.
+        self.lift_store_bandwidth().await.ok();
     }
 
     async fn inject_fault(&self, fault: &Fault) -> Result<(), EnvironmentError> {
@@ -170,13 +217,11 @@ impl Environment for RealEnvironment<'_> {
     }
 
     async fn set_store_profile(&self, profile: &StoreProfile) -> Result<(), EnvironmentError> {
-        let description = self.get_own_cluster()?.get_description();
-        description.create_store_admin(create_runtime())?.set_profile(profile).await?;
-        Ok(())
+        Ok(self.get_controlled_store()?.set_profile(profile).await?)
     }
 
     async fn read_store_usage(&self) -> Option<StoreUsage> {
-        let counters = self.create_store_admin()?.get_counters().await.ok()?;
+        let counters = self.store_admin.as_ref()?.get_counters().await.ok()?;
         Some(StoreUsage {
             put_requests: counters.put_requests,
             get_requests: counters.get_requests,

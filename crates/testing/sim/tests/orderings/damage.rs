@@ -1,6 +1,5 @@
 //! A host loses cached data that a running VM needs.
 
-use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +19,7 @@ async fn register_template(script: &Script) -> Template {
     let (cluster, runtime) = (&script.cluster, script.cluster.client_runtime());
     let size = VmSize { memory_bytes: TEMPLATE_BYTES, disk_bytes: 4096 };
     let range = ByteRange { device: Device::Memory, offset: 0, length: TEMPLATE_BYTES };
-    let entropy = Entropy { page_words: NonZeroU16::MAX, random_pages: 255, random_words: 255 };
+    let entropy = Entropy::MAX;
     let extents = [Extent { range, fill: Fill { key: 1, entropy } }];
     let geometry = Geometry { size, page_bytes: 4096 };
     let name = "base".parse().unwrap();

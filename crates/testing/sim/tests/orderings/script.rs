@@ -1,7 +1,6 @@
 //! Runs a script on one session, and checks that it produced the intended order of events.
 
 use std::cell::Cell;
-use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -131,8 +130,7 @@ impl Script {
             offset: page_index * PAGE_BYTES,
             length: PAGE_BYTES,
         };
-        let entropy =
-            Entropy { page_words: NonZeroU16::MAX, random_pages: u8::MAX, random_words: u8::MAX };
+        let entropy = Entropy::MAX;
         let extent = Extent { range, fill: Fill { key: self.write_count.get(), entropy } };
         let route = self.session.open_bound_route(&self.get_session().await).unwrap();
         self.session.send_guest_request(&route, GuestRequest::Write(extent)).await.unwrap();

@@ -66,6 +66,9 @@ pub struct SessionClass {
     /// Zipf exponent of a return burst's choice of a session.
     #[serde(default)]
     pub popularity_skew: Number,
+    /// Whether it only provides load. Its first answers are then reported as one separate kind.
+    #[serde(default)]
+    pub is_background: bool,
     /// Sizes and initial contents.
     #[serde(default)]
     pub sandbox: Sandbox,
@@ -96,6 +99,8 @@ pub struct Sandbox {
     pub resident_disk: Distribution<ByteSize>,
     /// How well the session's own data compresses.
     pub content: Content,
+    /// Whether the setup runs one work period on the created VM, after the resident data.
+    pub has_initial_work: bool,
     /// Number of cycles of writes, eviction and resume before the measurement.
     pub snapshot_history: Distribution<Number>,
 }
@@ -109,6 +114,7 @@ impl Default for Sandbox {
             resident_memory: Distribution::default(),
             resident_disk: Distribution::default(),
             content: Content::default(),
+            has_initial_work: false,
             snapshot_history: Distribution::default(),
         }
     }
@@ -191,7 +197,9 @@ pub struct WorkingSet {
     pub size: Distribution<ByteSize>,
     /// Length of each contiguous run, in 4 KiB pages.
     pub run_pages: Distribution<Number>,
-    /// Share of the runs that is replaced at each return.
+    /// Share of `size` that lies in the template. It never changes.
+    pub template_share: Share,
+    /// Share of the other runs that is replaced at each return.
     pub change_share: Share,
     /// Share of the new runs that the previous work period wrote.
     pub recent_share: Share,
@@ -206,6 +214,7 @@ impl Default for WorkingSet {
         Self {
             size: Distribution::default(),
             run_pages: Distribution::from_constant(Number(16.0)),
+            template_share: Share(0.0),
             change_share: Share(0.0),
             recent_share: Share(0.8),
             dependent_reads: NonZeroU32::MIN,

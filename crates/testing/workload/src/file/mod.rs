@@ -72,6 +72,12 @@ pub struct Workload {
 }
 
 impl Workload {
+    /// Replaces `duration`, and removes the timeline entries that would end after it.
+    pub fn set_duration(&mut self, duration: Time) {
+        self.duration = duration;
+        self.timeline.retain(|entry| entry.get_end() <= duration.0);
+    }
+
     /// Sets the timeouts of a client that runs this workload.
     pub fn apply_timeouts(&self, config: &mut ClientConfig) {
         let ClientLimits { request_timeout, settle_timeout, .. } = self.client;
@@ -132,6 +138,8 @@ pub struct ClientLimits {
     pub audit_share: Share,
     /// Number of sessions that are set up, audited or deleted at a time.
     pub setup_concurrency: NonZeroU32,
+    /// Number of writes of one request that are in flight at a time.
+    pub write_concurrency: NonZeroU32,
 }
 
 impl Default for ClientLimits {
@@ -142,6 +150,7 @@ impl Default for ClientLimits {
             poll_interval: Time::default(),
             audit_share: Share(0.05),
             setup_concurrency: const { NonZeroU32::new(8).unwrap() },
+            write_concurrency: NonZeroU32::MIN,
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU32;
 use std::ops::Range;
+use std::time::Duration;
 
 use sandplane_throttle::StoreProfile;
 use serde::Deserialize;
@@ -17,6 +18,13 @@ pub struct TimelineEntry {
     pub at: Time,
     /// What happens.
     pub action: Action,
+}
+
+impl TimelineEntry {
+    /// Returns `at`, with the `spread` of a wave added.
+    pub(crate) fn get_end(&self) -> Duration {
+        self.at.0 + self.action.as_wave().map(|wave| wave.spread.0).unwrap_or_default()
+    }
 }
 
 /// What happens at a point of the timeline.
@@ -69,6 +77,9 @@ pub struct Wave {
     pub spread: Time,
     /// Limits the choice to one class.
     pub class: Option<String>,
+    /// Limits the choice to sessions that have had no work period in this run.
+    #[serde(default)]
+    pub unused_only: bool,
 }
 
 /// Consecutive hosts, in ascending order of id, that are drained.

@@ -130,6 +130,11 @@ impl Workload {
         )?;
         let (template_memory, template_disk) =
             family.map_or((0, 0), |it| (it.resident_memory.0, it.resident_disk.0));
+        require(
+            working_set.template_share.0 == 0.0 || template_memory > 0 || template_disk > 0,
+            "working_set.template_share",
+            "be 0 without a template that has resident data",
+        )?;
         let background_bytes =
             if writes.background_per_minute.0 > 0 { writes.background_size.0 } else { 0 };
         require(
@@ -174,9 +179,8 @@ impl Workload {
     }
 
     fn validate_entry(&self, entry: &TimelineEntry) -> Validity {
-        let spread = entry.action.as_wave().map(|wave| wave.spread).unwrap_or_default();
         require(
-            entry.at.0 + spread.0 <= self.duration.0,
+            entry.get_end() <= self.duration.0,
             "at",
             "not exceed `duration`, with the action's `spread` added",
         )?;

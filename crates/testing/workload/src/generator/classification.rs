@@ -66,8 +66,10 @@ impl Generator {
                 && answer.bind_latency.is_some();
             if has_new_vm { indexes.remove(&index) } else { indexes.contains(&index) }
         };
-        let is_changing = self.population.get_class(index).working_set.change_share.0 > 0.0;
+        let class = self.population.get_class(index);
+        let is_changing = class.working_set.change_share.0 > 0.0;
         let kind = match (state, answer.is_on_previous_host, is_changing) {
+            _ if class.is_background => LatencyKind::BackgroundReturn,
             (FoundState::Running, ..) => LatencyKind::RunningVm,
             (FoundState::Uploading, ..) => LatencyKind::ReturnDuringUpload,
             (FoundState::Draining, ..) => LatencyKind::DrainingHostReturn,

@@ -8,7 +8,7 @@ use sandplane_lifecycle::VmSize;
 use sandplane_protocol::guest::{ByteRange, Device};
 use sandplane_vm::PAGE_BYTES;
 
-use crate::content::Entropy;
+use crate::content::{Entropy, STRUCTURED_COMPRESSED_SHARE};
 use crate::file::{Content, Distribution, Number};
 
 /// Length of one write or run in real bytes, well below the guest's limit on a transfer.
@@ -62,14 +62,60 @@ impl DataScale {
 
     pub(super) fn to_entropy(self, content: Content) -> Entropy {
         let random_pages = content.incompressible_share.0;
-        // The compressed size is the random part, so the other pages hold the rest of it.
-        let random_words =
+        // The compressed size of each other page, as a share of its size.
+        let compressed_share =
             (1.0 / content.compression_ratio.0 - random_pages) / (1.0 - random_pages);
+        // As many words as possible are structured. A scaled page is too short for a dictionary.
+        let structured_words = match self.page_bytes {
+            PAGE_BYTES => (compressed_share / STRUCTURED_COMPRESSED_SHARE)
+                .min((1.0 - compressed_share) / (1.0 - STRUCTURED_COMPRESSED_SHARE)),
+            _ => 0.0,
+        };
+        let random_words = compressed_share - structured_words * STRUCTURED_COMPRESSED_SHARE;
         Entropy {
             page_words: NonZeroU16::new((self.page_bytes / 8) as u16).unwrap_or(NonZeroU16::MIN),
             random_pages: (random_pages * 255.0).round() as u8,
             random_words: (random_words * 255.0).round() as u8,
+            structured_words: (structured_words * 255.0).round() as u8,
         }
+    }
+
+    /// Draws the length of a run that has at least `min_length` pages.
+    fn draw_run_length(
+        self,
+        min_length: u64,
+        run_pages: &Distribution<Number>,
+        rng: &mut impl Rng,
+    ) -> u64 {
+        let max_length = MAX_RUN_BYTES / u64::from(self.page_bytes);
+        let length = self.draw_pages(run_pages.draw(rng) * f64::from(PAGE_BYTES), rng);
+        length.clamp(min_length.clamp(1, max_length), max_length)
+    }
+
+    /// Draws runs of `page_count` pages in total from the first `page_counts` pages of the devices.
+    /// They may overlap. With an equal `rng`, the runs of a larger `page_count` begin with those of
+    /// a smaller one.
+    pub(super) fn draw_nested_runs(
+        self,
+        page_counts: [u64; 2],
+        page_count: u64,
+        run_pages: &Distribution<Number>,
+        rng: &mut impl Rng,
+    ) -> Vec<ByteRange> {
+        let total_pages = page_counts.iter().sum();
+        let (mut runs, mut remaining) = (Vec::new(), page_count.min(total_pages));
+        while remaining > 0 {
+            let page = rng.random_range(0..total_pages);
+            let (device, start) = match page.checked_sub(page_counts[0]) {
+                None => (Device::Memory, page),
+                Some(start) => (Device::Disk, start),
+            };
+            let length = self.draw_run_length(1, run_pages, rng).min(remaining);
+            let end = page_counts[device as usize].min(start + length);
+            runs.push(self.to_range(device, start..end));
+            remaining -= end - start;
+        }
+        runs
     }
 
     /// Draws disjoint runs of `page_count` pages in total, at most all of `region`.
@@ -83,13 +129,11 @@ impl DataScale {
     ) -> Vec<ByteRange> {
         let region_pages = region.end - region.start;
         let page_count = page_count.min(region_pages);
-        let max_length = MAX_RUN_BYTES / u64::from(self.page_bytes);
-        let min_length = page_count.div_ceil(self.max_run_count).clamp(1, max_length);
+        let min_length = page_count.div_ceil(self.max_run_count);
         let mut lengths = Vec::new();
         let mut remaining = page_count;
         while remaining > 0 {
-            let length = self.draw_pages(run_pages.draw(rng) * f64::from(PAGE_BYTES), rng);
-            let length = length.clamp(min_length, max_length).min(remaining);
+            let length = self.draw_run_length(min_length, run_pages, rng).min(remaining);
             lengths.push(length);
             remaining -= length;
         }

@@ -1,6 +1,7 @@
 //! The open-loop load. It starts each work period of the schedule at its time, whether or not
 //! earlier requests have been answered, and keeps state only for the sessions that it has used.
 
+mod batch;
 mod classification;
 mod layout;
 mod period;

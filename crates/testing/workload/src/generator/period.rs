@@ -103,10 +103,7 @@ impl SessionDriver<'_> {
         let answer = Box::pin(self.measure_first_answer(period, origin, &mut rng)).await;
         answer_sender.send(answer).ok();
         let mut writes = population.draw_writes(self.index, self.state.layouts, &mut rng);
-        if class.working_set.change_share.0 > 0.0 {
-            let sample = writes.iter().take(self.state.working_set.len());
-            self.state.recent_runs = sample.map(|extent| extent.range).collect();
-        }
+        self.remember_recent_runs(&writes);
 
         let mut deferred_read = self.split_last_write()[1];
         let (write_count, read_count) = (writes.len(), reads.len());
@@ -167,9 +164,7 @@ impl SessionDriver<'_> {
             self.send(GuestRequest::BackgroundWrites(setting), attempt).await?;
             self.state.has_background_writes = true;
         }
-        for extent in writes {
-            self.write(*extent, attempt).await?;
-        }
+        self.write_all(writes, attempt).await?;
         if reads.is_empty() && writes.is_empty() {
             self.send(GuestRequest::Status, attempt).await?;
         }
@@ -189,9 +184,11 @@ impl SessionDriver<'_> {
         }
         let page_count = self.count_working_set_pages();
         let other_runs = population.draw_reads(self.index, self.state.layouts, page_count, rng);
-        let state = &mut *self.state;
+        let (state, page_bytes) = (&mut *self.state, u64::from(population.scale.page_bytes));
         for run in &mut state.working_set {
-            if parameters.change_share.draw(rng) {
+            let is_private =
+                run.offset / page_bytes >= state.layouts[run.device as usize].template_end;
+            if is_private && parameters.change_share.draw(rng) {
                 let recent = parameters.recent_share.draw(rng).then(|| state.recent_runs.pop());
                 *run = recent.flatten().or(other_runs.choose(rng).copied()).unwrap_or(*run);
             }

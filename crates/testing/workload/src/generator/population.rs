@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use rand::seq::SliceRandom;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sandplane_lifecycle::{SessionId, TemplateName, VmSize};
@@ -145,13 +146,29 @@ impl Population {
 
     /// Returns the working set that the session with `index` read at its earlier resumes.
     pub fn get_initial_working_set(&self, index: u32) -> Vec<ByteRange> {
-        let InitialSession { layouts, version, .. } = self.describe_session(index);
+        let InitialSession { layouts, version, template, .. } = self.describe_session(index);
         let mut rng = self.create_rng(0, Stream::WorkingSet, version);
-        let size = self.get_class(index).working_set.size.draw(&mut rng);
+        let parameters = &self.get_class(index).working_set;
+        let size = parameters.size.draw(&mut rng);
         // A first answer must read data at every scale. For a preloaded session, to which the load
         // has not written, one of these pages stands for the last write.
         let page_count = self.scale.draw_pages(size, &mut rng).max(u64::from(size > 0.0));
-        self.draw_reads(index, layouts, page_count, &mut rng)
+        let template_count = (page_count as f64 * parameters.template_share.0) as u64;
+        let mut runs = self.draw_reads(index, layouts, page_count - template_count, &mut rng);
+        if let Some(extent) = template.as_ref().and_then(|it| it.extents.first())
+            && template_count > 0
+        {
+            // The sessions of a template read the same runs of it, as far as their sizes allow.
+            let mut template_rng = ChaCha8Rng::seed_from_u64(extent.fill.key);
+            runs.extend(self.scale.draw_nested_runs(
+                layouts.map(|layout| layout.template_end),
+                template_count,
+                &parameters.run_pages,
+                &mut template_rng,
+            ));
+            runs.shuffle(&mut rng);
+        }
+        runs
     }
 
     /// Draws runs of `page_count` pages in total from the session's own resident data.
@@ -193,7 +210,7 @@ impl Population {
                 }
             }
         }
-        rand::seq::SliceRandom::shuffle(&mut extents[..], rng);
+        extents.shuffle(rng);
         extents
     }
 
@@ -296,7 +313,7 @@ impl Population {
             geometry.size.disk_bytes,
             geometry.page_bytes.into(),
             entropy.random_pages.into(),
-            entropy.random_words.into(),
+            u64::from(entropy.random_words) | u64::from(entropy.structured_words) << 8,
         ];
         let key = parameters.into_iter().chain(page_counts).fold(self.workload.seed, mix);
         let name = format!("{}-{key:016x}", family.name);

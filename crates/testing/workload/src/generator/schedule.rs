@@ -250,6 +250,7 @@ impl Planner<'_> {
             .filter(|(class, _)| wave.class.as_ref().is_none_or(|name| *name == class.name))
             .collect();
         let qualifies = |session: &u32| match self.get(*session) {
+            schedule if wave.unused_only && schedule.period_count > 0 => false,
             schedule if is_return => time >= schedule.idle_time,
             schedule => time < schedule.idle_time && !schedule.has_left,
         };

@@ -23,7 +23,7 @@ use crate::report::{LatencyKind, Sample};
 const MAX_LAST_WRITE_BYTES: u64 = 256 << 10;
 /// A request that is sent has at least this long, also if earlier requests have used up nearly all
 /// of its time. The history then shows whether it fails, and a late answer is still a miss.
-const MIN_SEND_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const MIN_SEND_TIMEOUT: Duration = Duration::from_secs(3);
 /// Keeps the JSON body of a digest below the guest's limit of 1 MiB.
 const MAX_DIGEST_RANGES: usize = 8192;
 
@@ -34,9 +34,9 @@ pub(super) struct SessionState {
     /// A sample of the previous period's writes, for a working set that changes.
     pub(super) recent_runs: Vec<ByteRange>,
     pub(super) last_write: Option<ByteRange>,
-    /// A write of unknown outcome. It is read back before the next, so that the checker has only
-    /// one to resolve at a time.
-    unresolved_write: Option<ByteRange>,
+    /// Writes of unknown outcome. They are read back before the next, so that the checker has few to
+    /// resolve at a time.
+    pub(super) unresolved_writes: Vec<ByteRange>,
     pub(super) route: Option<GuestRoute>,
     /// Of the last binding.
     pub(super) epoch: Epoch,
@@ -54,7 +54,7 @@ impl SessionState {
             working_set,
             recent_runs: Vec::new(),
             last_write: None,
-            unresolved_write: None,
+            unresolved_writes: Vec::new(),
             route: None,
             epoch: Epoch::default(),
             host: None,
@@ -90,7 +90,7 @@ impl Attempt {
         Self { start, deadline, verification_time, host_choice: None, bind_latency: None }
     }
 
-    fn get_remaining_time(&self, now: Instant) -> Duration {
+    pub(super) fn get_remaining_time(&self, now: Instant) -> Duration {
         (self.deadline + self.verification_time) - now
     }
 
@@ -123,13 +123,19 @@ impl SessionDriver<'_> {
                 self.write(Extent { range, fill }, &mut start_attempt()).await?;
             }
         }
-        for cycle in 0..initial.resume_count {
-            let mut rng = population.create_rng(self.index, Stream::History, cycle);
-            self.evict_during_setup().await?;
-            self.read_working_set(&mut rng, &mut start_attempt()).await?;
-            for extent in population.draw_writes(self.index, initial.layouts, &mut rng) {
-                self.write(extent, &mut start_attempt()).await?;
+        let has_initial_work = population.get_class(self.index).sandbox.has_initial_work;
+        // `None` is the work period on the created VM.
+        let cycles = has_initial_work.then_some(None).into_iter();
+        for cycle in cycles.chain((0..initial.resume_count).map(Some)) {
+            if cycle.is_some() {
+                self.evict_during_setup().await?;
             }
+            let mut rng =
+                population.create_rng(self.index, Stream::History, cycle.unwrap_or(u64::MAX));
+            self.read_working_set(&mut rng, &mut start_attempt()).await?;
+            let writes = population.draw_writes(self.index, initial.layouts, &mut rng);
+            self.write_all(&writes, &mut start_attempt()).await?;
+            self.remember_recent_runs(&writes);
         }
         if !initial.is_active {
             self.evict_during_setup().await?;
@@ -149,10 +155,17 @@ impl SessionDriver<'_> {
         // The host records these pages as the working set of the session's next snapshot.
         let working_set = self.state.working_set.clone();
         self.read(0, &working_set, &mut attempt).await?;
-        for extent in population.draw_writes(self.index, self.state.layouts, &mut rng) {
-            self.write(extent, &mut attempt).await?;
+        let writes = population.draw_writes(self.index, self.state.layouts, &mut rng);
+        self.remember_recent_runs(&writes);
+        self.write_all(&writes, &mut attempt).await
+    }
+
+    /// Keeps a sample of a period's `writes`, if the working set changes.
+    pub(super) fn remember_recent_runs(&mut self, writes: &[Extent]) {
+        if self.generator.population.get_class(self.index).working_set.change_share.0 > 0.0 {
+            let sample = writes.iter().take(self.state.working_set.len());
+            self.state.recent_runs = sample.map(|extent| extent.range).collect();
         }
-        Ok(())
     }
 
     async fn evict_during_setup(&mut self) -> Result<(), ClientError> {
@@ -234,12 +247,11 @@ impl SessionDriver<'_> {
         extent: Extent,
         attempt: &mut Attempt,
     ) -> Result<(), ClientError> {
-        if let Some(range) = self.state.unresolved_write {
-            self.read(extent.fill.key, &[range], attempt).await?;
-        }
-        self.state.unresolved_write = Some(extent.range);
+        let unresolved = self.state.unresolved_writes.clone();
+        self.read(extent.fill.key, &unresolved, attempt).await?;
+        self.state.unresolved_writes = vec![extent.range];
         self.send(GuestRequest::Write(extent), attempt).await?;
-        (self.state.unresolved_write, self.state.last_write) = (None, Some(extent.range));
+        (self.state.unresolved_writes, self.state.last_write) = (Vec::new(), Some(extent.range));
         self.generator.context.progress.lock().written_bytes += extent.range.length;
         Ok(())
     }

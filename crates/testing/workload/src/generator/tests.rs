@@ -75,6 +75,20 @@ fn wave_reports_when_too_few_sessions_qualify() {
 }
 
 #[test]
+fn burst_of_unused_sessions_chooses_none_twice() {
+    let count_members = |unused_only: bool| {
+        let schedule = build_fleet_schedule(&format!(
+            "version = 1\nduration = '10m'\n[[class]]\nname = 'a'\nsession_count = 5\n\
+             activity = {{ work_duration = '1s', wait_duration = '1h', evict_share = 1 }}\n\
+             [[timeline]]\nat = '0s'\n\
+             action.return_burst = {{ count = 9, spread = '9m', unused_only = {unused_only} }}"
+        ));
+        schedule.member_counts[0]
+    };
+    assert_eq!([count_members(false), count_members(true)], [9, 5]);
+}
+
+#[test]
 fn writes_and_reads_have_the_stated_sizes_at_every_scale() {
     let reduced =
         DataScale { page_bytes: 16, bytes_per_page: 1 << 20, max_run_count: 4, ..DataScale::FULL };
@@ -112,7 +126,26 @@ fn content_compresses_as_stated() {
     let bytes = extent.generate_bytes();
     let get_ratio =
         |bytes: &[u8]| bytes.len() as f64 / zstd::bulk::compress(bytes, 1).unwrap().len() as f64;
-    assert!((2.35..2.6).contains(&get_ratio(&bytes)), "{}", get_ratio(&bytes));
+    // The snapshot format compresses frames of 64 KiB.
+    let ratio = 256.0 / bytes.chunks(64 << 10).map(|frame| 1.0 / get_ratio(frame)).sum::<f64>();
+    assert!((2.4..2.6).contains(&ratio), "{ratio}");
     let incompressible_count = bytes.chunks(4096).filter(|page| get_ratio(page) <= 1.0).count();
     assert!((740..900).contains(&incompressible_count), "{incompressible_count} of 4096");
+}
+
+#[test]
+fn sessions_of_a_template_share_the_template_part_of_their_working_sets() {
+    let text = FLEET.replace("sandbox = { ", "sandbox = { template = 'base', ")
+        + "working_set.template_share = 0.25\n\
+           [[template]]\nname = 'base'\nresident_memory = '200MiB'\nresident_disk = '1GiB'";
+    let population = create_population(&text, DataScale::FULL);
+    let [first, second] = [7, 8].map(|index| {
+        let runs = population.get_initial_working_set(index);
+        assert_eq!(runs.iter().map(|run| run.length).sum::<u64>(), 24 << 20);
+        let template_ends = [200 << 20, 1 << 30];
+        let in_template = runs.iter().filter(|run| run.offset < template_ends[run.device as usize]);
+        in_template.map(|run| (run.device, run.offset, run.length)).collect::<BTreeSet<_>>()
+    });
+    assert_eq!(first.iter().map(|(.., length)| length).sum::<u64>(), 6 << 20);
+    assert_eq!(first, second);
 }

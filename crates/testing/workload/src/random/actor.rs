@@ -296,7 +296,15 @@ impl<'a> Actor<'a> {
         // Pages that become zero again take a separate path through a snapshot.
         let key = if self.rng.random_bool(0.1) { 0 } else { self.rng.random() };
         let page_words = NonZeroU16::new(PAGE_BYTES as u16 / 8).expect("a page has several words");
-        Fill { key, entropy: Entropy { page_words, random_pages: 51, random_words: 16 } }
+        Fill {
+            key,
+            entropy: Entropy {
+                page_words,
+                random_pages: 51,
+                random_words: 16,
+                structured_words: 0,
+            },
+        }
     }
 
     async fn use_guest(&mut self, action: Action, target: &Target) -> Result<(), ClientError> {
