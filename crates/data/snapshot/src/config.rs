@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::format::manifest::MAX_WORKING_SET_PACKS;
 use crate::format::{MAX_FRAME_BYTES, MAX_PACK_BYTES};
 
 /// Which of the uploads with equal priority sends the next pack.
@@ -26,11 +27,15 @@ pub struct EngineConfig {
     pub pack_bytes: u32,
     /// zstd compression level.
     pub compression_level: i32,
-    /// Maximum uncompressed size of a predicted working set.
+    /// Uncompressed bytes that one observation can add to a working set. Pages that two first answers
+    /// read have no limit. The default fills the 16 packs that are fetched together with a manifest.
     pub working_set_bytes: u32,
     /// Unneeded bytes that the working-set packs may always hold before they are rewritten. Half of
     /// this is the size of the last writes that a working set includes.
     pub working_set_slack_bytes: u32,
+    /// A session's working set is not copied while its compaction and earlier copies exceed this
+    /// percentage of the pages that it has saved.
+    pub copy_percent: u32,
     /// The order of uploads with equal priority.
     pub upload_order: UploadOrder,
     /// Memory for the page data of all uploads. Their reads of earlier snapshots use a quarter of
@@ -67,12 +72,14 @@ pub struct EngineConfig {
 
 impl Default for EngineConfig {
     fn default() -> Self {
+        let pack_bytes = 8 << 20;
         Self {
             frame_bytes: 64 << 10,
-            pack_bytes: 8 << 20,
+            pack_bytes,
             compression_level: 1,
-            working_set_bytes: 72 << 20,
+            working_set_bytes: MAX_WORKING_SET_PACKS as u32 * pack_bytes,
             working_set_slack_bytes: 2 << 20,
+            copy_percent: 50,
             upload_order: UploadOrder::default(),
             upload_buffer_bytes: 256 << 20,
             restore_buffer_bytes: 256 << 20,

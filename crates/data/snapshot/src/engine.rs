@@ -9,7 +9,7 @@ use sandplane_runtime::{Backoff, ObjectStore, Runtime};
 
 use crate::format::keys::KeySpace;
 use crate::io::IoScheduler;
-use crate::restore::TemplateCache;
+use crate::restore::TemplateTable;
 use crate::store::hedging::HedgePolicy;
 use crate::upload::UploadScheduler;
 use crate::{EngineConfig, EngineStats, ObjectCache};
@@ -35,7 +35,7 @@ pub(crate) struct Shared {
     pub(crate) io: IoScheduler,
     pub(crate) hedge_policy: Mutex<HedgePolicy>,
     pub(crate) cache: Option<Arc<ObjectCache>>,
-    pub(crate) templates: Mutex<TemplateCache>,
+    pub(crate) templates: Mutex<TemplateTable>,
 }
 
 impl SnapshotEngine {

@@ -98,6 +98,14 @@ async fn start_runner(
     let (runner, image) = (FaultRunner::start(config, history).await?, create_template());
     let s3_config = runner.cluster().get_description().read_s3_config()?;
     let capture = Arc::new(GeneratedCapture::new(create_runtime(), image.geometry, &image.extents));
-    upload_template(runner.cluster().client(), s3_config, image.name, None, capture).await?;
+    upload_template(
+        runner.cluster().client(),
+        s3_config,
+        image.name,
+        None,
+        capture,
+        Default::default(),
+    )
+    .await?;
     Ok(runner)
 }

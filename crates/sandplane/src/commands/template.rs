@@ -14,8 +14,10 @@ use sandplane_lifecycle::{SnapshotOrigin, TemplateName, VmPlatform, VmSize};
 use sandplane_protocol::api::{Template, TemplateList};
 use sandplane_runtime::ObjectStore;
 use sandplane_runtime_tokio::{S3Config, S3Store, create_runtime};
-use sandplane_snapshot::{EngineConfig, ImageCapture, SnapshotEngine, UploadRequest};
-use sandplane_vm::{Capture, Geometry, PAGE_BYTES};
+use sandplane_snapshot::{
+    EngineConfig, ImageCapture, SnapshotEngine, UploadOptions, UploadRequest, WorkingSetHint,
+};
+use sandplane_vm::{Capture, Geometry, PAGE_BYTES, PageSets, RoaringBitmap};
 use sandplane_vm_qemu::{BuildStep, TemplateInputs, build_template};
 
 use crate::arguments::{ConnectionArguments, S3Arguments, parse_size};
@@ -109,12 +111,15 @@ pub(crate) async fn run_template_command(arguments: TemplateArguments) -> anyhow
             let capture = ImageCapture::open(create_runtime(), geometry, Some(memory), Some(disk))?;
             let capture = Arc::new(capture.with_device_state(images.device_state));
             print_diagnostic("[3/3] Uploading the memory and the disk");
-            upload_template(&client, s3_config, build.name, Some(images.platform), capture).await?
+            let (platform, working_set) =
+                (Some(images.platform), [images.working_set, RoaringBitmap::new()]);
+            upload_template(&client, s3_config, build.name, platform, capture, working_set).await?
         }
         _ => {
             let (memory, disk) = (build.memory_image.as_deref(), build.disk_image.as_deref());
             let capture = ImageCapture::open(create_runtime(), geometry, memory, disk)?;
-            upload_template(&client, s3_config, build.name, None, Arc::new(capture)).await?
+            let (capture, working_set) = (Arc::new(capture), PageSets::default());
+            upload_template(&client, s3_config, build.name, None, capture, working_set).await?
         }
     };
     format.print_result(&template, format_templates(std::slice::from_ref(&template)))
@@ -137,12 +142,14 @@ async fn require_unused_name(client: &Client, name: &TemplateName) -> anyhow::Re
 }
 
 /// Uploads `capture` to the cluster's store and registers it as the new template `name`.
+/// `working_set` has the pages that every session's first answer probably reads.
 pub(crate) async fn upload_template(
     client: &Client,
     s3_config: S3Config,
     name: TemplateName,
     platform: Option<VmPlatform>,
     capture: Arc<dyn Capture>,
+    working_set: PageSets,
 ) -> anyhow::Result<Template> {
     require_unused_name(client, &name).await?;
     let runtime = create_runtime();
@@ -162,7 +169,10 @@ pub(crate) async fn upload_template(
     let origin = SnapshotOrigin::Template { name, upload_id: runtime.random_u64() >> 11, platform };
     let request =
         UploadRequest { origin, capture, parent: None, template: None, reuse_stored_packs: false };
-    let snapshot = watch_upload(&engine, total_bytes, engine.upload(request)).await??;
+    let working_set = WorkingSetHint { expected_pages: working_set, ..WorkingSetHint::default() };
+    let options = UploadOptions { working_set, ..UploadOptions::default() };
+    let upload = engine.upload_with_options(request, options);
+    let snapshot = watch_upload(&engine, total_bytes, upload).await??;
     let template =
         Template::from_snapshot(&snapshot, size).context("the upload is not a template")?;
     Ok(client.register_template(&template).await?)

@@ -28,9 +28,11 @@ mod device_state;
 mod driver;
 mod error;
 mod machine;
+mod pagemap;
 mod qmp;
 mod serial_port;
 mod settings;
+mod sparse;
 mod supervisor;
 mod template;
 

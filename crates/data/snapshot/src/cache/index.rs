@@ -11,7 +11,7 @@ use sandplane_testpoint::record_coverage;
 use super::names::{format_session_prefix, parse_file_owner};
 
 /// Completes when a file leaves the index.
-pub(super) type EvictionSignal = Shared<oneshot::Receiver<()>>;
+pub(crate) type EvictionSignal = Shared<oneshot::Receiver<()>>;
 
 #[derive(Default)]
 struct Entry {

@@ -22,7 +22,8 @@ use parking_lot::Mutex;
 use sandplane_runtime::{Disk, File, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use self::index::{EvictionSignal, Index};
+pub(crate) use self::index::EvictionSignal;
+use self::index::Index;
 pub use self::names::format_cache_file_name;
 use self::names::{FILE_EXTENSION, PACK_FILE_EXTENSION, format_owner_prefix, parse_file_owner};
 use crate::io::{IoClass, PrioritySemaphore};

@@ -14,12 +14,15 @@ use sandplane_vm::{Device, Geometry};
 use serde::{Deserialize, Serialize};
 
 use super::address::{is_within, validate_geometry};
+use super::history::{AccessHistory, MAX_PERIODS};
 use super::pack::Pack;
-use super::{FormatError, decode_record, encode_record, ensure};
+use super::{FormatError, decode_value, encode_record, ensure, split_header};
 
 const MAGIC: &[u8; 4] = b"SPMF";
+/// The version that appends an [`AccessHistory`] to the other fields.
+const HISTORY_VERSION: u8 = 3;
 /// Limit on the pack locations in a [`ManifestDigest`], which the coordinator keeps in memory.
-const MAX_WORKING_SET_PACKS: usize = 16;
+pub(crate) const MAX_WORKING_SET_PACKS: usize = 16;
 
 /// A pack from which a snapshot takes at least one page.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,6 +47,9 @@ pub(crate) struct Manifest {
     pub(crate) working_set: RoaringBitmap,
     pub(crate) packs: Vec<PackEntry>,
     pub(crate) device_state: Bytes,
+    /// Encoded after the other fields. Empty in a manifest of version 2.
+    #[serde(skip)]
+    pub(crate) history: AccessHistory,
 }
 
 impl PackEntry {
@@ -64,7 +70,7 @@ impl PackEntry {
 
 impl Manifest {
     pub(crate) fn encode(&self) -> Bytes {
-        encode_record(MAGIC, self).into()
+        encode_record(MAGIC, HISTORY_VERSION, &(self, &self.history)).into()
     }
 
     /// Returns the digest of this manifest, whose encoding is `data`.
@@ -82,7 +88,11 @@ impl Manifest {
     }
 
     pub(crate) fn decode(data: &[u8]) -> Result<Self, FormatError> {
-        let (manifest, rest) = decode_record::<Self>(MAGIC, data)?;
+        let (version, body) = split_header(MAGIC, HISTORY_VERSION, data)?;
+        let (mut manifest, mut rest) = decode_value::<Self>(body)?;
+        if version == HISTORY_VERSION {
+            (manifest.history, rest) = decode_value(rest)?;
+        }
         ensure!(rest.is_empty(), "{} bytes follow the manifest", rest.len());
         manifest.validate()?;
         Ok(manifest)
@@ -90,6 +100,8 @@ impl Manifest {
 
     fn validate(&self) -> Result<(), FormatError> {
         validate_geometry(self.geometry)?;
+        let period_count = self.history.periods.len();
+        ensure!(period_count <= MAX_PERIODS, "{period_count} periods; the limit is {MAX_PERIODS}");
         ensure!(
             self.template.as_ref().is_none_or(|template| template.snapshot_id().is_none()),
             "the template reference names a session's snapshot"

@@ -1,6 +1,7 @@
 //! The stored format, as pure functions. `docs/snapshot-format.md` is its specification.
 
 pub(crate) mod address;
+pub(crate) mod history;
 pub(crate) mod keys;
 pub(crate) mod manifest;
 pub(crate) mod pack;
@@ -10,7 +11,7 @@ mod tests;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Version of manifests, packs and the cluster marker.
+/// Version of packs and the cluster marker, and the oldest of manifests.
 pub(crate) const VERSION: u8 = 2;
 /// Limit on the uncompressed size of a frame, and so of a page.
 pub(crate) const MAX_FRAME_BYTES: u32 = 1 << 20;
@@ -45,19 +46,36 @@ pub(crate) fn hash_bytes(data: &[u8]) -> Hash {
     truncate_hash(blake3::hash(data).as_bytes())
 }
 
-/// Encodes `magic`, the version and `value`.
-fn encode_record(magic: &[u8; 4], value: &impl Serialize) -> Vec<u8> {
-    postcard::to_vec(&(magic, VERSION, value)).expect("records have no fallible serializer")
+/// Encodes `magic`, `version` and `value`.
+fn encode_record(magic: &[u8; 4], version: u8, value: &impl Serialize) -> Vec<u8> {
+    postcard::to_vec(&(magic, version, value)).expect("records have no fallible serializer")
 }
 
-/// Decodes the record at the start of `data`, and returns the bytes after it too.
+/// Returns the version of the record at the start of `data`, and the bytes after the version.
+fn split_header<'a>(
+    magic: &[u8; 4],
+    max_version: u8,
+    data: &'a [u8],
+) -> Result<(u8, &'a [u8]), FormatError> {
+    let Some(&[version, ref body @ ..]) = data.strip_prefix(magic) else {
+        return Err(FormatError(format!("expected the magic number {}", magic.escape_ascii())));
+    };
+    ensure!(
+        (VERSION..=max_version).contains(&version),
+        "format version is {version}; this program reads {VERSION} to {max_version}"
+    );
+    Ok((version, body))
+}
+
+/// Decodes the value at the start of `data`, and returns the bytes after it too.
+fn decode_value<T: DeserializeOwned>(data: &[u8]) -> Result<(T, &[u8]), FormatError> {
+    postcard::take_from_bytes(data).map_err(|error| FormatError(format!("invalid record: {error}")))
+}
+
+/// Decodes the record of [`VERSION`] at the start of `data`, and returns the bytes after it too.
 fn decode_record<'a, T: DeserializeOwned>(
     magic: &[u8; 4],
     data: &'a [u8],
 ) -> Result<(T, &'a [u8]), FormatError> {
-    let Some([version, body @ ..]) = data.strip_prefix(magic) else {
-        return Err(FormatError(format!("expected the magic number {}", magic.escape_ascii())));
-    };
-    ensure!(*version == VERSION, "format version is {version}; this program reads {VERSION}");
-    postcard::take_from_bytes(body).map_err(|error| FormatError(format!("invalid record: {error}")))
+    decode_value(split_header(magic, VERSION, data)?.1)
 }

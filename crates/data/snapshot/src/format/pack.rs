@@ -15,8 +15,8 @@ use zstd::zstd_safe::{CCtx, DCtx};
 
 use super::address::find_index;
 use super::{
-    FormatError, Hash, MAX_FRAME_BYTES, MAX_PACK_BYTES, decode_record, encode_record, ensure,
-    hash_bytes, truncate_hash,
+    FormatError, Hash, MAX_FRAME_BYTES, MAX_PACK_BYTES, VERSION, decode_record, encode_record,
+    ensure, hash_bytes, truncate_hash,
 };
 
 const MAGIC: &[u8; 4] = b"SPPK";
@@ -101,7 +101,7 @@ pub(crate) fn encode_pack(
         frames_hash: truncate_hash(frames_hasher.finalize().as_bytes()),
         page_hashes: contents.iter().map(|(_, hash, _)| *hash).collect(),
     };
-    let mut data = encode_record(MAGIC, &index);
+    let mut data = encode_record(MAGIC, VERSION, &index);
     let pack =
         Pack { id: hash_bytes(&data), index_length: data.len() as u32, layout: index.layout };
     data.reserve_exact(pack.length() as usize - data.len());

@@ -12,6 +12,7 @@ use sandplane_lifecycle::{Incarnation, SnapshotId, SnapshotOrigin, VmId, VmSize}
 use sandplane_vm::Geometry;
 
 use super::hash_bytes;
+use super::history::{AccessHistory, Period};
 use super::keys::{KeySpace, SessionKey};
 use super::manifest::{Manifest, PackEntry};
 use super::pack::{Pack, decode_index, encode_pack, verify_pack};
@@ -49,6 +50,10 @@ fn create_manifest() -> Manifest {
         working_set: RoaringBitmap::from([3, 200]),
         packs: vec![create_entry(create_sample_pack(), &[3]), create_entry(create_pack([3]), &[])],
         device_state: Bytes::from_static(b"registers"),
+        history: AccessHistory {
+            periods: vec![Period { first_answer: [3].into(), ..Period::default() }],
+            ..AccessHistory::default()
+        },
     }
 }
 
@@ -179,7 +184,8 @@ fn sparse_page_sets_are_validated_in_bounded_memory() {
 #[test]
 fn inconsistent_manifests_are_rejected() {
     type Change = fn(&mut Manifest);
-    let cases: [(Change, &str); 5] = [
+    let cases: [(Change, &str); 6] = [
+        (|it| it.history.periods.resize(5, Period::default()), "5 periods"),
         (|it| it.packs[0].obsolete_pages.clear(), "a page is defined twice"),
         (|it| it.zero_pages.extend([0]), "a page is defined twice"),
         (|it| it.geometry.size.disk_bytes = 80, "beyond the end of its device"),

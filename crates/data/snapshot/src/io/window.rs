@@ -108,7 +108,6 @@ impl BulkWindow {
 
     /// Estimates the stored bytes that the host can download in the time until a first byte,
     /// without congesting the store.
-    #[expect(dead_code, reason = "the choice of tiers does not use it yet")]
     pub(crate) fn get_round_trip_bytes(&self) -> u64 {
         let congestion = &self.state.lock().congestion;
         let size = congestion.get_size();

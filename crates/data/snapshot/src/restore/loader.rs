@@ -5,19 +5,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use bytes::Bytes;
-use futures::future::{self, OptionFuture};
+use futures::future;
 use futures::{FutureExt, StreamExt, TryStreamExt, select_biased, stream};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use sandplane_lifecycle::SnapshotRef;
-use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
+use sandplane_testpoint::{is_bug_planted, record_coverage};
 use sandplane_vm::{Geometry, Pager};
 
 use super::faults::ReadAround;
 use super::install::InstallQueue;
-use super::source::{PageSource, Tier};
-use super::template_copy::TemplateEviction;
-use super::working_set::WorkingSetFetch;
+use super::source::PageSource;
+use super::tiers::Tier;
 use crate::RestoreError;
 use crate::engine::Shared;
 use crate::format::address::{join_devices, split_batches};
@@ -29,7 +28,8 @@ use crate::store::requests::Operation;
 /// Which pages [`PageLoader::load_pages`] installs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LoadScope {
-    /// The session's own pages. Template pages go to the host's cache if they fit there.
+    /// The session's own pages, and the template pages that it is predicted to need. The template
+    /// goes to the host's cache if it is admitted there.
     Session,
     /// Every missing page.
     All,
@@ -47,8 +47,6 @@ pub struct PageLoader {
     pub(super) store_fault_count: AtomicU32,
     pub(super) install_queue: InstallQueue,
     promotion_request: Signal,
-    /// Set while template pages are left in the cache.
-    template_eviction: Mutex<Option<TemplateEviction>>,
     /// Whether [`Self::load_pages`] was called.
     has_started: AtomicBool,
 }
@@ -71,7 +69,6 @@ impl PageLoader {
             store_fault_count: AtomicU32::new(0),
             install_queue: InstallQueue::default(),
             promotion_request: Signal::default(),
-            template_eviction: Mutex::default(),
             has_started: false.into(),
         }
     }
@@ -110,38 +107,6 @@ impl PageLoader {
         RestoreError::Incompatible(format!("manifest {key} lacks the missing page {address}"))
     }
 
-    /// Installs the working-set packs, and the working set's template pages.
-    pub(super) async fn load_working_set(
-        &self,
-        fetch: &WorkingSetFetch,
-    ) -> Result<(), RestoreError> {
-        let operation = Operation::for_class(&self.engine, IoClass::WorkingSet);
-        if buggify("working_set_skipped") {
-            return Ok(());
-        }
-        let template_pages = &self.source.working_set & &self.source.template_pages;
-        let template_packs = self.source.get_template_packs().iter();
-        let packs = (self.source.own_packs.iter().filter(|pack| pack.is_working_set).cloned())
-            .chain(template_packs.filter_map(|pack| pack.select_pages(&template_pages)));
-        let batch_size = (self.engine.config.range_bytes / self.geometry.page_bytes).max(1);
-        let split_pack = |pack: PackPages| {
-            split_batches(pack.pages.clone(), batch_size)
-                .map(move |pages| PackPages { pages, ..pack.clone() })
-        };
-        let batches: Vec<_> = packs.flat_map(split_pack).collect();
-        let load_range = |(pack, read): (_, FrameRead)| {
-            let operation = &operation;
-            async move {
-                let key = operation.format_pack_key(pack);
-                let fetched_data = fetch.get_bytes(&key, &read.byte_range).await;
-                self.load_range(operation, pack, &read, fetched_data).await
-            }
-        };
-        let jobs = stream::iter(operation.plan_reads(&batches).map(load_range));
-        let concurrency = self.engine.config.max_requests.max(1) as usize;
-        jobs.buffer_unordered(concurrency).try_collect().boxed().await
-    }
-
     /// Moves the background load to the elevated queue, as soon as the host's limit allows.
     pub fn promote(&self) {
         self.promotion_request.set();
@@ -156,26 +121,16 @@ impl PageLoader {
             self.refresh_missing_pages().await?;
         }
         let source = &self.source;
-        let mut corruption = self.load_tiers(&source.list_tiers()).await?;
-        *self.template_eviction.lock() = None;
-        if let Some(template) = source.template.as_ref().filter(|_| scope == LoadScope::Session) {
-            let operation = Operation::for_class(&self.engine, IoClass::Template);
-            *self.template_eviction.lock() = operation.cache_template(template).await?;
+        let mut tiers = source.list_tiers(self.engine.io.window.get_round_trip_bytes());
+        if scope == LoadScope::All {
+            let packs = source.select_template_packs(&source.template_pages);
+            tiers.push(Tier { class: IoClass::Template, packs });
         }
-        if self.template_eviction.lock().is_none() {
-            let packs = source.get_template_packs().iter();
-            let packs = packs.filter_map(|pack| pack.select_pages(&source.template_pages));
-            let tier = Tier { class: IoClass::Template, packs: packs.collect() };
-            corruption = corruption.or(self.load_tiers(&[tier]).await?);
+        let corruption = self.load_tiers(&tiers).await?;
+        if let Some(template) = source.template.as_ref().filter(|_| scope == LoadScope::Session) {
+            Operation::for_class(&self.engine, IoClass::Template).cache_template(template).await?;
         }
         corruption.map_or(Ok(()), Err)
-    }
-
-    /// Completes once the cache may lack a template page that [`Self::load_pages`] left there. The VM
-    /// then depends on the store until it has loaded [`LoadScope::All`].
-    pub async fn wait_for_template_eviction(&self) {
-        let eviction = self.template_eviction.lock().clone();
-        OptionFuture::from(eviction).await;
     }
 
     /// Installs the missing pages of `tiers`. Returns the error of a corrupt range, if there is one.
@@ -246,7 +201,9 @@ impl PageLoader {
             }
         };
         let jobs = stream::iter(reads.map(load_range));
-        let concurrency = config.prefetch_concurrency.max(1);
+        let is_urgent = tiers.iter().any(|tier| tier.class.is_urgent());
+        let concurrency = if is_urgent { config.max_requests as usize } else { 0 };
+        let concurrency = concurrency.max(config.prefetch_concurrency).max(1);
         jobs.buffer_unordered(concurrency).try_collect::<()>().boxed().await?;
         Ok(corruption.into_inner())
     }

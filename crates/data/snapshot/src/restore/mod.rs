@@ -8,7 +8,9 @@ mod install;
 mod loader;
 mod salvage;
 mod source;
+mod template_admission;
 mod template_copy;
+mod tiers;
 mod working_set;
 
 use std::sync::Arc;
@@ -21,7 +23,7 @@ use sandplane_vm::{Geometry, MissingPages, Pager};
 pub use self::faults::ServedFault;
 pub use self::loader::{LoadScope, PageLoader};
 pub use self::source::PageSource;
-pub(crate) use self::source::TemplateCache;
+pub(crate) use self::template_admission::TemplateTable;
 use self::working_set::WorkingSetFetch;
 use crate::format::address::split_page_sets;
 use crate::format::manifest::Manifest;
@@ -64,6 +66,7 @@ impl SnapshotEngine {
             Either::Right((_, manifest)) => manifest.await?,
         };
         let source = operation.create_page_source(snapshot, &manifest).await?;
+        source.get_template().inspect(|it| self.shared.templates.lock().record_restore(it));
         Ok(OpenSnapshot { engine: self.clone(), manifest, source, fetch })
     }
 

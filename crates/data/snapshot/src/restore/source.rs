@@ -1,7 +1,6 @@
 //! Where each page of a snapshot is, with its template resolved.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
 use std::fmt;
 use std::sync::Arc;
 
@@ -11,25 +10,21 @@ use sandplane_testpoint::is_bug_planted;
 
 use super::template_copy::TemplateCopy;
 use crate::RestoreError;
+use crate::format::history::AccessHistory;
 use crate::format::manifest::Manifest;
-use crate::io::IoClass;
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
 
-const MAX_CACHED_TEMPLATES: usize = 64;
-
 /// A template's decoded manifest, which the VMs of a host share.
 pub(crate) struct Template {
-    snapshot: SnapshotRef,
+    pub(super) snapshot: SnapshotRef,
     manifest: Manifest,
     pages: RoaringBitmap,
     pub(super) packs: Vec<PackPages>,
-    /// Locked while a loader copies the packs to the disk cache.
-    pub(super) copy: tokio::sync::Mutex<TemplateCopy>,
+    /// Total length of `packs`.
+    pub(super) stored_bytes: u64,
+    pub(super) copy: TemplateCopy,
 }
-
-/// Templates by age.
-pub(crate) type TemplateCache = VecDeque<Arc<Template>>;
 
 /// Where the non-zero pages of a snapshot are stored.
 pub struct PageSource {
@@ -40,13 +35,9 @@ pub struct PageSource {
     pub(super) template: Option<Arc<Template>>,
     /// The pages that come from `template`.
     pub(crate) template_pages: RoaringBitmap,
+    /// The pages that are installed before the activation.
     pub(crate) working_set: RoaringBitmap,
-}
-
-/// Pages that the background load installs with one priority, in the order of `packs`.
-pub(super) struct Tier {
-    pub(super) class: IoClass,
-    pub(super) packs: Vec<PackPages>,
+    pub(crate) history: AccessHistory,
 }
 
 impl fmt::Debug for PageSource {
@@ -70,14 +61,14 @@ impl PageSource {
         self.template.as_ref().map_or(&[], |template| &template.packs)
     }
 
-    /// Returns the tiers in the order of loading. Together they hold all of `own_pages`. A page
-    /// belongs to the first tier that holds it.
-    pub(super) fn list_tiers(&self) -> Vec<Tier> {
-        let packs = self.own_packs.iter().filter_map(|pack| pack.select_pages(&self.working_set));
-        vec![
-            Tier { class: IoClass::Predicted, packs: packs.collect() },
-            Tier { class: IoClass::Session, packs: self.own_packs.clone() },
-        ]
+    /// Returns the template's packs, restricted to those of `pages` that come from the template.
+    pub(super) fn select_template_packs(&self, pages: &RoaringBitmap) -> Vec<PackPages> {
+        let pages = pages & &self.template_pages;
+        self.get_template_packs().iter().filter_map(|pack| pack.select_pages(&pages)).collect()
+    }
+
+    pub(super) fn get_template_working_set(&self) -> Option<&RoaringBitmap> {
+        self.template.as_ref().map(|template| &template.manifest.working_set)
     }
 
     /// Returns the pack that supplies `address`, restricted to the pages that it supplies.
@@ -113,25 +104,17 @@ impl Operation<'_> {
         snapshot: Option<&SnapshotRef>,
     ) -> Result<Option<Arc<Template>>, RestoreError> {
         let Some(snapshot) = snapshot else { return Ok(None) };
-        let find_template =
-            |cache: &TemplateCache| cache.iter().find(|it| it.snapshot == *snapshot).cloned();
-        if let Some(template) = find_template(&self.engine.templates.lock()) {
+        if let Some(template) = self.engine.templates.lock().find_template(snapshot) {
             return Ok(Some(template));
         }
         let mut manifest = self.read_template_manifest(snapshot, None).await?;
         let pages = manifest.compute_stored_pages();
         let packs = PackPages::from_manifest(&manifest, &snapshot.origin);
         manifest.packs.clear();
-        let mut cache = self.engine.templates.lock();
-        if find_template(&cache).is_none() {
-            if cache.len() == MAX_CACHED_TEMPLATES {
-                cache.pop_front();
-            }
-            let (snapshot, copy) = (snapshot.clone(), TemplateCopy::default().into());
-            let template = Template { snapshot, manifest, pages, packs, copy };
-            cache.push_back(Arc::new(template));
-        }
-        Ok(find_template(&cache))
+        let stored_bytes = packs.iter().map(|pack| pack.pack.length()).sum();
+        let (snapshot, copy) = (snapshot.clone(), TemplateCopy::default());
+        let template = Template { snapshot, manifest, pages, packs, stored_bytes, copy };
+        Ok(Some(self.engine.templates.lock().add_template(template)))
     }
 
     pub(super) async fn create_page_source(
@@ -151,7 +134,21 @@ impl Operation<'_> {
         }
         let mut own_packs = PackPages::from_manifest(manifest, &snapshot.origin);
         own_packs.sort_by_cached_key(|pack| Reverse(pack.writer.clone()));
-        let (snapshot, working_set) = (snapshot.clone(), manifest.working_set.clone());
-        Ok(PageSource { snapshot, own_packs, own_pages, template, template_pages, working_set })
+        let (mut working_set, history) = (manifest.working_set.clone(), manifest.history.clone());
+        // Until the session has shown what its resumes need, they need what its template's did, also
+        // at the addresses that it has overwritten.
+        if let (Some(template), None) = (&template, history.list_answered_periods().next()) {
+            working_set |= &template.manifest.working_set;
+        }
+        let snapshot = snapshot.clone();
+        Ok(PageSource {
+            snapshot,
+            own_packs,
+            own_pages,
+            template,
+            template_pages,
+            working_set,
+            history,
+        })
     }
 }

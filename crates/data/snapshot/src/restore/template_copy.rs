@@ -5,76 +5,71 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::channel::oneshot;
-use futures::future::{BoxFuture, Shared, WeakShared, select_all};
 use parking_lot::Mutex;
 
 use super::source::Template;
+use crate::cache::EvictionSignal;
 use crate::format::pack::FrameRead;
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
 use crate::{ObjectCache, RestoreError};
 
-/// A template stays in the cache only if this many of its size fit there.
-const MIN_TEMPLATES_PER_CACHE: u64 = 4;
-
-/// Completes when any pack of a template leaves the cache.
-pub(super) type TemplateEviction = Shared<BoxFuture<'static, ()>>;
-
-/// What the cache holds of one template. Its references are weak, so that the cache can tell
-/// whether a VM depends on a pack.
+/// What the cache holds of one template.
 #[derive(Default)]
 pub(super) struct TemplateCopy {
-    /// The eviction signal of each pack that was copied whole, by the pack's index.
-    pack_evictions: Mutex<BTreeMap<usize, WeakShared<oneshot::Receiver<()>>>>,
-    eviction: Option<WeakShared<BoxFuture<'static, ()>>>,
+    /// Held while a loader copies the packs.
+    copy_lock: tokio::sync::Mutex<()>,
+    /// The signal of each pack that was copied whole, by the pack's index. The cache evicts a pack
+    /// last while its signal exists.
+    pack_evictions: Mutex<BTreeMap<usize, EvictionSignal>>,
 }
 
-fn upgrade_pending<F: Future<Output: Clone>>(signal: &WeakShared<F>) -> Option<Shared<F>> {
-    signal.upgrade().filter(|signal| signal.clone().now_or_never().is_none())
+impl TemplateCopy {
+    /// Lets the cache evict the packs like any other file.
+    pub(super) fn release_packs(&self) {
+        self.pack_evictions.lock().clear();
+    }
+
+    fn contains_pack(&self, index: usize) -> bool {
+        let evictions = self.pack_evictions.lock();
+        evictions.get(&index).is_some_and(|signal| signal.clone().now_or_never().is_none())
+    }
 }
 
 impl Operation<'_> {
-    /// Copies the packs of `template` that the cache lacks. Returns `None` if it cannot hold them.
-    pub(super) async fn cache_template(
-        &self,
-        template: &Template,
-    ) -> Result<Option<TemplateEviction>, RestoreError> {
-        let mut copy = template.copy.lock().await;
-        if let Some(eviction) = copy.eviction.as_ref().and_then(upgrade_pending) {
-            return Ok(Some(eviction));
+    /// Copies the packs of `template` that the cache lacks, for as long as the template is admitted.
+    pub(super) async fn cache_template(&self, template: &Template) -> Result<(), RestoreError> {
+        let Some(cache) = self.cache else { return Ok(()) };
+        let _guard = template.copy.copy_lock.lock().await;
+        let cache_bytes = cache.get_capacity_bytes();
+        if !self.engine.templates.lock().admit_template(&template.snapshot, cache_bytes) {
+            return Ok(());
         }
-        let template_bytes: u64 = template.packs.iter().map(|pack| pack.pack.length()).sum();
-        let max_bytes = |cache: &ObjectCache| cache.get_capacity_bytes() / MIN_TEMPLATES_PER_CACHE;
-        let Some(cache) = self.cache.filter(|it| (1..=max_bytes(it)).contains(&template_bytes))
-        else {
-            return Ok(None);
-        };
-        let jobs = (0..template.packs.len())
-            .map(|index| self.cache_pack(cache, &copy, &template.packs[index], index));
-        let signals: Option<Vec<_>> = self.run_concurrently(jobs).await?.into_iter().collect();
-        let eviction = signals.map(|signals| select_all(signals).map(drop).boxed().shared());
-        copy.eviction = eviction.as_ref().and_then(Shared::downgrade);
-        Ok(eviction)
+        let jobs = (0..template.packs.len()).map(|index| self.cache_pack(cache, template, index));
+        self.run_concurrently(jobs).await.map(drop)
     }
 
     async fn cache_pack(
         &self,
         cache: &Arc<ObjectCache>,
-        copy: &TemplateCopy,
-        source: &PackPages,
+        template: &Template,
         index: usize,
-    ) -> Result<Option<Shared<oneshot::Receiver<()>>>, RestoreError> {
-        if let Some(signal) = copy.pack_evictions.lock().get(&index).and_then(upgrade_pending) {
-            return Ok(Some(signal));
+    ) -> Result<(), RestoreError> {
+        let (templates, source) = (&self.engine.templates, &template.packs[index]);
+        if template.copy.contains_pack(index) || !templates.lock().is_admitted(&template.snapshot) {
+            return Ok(());
         }
         let read = source.pack.plan_reads(&source.pack.layout.pages, 0).pop();
         let read = read.expect("the frames of a valid pack are one range");
         let is_cached = self.cache_range(cache, source, read).await?;
-        let signal = cache.watch_eviction(&self.format_pack_key(source)).filter(|_| is_cached);
-        let weak_signal = signal.as_ref().and_then(Shared::downgrade);
-        copy.pack_evictions.lock().extend(weak_signal.map(|signal| (index, signal)));
-        Ok(signal)
+        let mut templates = templates.lock();
+        match cache.watch_eviction(&self.format_pack_key(source)) {
+            Some(signal) if is_cached && templates.is_admitted(&template.snapshot) => {
+                template.copy.pack_evictions.lock().insert(index, signal);
+            }
+            _ => templates.revoke_admission(&template.snapshot),
+        }
+        Ok(())
     }
 
     /// Returns whether the cache holds the verified frames of `read` afterwards.

@@ -1,16 +1,22 @@
-//! Range reads of the working-set packs, sent before the manifest says what the packs contain.
+//! Loading the working set. The reads of its packs are sent before the manifest says what they contain.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::Shared as SharedFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef};
 use sandplane_runtime::Task;
+use sandplane_testpoint::buggify;
 
+use super::loader::PageLoader;
+use crate::RestoreError;
 use crate::engine::Shared;
+use crate::format::address::split_batches;
+use crate::format::pack::FrameRead;
 use crate::io::{IoClass, Reservation};
+use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
 
 struct RangeFetch {
@@ -98,5 +104,42 @@ impl WorkingSetFetch {
             1 => parts.remove(0),
             _ => parts.concat().into(),
         })
+    }
+}
+
+impl PageLoader {
+    /// Installs the working-set packs, and the pages of the working set that are in other packs.
+    pub(super) async fn load_working_set(
+        &self,
+        fetch: &WorkingSetFetch,
+    ) -> Result<(), RestoreError> {
+        let operation = Operation::for_class(&self.engine, IoClass::WorkingSet);
+        if buggify("working_set_skipped") {
+            return Ok(());
+        }
+        let source = &self.source;
+        let select_pages = |pack: &PackPages| match pack.is_working_set {
+            true => Some(pack.clone()),
+            false => pack.select_pages(&source.working_set),
+        };
+        let mut packs: Vec<_> = source.own_packs.iter().filter_map(select_pages).collect();
+        packs.extend(source.select_template_packs(&source.working_set));
+        let batch_size = (self.engine.config.range_bytes / self.geometry.page_bytes).max(1);
+        let split_pack = |pack: PackPages| {
+            split_batches(pack.pages.clone(), batch_size)
+                .map(move |pages| PackPages { pages, ..pack.clone() })
+        };
+        let batches: Vec<_> = packs.into_iter().flat_map(split_pack).collect();
+        let load_range = |(pack, read): (_, FrameRead)| {
+            let operation = &operation;
+            async move {
+                let key = operation.format_pack_key(pack);
+                let fetched_data = fetch.get_bytes(&key, &read.byte_range).await;
+                self.load_range(operation, pack, &read, fetched_data).await
+            }
+        };
+        let jobs = stream::iter(operation.plan_reads(&batches).map(load_range));
+        let concurrency = self.engine.config.max_requests.max(1) as usize;
+        jobs.buffer_unordered(concurrency).try_collect().boxed().await
     }
 }

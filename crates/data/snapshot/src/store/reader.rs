@@ -47,6 +47,11 @@ impl PackPages {
         Some(Self { pages, writer: self.writer.clone(), pack: self.pack.clone(), ..*self })
     }
 
+    /// Estimates the stored size of these pages, assuming that a pack's pages compress equally.
+    pub(crate) fn estimate_stored_bytes(&self) -> u64 {
+        self.pack.length() * self.pages.len() / self.pack.layout.pages.len()
+    }
+
     /// Returns the manifest entry in which exactly these pages are live.
     pub(crate) fn to_entry(&self) -> PackEntry {
         let writer = match self.writer {

@@ -1,16 +1,23 @@
-//! Turning a VM's page accesses into a prediction of what its next resume needs first.
+//! Turning a VM's page accesses into the hint from which an upload predicts its next resume.
 
 use sandplane_vm::{AccessedPages, PageSets};
 
 use crate::EngineConfig;
 
-/// Pages that the next resume probably needs first. The default keeps the parent's prediction.
+/// What one VM has accessed since its create or resume. The default keeps the parent's prediction.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct WorkingSetHint {
-    /// Most important first. The prediction ends where `working_set_bytes` is reached.
-    pub pages: Vec<PageSets>,
-    /// The parent's prediction follows `pages` as far as it is in this set. `None` keeps all of it.
-    pub retained_pages: Option<PageSets>,
+    /// The pages that the first answer after the resume read.
+    pub first_answer: PageSets,
+    /// Pages that the next first answer probably reads, although none was observed. They replace the
+    /// parent's working set. This is the only field that applies to a template.
+    pub expected_pages: PageSets,
+    /// The latest writes, which join the working set.
+    pub last_writes: PageSets,
+    /// Every page that was read.
+    pub read_pages: PageSets,
+    /// Every page that was written.
+    pub written_pages: PageSets,
 }
 
 /// How a VM came to be known to the agent.
@@ -32,17 +39,19 @@ pub struct AccessLog {
     is_first_answer_complete: bool,
     first_answer: PageSets,
     read_pages: PageSets,
+    written_pages: PageSets,
     last_writes: RecentPages,
     /// Recorded only for [`VmStart::Created`].
-    last_accesses: RecentPages,
+    last_reads: RecentPages,
 }
 
-/// Between half and all of the last `capacity` distinct pages, in three generations.
+/// The pages of the latest samples, in three generations of at most `max_count` pages each.
 #[derive(Debug, Default)]
 struct RecentPages {
     latest_sample: PageSets,
     newer: PageSets,
     older: PageSets,
+    max_count: u64,
 }
 
 fn count_pages(pages: &PageSets) -> u64 {
@@ -62,20 +71,28 @@ fn truncate_pages(pages: &mut PageSets, mut max_count: u64) {
 }
 
 impl RecentPages {
-    fn add_sample(&mut self, mut sample: PageSets, capacity: u64) {
+    fn add_sample(&mut self, mut sample: PageSets, max_count: u64) {
         if count_pages(&sample) == 0 {
             return;
         }
-        truncate_pages(&mut sample, capacity.div_ceil(2));
+        self.max_count = max_count;
+        truncate_pages(&mut sample, max_count);
         add_pages(&mut self.newer, &std::mem::replace(&mut self.latest_sample, sample));
-        if count_pages(&self.newer) >= capacity / 2 {
+        if count_pages(&self.newer) >= max_count {
             self.older = std::mem::take(&mut self.newer);
-            truncate_pages(&mut self.older, capacity / 2);
+            truncate_pages(&mut self.older, max_count);
         }
     }
 
-    fn list_generations(&self) -> [PageSets; 3] {
-        [self.latest_sample.clone(), self.newer.clone(), self.older.clone()]
+    /// Returns at most `max_count` pages, from the latest generation to the oldest.
+    fn select_pages(&self) -> PageSets {
+        let mut selected = self.latest_sample.clone();
+        for generation in [&self.newer, &self.older] {
+            let mut pages = std::array::from_fn(|index| &generation[index] - &selected[index]);
+            truncate_pages(&mut pages, self.max_count - count_pages(&selected));
+            add_pages(&mut selected, &pages);
+        }
+        selected
     }
 }
 
@@ -98,38 +115,30 @@ impl AccessLog {
     /// Adds the accesses since the previous sample, of which guest requests made at least some.
     pub fn add_sample(&mut self, sample: AccessedPages, config: &EngineConfig, page_bytes: u32) {
         let max_count = config.pages_per_working_set(page_bytes);
-        let AccessedPages { mut read, written, .. } = sample;
+        let AccessedPages { read, written, .. } = sample;
         add_pages(&mut self.read_pages, &read);
+        add_pages(&mut self.written_pages, &written);
         match self.start {
-            VmStart::Created => {
-                add_pages(&mut read, &written);
-                self.last_accesses.add_sample(read, max_count / 2);
-            }
+            VmStart::Created => self.last_reads.add_sample(read, max_count),
             VmStart::Resumed if !self.is_first_answer_complete => {
                 add_pages(&mut self.first_answer, &read);
+                // A client that never pauses has no other end of its first answer.
                 self.is_first_answer_complete = count_pages(&self.first_answer) >= max_count;
             }
             VmStart::Resumed | VmStart::Adopted => {}
         }
-        let write_capacity = u64::from(config.working_set_slack_bytes / 2 / page_bytes);
-        self.last_writes.add_sample(written, write_capacity.max(2));
+        let write_count = u64::from(config.working_set_slack_bytes / 2 / page_bytes);
+        self.last_writes.add_sample(written, write_count.max(1).min(max_count));
     }
 
     /// Returns the hint for a snapshot of the VM.
-    ///
-    /// A page of the parent's prediction stays if the VM has read it at any time. A delay that ends
-    /// the first answer early therefore does not shrink the prediction.
     pub fn create_hint(&self) -> WorkingSetHint {
-        let mut pages = vec![self.first_answer.clone()];
-        pages.extend(self.last_writes.list_generations());
-        pages.extend(self.last_accesses.list_generations());
-        let retained_pages = match self.start {
-            VmStart::Created => Some(PageSets::default()),
-            VmStart::Resumed if count_pages(&self.first_answer) > 0 => {
-                Some(self.read_pages.clone())
-            }
-            VmStart::Resumed | VmStart::Adopted => None,
-        };
-        WorkingSetHint { pages, retained_pages }
+        WorkingSetHint {
+            first_answer: self.first_answer.clone(),
+            expected_pages: self.last_reads.select_pages(),
+            last_writes: self.last_writes.select_pages(),
+            read_pages: self.read_pages.clone(),
+            written_pages: self.written_pages.clone(),
+        }
     }
 }

@@ -10,6 +10,7 @@ use sandplane_runtime::CpuWork;
 use sandplane_testpoint::record_coverage;
 
 use super::batch::Outcome;
+use super::prediction::Prediction;
 use super::{AttemptError, Upload};
 use crate::RestoreError;
 use crate::corruption::ReadTarget;
@@ -69,7 +70,7 @@ pub(super) struct Base {
     /// Whether pages outside the capture are the parent's; otherwise they are zero.
     pub(super) is_incremental: bool,
     pub(super) parent_zero_pages: RoaringBitmap,
-    pub(super) parent_working_set: RoaringBitmap,
+    pub(super) parent_prediction: Prediction,
     /// In order of preference: a page equal to the template's occupies no session storage.
     pub(super) candidates: Vec<Candidate>,
 }
@@ -112,7 +113,8 @@ impl Upload<'_> {
                 let packs = PackPages::from_manifest(&manifest, &parent.origin);
                 base.add_candidates(Role::Parent, packs, Comparison::Always);
                 base.parent_zero_pages = manifest.zero_pages;
-                base.parent_working_set = manifest.working_set;
+                base.parent_prediction =
+                    Prediction { working_set: manifest.working_set, history: manifest.history };
                 base
             }
             template => self.load_full_base(template.or(self.request.template.as_ref())).await?,

@@ -6,6 +6,7 @@ use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
 
 use super::base::Base;
 use super::batch::Purpose;
+use super::prediction::Prediction;
 use super::{AttemptError, Upload};
 use crate::UploadError;
 use crate::store::reader::PackPages;
@@ -18,11 +19,6 @@ const SMALL_PACK_DIVISOR: u64 = 8;
 /// Small packs are merged when a snapshot inherits more than this many.
 const MAX_SMALL_PACKS: usize = 32;
 
-/// Estimates the stored size of the live pages, assuming that a pack's pages compress equally.
-fn estimate_live_bytes(source: &PackPages) -> u64 {
-    source.pack.length() * source.pages.len() / source.pack.layout.pages.len()
-}
-
 /// Returns whether the pack by itself exceeds [`MAX_STORED_PERCENT`].
 pub(super) fn is_sparse(source: &PackPages) -> bool {
     source.pack.layout.pages.len() * 100 > source.pages.len() * MAX_STORED_PERCENT
@@ -30,13 +26,20 @@ pub(super) fn is_sparse(source: &PackPages) -> bool {
 
 impl Upload<'_> {
     /// Copies pages from the older packs in `packs` into new ones: the scattered part of
-    /// `working_set`, and the live pages of packs that are mostly obsolete or too small.
+    /// the working set, and the live pages of packs that are mostly obsolete or too small. Pages
+    /// that recent periods touched are kept apart from the others, so that a restore reads them first.
     pub(super) async fn compact_packs(
         &self,
         packs: &mut Vec<PackPages>,
-        working_set: &RoaringBitmap,
+        prediction: &mut Prediction,
     ) -> Result<(), AttemptError> {
-        let mut sources = self.select_working_set_packs(packs, working_set);
+        let Prediction { working_set, history } = prediction;
+        let config = &self.operation.engine.config;
+        let new_packs = packs.iter().filter(|source| source.writer == self.request.origin);
+        let new_count: u64 = new_packs.map(|source| source.pages.len()).sum();
+        let earned_credit = new_count * u64::from(config.copy_percent) / 100;
+        history.copy_credit = history.copy_credit.saturating_add_unsigned(earned_credit);
+        let mut sources = self.select_working_set_packs(packs, working_set, history.copy_credit);
         for victim in self.take_victims(packs) {
             record_coverage("snapshot_packs_compacted");
             sources.push(victim);
@@ -46,9 +49,13 @@ impl Upload<'_> {
         if is_bug_planted("r8_compaction_drops_unread_pages") {
             pages &= &self.readable_pages;
         }
+        history.copy_credit = history.copy_credit.saturating_sub_unsigned(pages.len());
+        let touched_pages = history.compute_touched_pages();
+        // A smaller copy would only gain another small pack.
+        let is_split = pages.len() > config.pages_per_pack(self.geometry.page_bytes).into();
+        let groups = &[&*working_set, &touched_pages][..1 + usize::from(is_split)];
         // The base is empty, so every page that is not zero enters a new pack.
-        let outcomes =
-            self.store_pages(&pages, working_set, Purpose::Compact, &Base::default()).await?;
+        let outcomes = self.store_pages(&pages, groups, Purpose::Compact, &Base::default()).await?;
         if let Some(address) = outcomes.iter().find_map(|outcome| outcome.zero_pages.min()) {
             let cause =
                 format!("clean page {address} is zero in the capture, but not in its parent");
@@ -64,7 +71,7 @@ impl Upload<'_> {
     /// Removes the packs to rewrite: the emptiest, until [`MAX_STORED_PERCENT`] is met,
     /// and the small ones if there are too many.
     fn take_victims(&self, packs: &mut Vec<PackPages>) -> Vec<PackPages> {
-        let live_bytes: u64 = packs.iter().map(estimate_live_bytes).sum();
+        let live_bytes: u64 = packs.iter().map(PackPages::estimate_stored_bytes).sum();
         let max_stored_bytes = live_bytes * MAX_STORED_PERCENT / 100;
         let mut stored_bytes: u64 = packs.iter().map(|source| source.pack.length()).sum();
         packs.sort_by_cached_key(|it| (it.pages.len() << 32) / it.pack.layout.pages.len());
@@ -78,7 +85,7 @@ impl Upload<'_> {
             let is_victim = is_candidate(source)
                 && (stored_bytes > max_stored_bytes || buggify("snapshot_compact_pack"));
             if is_victim {
-                stored_bytes -= source.pack.length() - estimate_live_bytes(source);
+                stored_bytes -= source.pack.length() - source.estimate_stored_bytes();
             }
             is_victim
         };

@@ -5,6 +5,7 @@ mod base;
 mod batch;
 mod compaction;
 mod handle;
+mod prediction;
 mod rewrite;
 mod scheduler;
 mod window;
@@ -55,7 +56,7 @@ pub struct UploadRequest {
 /// How to upload. No option changes the snapshot's contents.
 #[derive(Clone, Debug, Default)]
 pub struct UploadOptions {
-    /// The pages to store where a resume fetches them first.
+    /// The accesses from which the next resume is predicted.
     pub working_set: WorkingSetHint,
     /// Carries the upload's priority and progress.
     pub handle: UploadHandle,
@@ -226,15 +227,16 @@ impl Upload<'_> {
 
     /// Stores the packs and the manifest, and confirms that the store holds them.
     async fn write_objects(&self, base: &Base) -> Result<SnapshotRef, AttemptError> {
-        let mut working_set = self.predict_working_set(base);
-        let outcomes = self.store_pages(&self.pages, &working_set, Purpose::Save, base).await?;
-        outcomes.iter().for_each(|outcome| working_set -= &outcome.zero_pages);
+        let mut prediction = self.predict_accesses(base);
+        let groups = [&prediction.working_set];
+        let outcomes = self.store_pages(&self.pages, &groups, Purpose::Save, base).await?;
+        outcomes.iter().for_each(|outcome| prediction.working_set -= &outcome.zero_pages);
         let template = base.template.clone();
         let (mut zero_pages, mut packs) = base.apply_outcomes(&self.pages, outcomes);
         let is_unreadable =
             |pack: &mut PackPages| self.rewrite.is_some() && !self.is_unrecorded(&pack.writer);
         let unreadable_packs: Vec<_> = packs.extract_if(.., is_unreadable).collect();
-        self.compact_packs(&mut packs, &working_set).await?;
+        self.compact_packs(&mut packs, &mut prediction).await?;
         packs.extend(unreadable_packs);
         zero_pages.optimize();
         // The order of completion must not change the manifest.
@@ -244,7 +246,8 @@ impl Upload<'_> {
             geometry: self.geometry,
             template,
             zero_pages,
-            working_set,
+            working_set: prediction.working_set,
+            history: prediction.history,
             packs: packs.iter().map(PackPages::to_entry).collect(),
             device_state: self.request.capture.info().device_state.clone(),
         };
@@ -260,18 +263,25 @@ impl Upload<'_> {
         Ok(snapshot)
     }
 
-    /// Processes `pages` in batches of one pack each. Those in `working_set` get their own packs.
+    /// Processes `pages` in batches of one pack each. Pages share a pack only if they are first in
+    /// the same of `groups`, or in none.
     async fn store_pages(
         &self,
         pages: &RoaringBitmap,
-        working_set: &RoaringBitmap,
+        groups: &[&RoaringBitmap],
         purpose: Purpose,
         base: &Base,
     ) -> Result<Vec<batch::Outcome>, AttemptError> {
         let batch_size = self.operation.engine.config.pages_per_pack(self.geometry.page_bytes);
         let store_batch = |batch| self.store_batch(batch, purpose, base);
-        let batches = split_batches(pages & working_set, batch_size)
-            .chain(split_batches(pages - working_set, batch_size));
+        let mut remaining = pages.clone();
+        let take_group = |group: &RoaringBitmap| {
+            let taken = &remaining & group;
+            remaining -= &taken;
+            taken
+        };
+        let parts: Vec<_> = groups.iter().copied().chain([pages]).map(take_group).collect();
+        let batches = parts.into_iter().flat_map(|part| split_batches(part, batch_size));
         let jobs = self.operation.run_concurrently(batches.map(store_batch));
         jobs.await
     }

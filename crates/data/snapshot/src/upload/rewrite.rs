@@ -5,6 +5,7 @@ use std::sync::Arc;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::base::{Base, Comparison, Role};
+use super::prediction::Prediction;
 use super::{AttemptError, Upload};
 use crate::store::reader::PackPages;
 use crate::{PageSource, UploadError};
@@ -36,7 +37,10 @@ impl Upload<'_> {
         let mut base = Base {
             is_incremental: true,
             parent_zero_pages: source.compute_zero_pages(),
-            parent_working_set: source.working_set.clone(),
+            parent_prediction: Prediction {
+                working_set: source.working_set.clone(),
+                history: source.history.clone(),
+            },
             ..Base::default()
         };
         if uses_template || !source.template_pages.is_subset(&self.pages) {

@@ -1,4 +1,4 @@
-//! Predicting a snapshot's working set, and choosing the packs that hold it.
+//! Choosing the packs that hold a snapshot's working set.
 
 use std::cmp::Reverse;
 
@@ -6,9 +6,7 @@ use roaring::RoaringBitmap;
 use sandplane_testpoint::{buggify, record_coverage};
 
 use super::Upload;
-use super::base::Base;
 use super::compaction::is_sparse;
-use crate::format::address::join_devices;
 use crate::store::reader::PackPages;
 
 /// Working-set packs may hold one unneeded page for this many needed ones, or the configured slack.
@@ -18,35 +16,16 @@ const UNNEEDED_PAGE_DIVISOR: u64 = 4;
 const MAX_EXTRA_PACKS: usize = 3;
 
 impl Upload<'_> {
-    /// Returns the addresses that the next resume probably needs first. A page that is known to be
-    /// zero needs no read, and is left out.
-    pub(super) fn predict_working_set(&self, base: &Base) -> RoaringBitmap {
-        let hint = &self.working_set_hint;
-        // A hint is only an optimization, so an invalid one is ignored.
-        let to_addresses = |pages| join_devices(pages, self.geometry).unwrap_or_default();
-        let mut inherited_pages = base.parent_working_set.clone();
-        if let Some(retained_pages) = &hint.retained_pages {
-            inherited_pages &= to_addresses(retained_pages);
-        }
-        let max_count =
-            self.operation.engine.config.pages_per_working_set(self.geometry.page_bytes);
-        let mut working_set = RoaringBitmap::new();
-        for pages in hint.pages.iter().map(to_addresses).chain([inherited_pages]) {
-            let pages = pages - &working_set;
-            let mut pages = base.select_stored_pages(&pages) | (pages & &self.pages);
-            pages.remove_biggest((working_set.len() + pages.len()).saturating_sub(max_count));
-            working_set |= pages;
-        }
-        working_set.optimize();
-        working_set
-    }
-
     /// Marks the packs that a resume should fetch whole. Removes the other pages of `working_set`
     /// from `packs`, and returns them to be copied into new working-set packs.
+    ///
+    /// The copy may exceed `copy_credit` by one working set. Pages beyond that, and those that the VM
+    /// lacks, stay in their packs, from which a resume reads them after the manifest.
     pub(super) fn select_working_set_packs(
         &self,
         packs: &mut Vec<PackPages>,
         working_set: &RoaringBitmap,
+        copy_credit: i64,
     ) -> Vec<PackPages> {
         let config = &self.operation.engine.config;
         let pages_per_pack = u64::from(config.pages_per_pack(self.geometry.page_bytes));
@@ -87,9 +66,12 @@ impl Upload<'_> {
         selected.into_iter().for_each(|(.., index)| packs[index].is_working_set = true);
 
         let mut copied = Vec::new();
-        for source in packs.iter_mut().filter(|source| !source.is_working_set && !is_own(source)) {
+        let mut free_count = needed_count.saturating_add_signed(copy_credit);
+        // The most scattered pages come first: they cost a resume the most requests.
+        for source in packs.iter_mut().rev().filter(|it| !it.is_working_set && !is_own(it)) {
             let pages = &source.pages & working_set & &self.readable_pages;
-            if !pages.is_empty() {
+            if (1..=free_count).contains(&pages.len()) {
+                free_count -= pages.len();
                 record_coverage("snapshot_working_set_copied");
                 source.pages -= &pages;
                 copied.push(PackPages { pages, ..source.clone() });

@@ -87,12 +87,22 @@ async fn run_history(mut fixture: Fixture) {
             true => Duration::from_millis(rng.random_range(0..600)),
             false => Duration::MAX,
         };
-        let mut accessed = ModelVm::default();
-        write_random_runs(&mut accessed, &mut rng);
-        let pages = accessed.capture(true).info.pages.clone();
-        let retained_pages = rng.random_bool(0.5).then(|| pages.clone());
+        let mut draw_pages = || {
+            let mut accessed = ModelVm::default();
+            if rng.random_bool(0.7) {
+                write_random_runs(&mut accessed, &mut rng);
+            }
+            accessed.capture(true).info.pages.clone()
+        };
+        let working_set = WorkingSetHint {
+            first_answer: draw_pages(),
+            expected_pages: draw_pages(),
+            last_writes: draw_pages(),
+            read_pages: draw_pages(),
+            written_pages: draw_pages(),
+        };
         let options = UploadOptions {
-            working_set: WorkingSetHint { pages: vec![pages], retained_pages },
+            working_set,
             rewrite: (rng.random_bool(0.5) && !request.capture.info().is_incremental)
                 .then(sandplane_snapshot::Rewrite::default),
             ..UploadOptions::default()

@@ -3,6 +3,7 @@
 mod io_scheduler;
 mod rewrites;
 mod templates;
+mod tiers;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +30,7 @@ const WORKING_SET: std::ops::Range<u32> = 40..100;
 struct ModelPager {
     contents: Mutex<Contents>,
     missing: Mutex<MissingPages>,
+    installs: Mutex<Vec<(Device, u32)>>,
     install_error: Mutex<Option<VmError>>,
 }
 
@@ -50,6 +52,7 @@ impl Pager for ModelPager {
         for (page, data) in pages.iter().zip(data.chunks(PAGE_BYTES)) {
             if self.missing.lock().pages[device as usize].remove(page) {
                 self.contents.lock().insert((device, page), data.to_vec());
+                self.installs.lock().push((device, page));
             }
         }
         Ok(())
@@ -95,7 +98,7 @@ fn run_lazy_test(test: impl AsyncFnOnce(LazyFixture)) {
         session.vm.write(Device::Disk, 10..12, 2);
         session.vm.write(Device::Disk, 13..14, 0);
         let mut options = UploadOptions::default();
-        options.working_set.pages = vec![[WORKING_SET.collect(), RoaringBitmap::from([200])]];
+        options.working_set.expected_pages = [WORKING_SET.collect(), RoaringBitmap::from([200])];
         let upload = fixture.engine.upload_with_options(session.create_request(true), options);
         session.record_snapshot(upload.await.unwrap());
         test(LazyFixture { fixture, disk: process.machine().disk(), session }).await;
@@ -289,7 +292,7 @@ fn new_engine_continues_from_the_snapshot_that_the_vm_names() {
         let (pager, _) = host.restore_lazily(&host.start_engine(0, 0).await).await;
         let engine = host.start_engine(0, 0).await;
         let loader = engine.continue_restore(pager.clone(), GEOMETRY).await.unwrap().unwrap();
-        loader.load_pages(LoadScope::Session).await.unwrap();
+        loader.load_pages(LoadScope::All).await.unwrap();
         assert!(pager.check_contents(&host.session).iter().all(Vec::is_empty));
         assert!(engine.continue_restore(pager, GEOMETRY).await.unwrap().is_none());
     });

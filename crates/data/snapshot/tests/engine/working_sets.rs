@@ -28,7 +28,11 @@ struct Sandbox {
 
 impl Sandbox {
     fn create(fixture: &Fixture) -> Self {
-        let fixture = fixture.restart_engine(create_small_config());
+        Self::with_config(fixture, create_small_config())
+    }
+
+    fn with_config(fixture: &Fixture, config: EngineConfig) -> Self {
+        let fixture = fixture.restart_engine(config);
         let log = AccessLog::new(VmStart::Created);
         Self { fixture, session: Session::with_packs("alice", 32), log }
     }
@@ -49,6 +53,7 @@ impl Sandbox {
     }
 
     fn resume(&mut self, first_answer: &RoaringBitmap) {
+        self.session.last_id.vm = self.session.last_id.vm.next();
         self.log = AccessLog::new(VmStart::Resumed);
         self.read(first_answer);
         self.log.complete_first_answer();
@@ -92,16 +97,16 @@ fn create_scattered_pages() -> RoaringBitmap {
 }
 
 #[test]
-fn first_resume_is_predicted_from_the_last_accesses() {
+fn first_resume_is_predicted_from_the_last_reads_however_much_was_written() {
     run_test(0, async |fixture| {
         let mut sandbox = Sandbox::create(&fixture);
+        let read_pages = (0..DEVICE_PAGES).step_by(40).collect();
+        sandbox.read(&read_pages);
         (0..DEVICE_PAGES).for_each(|page| sandbox.write(page));
-        let recent_pages = (0..DEVICE_PAGES).step_by(40).collect();
-        sandbox.read(&recent_pages);
         sandbox.save().await;
-        let last_pages = RoaringBitmap::from_iter(DEVICE_PAGES - 16..DEVICE_PAGES);
-        let (_, page_count) = sandbox.check_working_set(&(recent_pages | last_pages));
-        assert!(page_count <= 96, "{page_count} pages");
+        let expected = read_pages | RoaringBitmap::from([DEVICE_PAGES - 1]);
+        let (_, page_count) = sandbox.check_working_set(&expected);
+        assert!(page_count <= expected.len() + SLACK_PAGES, "{page_count} pages");
         assert_eq!(sandbox.get_copied_bytes(), 0);
     });
 }
@@ -145,26 +150,90 @@ fn prediction_survives_a_delayed_request_an_unused_resume_and_an_agent_restart()
 }
 
 #[test]
-fn first_answer_beyond_the_limit_is_truncated_and_not_displaced_by_writes() {
+fn first_answer_beyond_the_limit_is_predicted_once_it_repeats() {
     run_test(0, async |fixture| {
         let mut sandbox = Sandbox::create(&fixture);
         sandbox.save().await;
-        sandbox.resume(&(0..DEVICE_PAGES).step_by(2).collect());
-        sandbox.write(1023);
+        let first_answer = (0..DEVICE_PAGES).step_by(3).collect();
+        sandbox.resume(&first_answer);
+        sandbox.write(1022);
+        // A checkpoint is not a second observation.
+        for _ in 0..2 {
+            sandbox.save().await;
+            let expected = first_answer.iter().take(128).chain([1022]).collect();
+            assert!(sandbox.check_working_set(&expected).1 <= 129 * 5 / 4);
+        }
+        sandbox.resume(&first_answer);
         sandbox.save().await;
-        let (_, page_count) = sandbox.check_working_set(&RoaringBitmap::from([0, 2, 254]));
-        assert!(page_count <= 128 * 5 / 4, "{page_count} pages");
+        sandbox.check_working_set(&first_answer);
+    });
+}
+
+#[test]
+fn earlier_answers_join_the_working_set_only_if_answers_recur() {
+    let create_answer = |index: u32| (index..DEVICE_PAGES).step_by(32).collect::<RoaringBitmap>();
+    for (indexes, expected_indexes) in [([0, 1, 2, 0], 0..3), ([0, 1, 2, 3], 3..4)] {
+        run_test(0, async |fixture| {
+            let mut sandbox = Sandbox::create(&fixture);
+            sandbox.save().await;
+            for index in indexes {
+                sandbox.resume(&create_answer(index));
+                sandbox.save().await;
+            }
+            let expected: RoaringBitmap = expected_indexes.flat_map(create_answer).collect();
+            assert_eq!(sandbox.check_working_set(&expected).1, expected.len());
+        });
+    }
+}
+
+#[test]
+fn checkpoints_without_a_first_answer_do_not_grow_the_working_set() {
+    run_test(0, async |fixture| {
+        let mut sandbox = Sandbox::create(&fixture);
+        sandbox.save().await;
+        let first_answer = create_scattered_pages();
+        sandbox.resume(&first_answer);
+        sandbox.save().await;
+        sandbox.log = AccessLog::new(VmStart::Adopted);
+        for page in (1..DEVICE_PAGES).step_by(16) {
+            sandbox.write(page);
+            sandbox.save().await;
+            let (_, page_count) =
+                sandbox.check_working_set(&(&first_answer | RoaringBitmap::from([page])));
+            assert!(page_count <= 70 * 5 / 4, "{page_count} pages after the write of {page}");
+        }
+    });
+}
+
+#[test]
+fn copies_of_a_changing_working_set_stay_within_half_of_the_saved_pages() {
+    run_test(0, async |fixture| {
+        let mut sandbox = Sandbox::create(&fixture);
+        sandbox.save().await;
+        let mut rng = fixture.runtime.create_rng();
+        for _ in 0..100 {
+            sandbox.resume(&(0..64).map(|_| rng.random_range(0..DEVICE_PAGES)).collect());
+            (0..20).for_each(|page| sandbox.write(page));
+            sandbox.save().await;
+        }
+        // Without a limit, the working sets alone would copy twice the captured bytes.
+        let captured_bytes = sandbox.fixture.engine.stats().captured_bytes;
+        let copied_percent = sandbox.get_copied_bytes() * 100 / captured_bytes;
+        assert!((40..=55).contains(&copied_percent), "{copied_percent}%");
     });
 }
 
 #[test]
 fn working_set_and_manifest_stay_bounded_over_200_evictions() {
-    // The manifest grows from 3.4 KB at the second eviction to at most 13.6 KB.
-    const MAX_MANIFEST_BYTES: u64 = 14_000;
+    // The manifest grows from 3.4 KB at the second eviction to at most 13.6 KB. Its access history
+    // adds 2 bytes for each of 64 + 124 pages in 4 periods.
+    const MAX_MANIFEST_BYTES: u64 = 14_000 + 2 * (64 + 124) * 4;
     for change_share in [0.0, 0.2] {
         run_test(0, async |fixture| {
             let mut rng = fixture.runtime.create_rng();
-            let mut sandbox = Sandbox::create(&fixture);
+            // The changing working set is as large as the writes, which the default does not copy.
+            let config = EngineConfig { copy_percent: 200, ..create_small_config() };
+            let mut sandbox = Sandbox::with_config(&fixture, config);
             sandbox.save().await;
             let mut first_answer: Vec<u32> = create_scattered_pages().iter().collect();
             let mut manifest_lengths = Vec::new();

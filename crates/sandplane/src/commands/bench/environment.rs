@@ -128,8 +128,15 @@ impl RealEnvironment<'_> {
             return tokio::task::spawn_blocking(build).await?;
         }
         let capture = GeneratedCapture::new(create_runtime(), image.geometry, &image.extents);
-        upload_template(self.client, s3_config, image.name.clone(), None, Arc::new(capture))
-            .await?;
+        upload_template(
+            self.client,
+            s3_config,
+            image.name.clone(),
+            None,
+            Arc::new(capture),
+            Default::default(),
+        )
+        .await?;
         Ok(())
     }
 

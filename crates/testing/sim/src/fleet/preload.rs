@@ -206,7 +206,7 @@ impl Preloader {
             let [start, end] = [offset, offset + length].map(|it| (it / page_bytes) as u32);
             pages[device as usize].insert_range(start..end);
         }
-        let hint = WorkingSetHint { pages: vec![pages], retained_pages: None };
+        let hint = WorkingSetHint { expected_pages: pages, ..WorkingSetHint::default() };
         let manifest =
             self.upload(origin, capture.into_incremental(), template.as_deref(), hint)?.manifest;
         let objects =

@@ -14,8 +14,8 @@ use sandplane_vm::{Device, PAGE_BYTES};
 use sandplane_vm_process::MonitoredVm;
 use tokio::runtime::Handle;
 
-use super::sparse::{list_allocated_pages, visit_chunks};
 use crate::machine::{create_memory_file, get_descriptor_path};
+use crate::sparse::{list_allocated_pages, visit_chunks};
 
 const PAGE: usize = PAGE_BYTES as usize;
 

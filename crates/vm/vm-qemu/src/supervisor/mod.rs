@@ -9,7 +9,6 @@ mod launcher;
 mod preload;
 mod proxy;
 mod reboots;
-mod sparse;
 
 use std::io;
 use std::sync::Arc;

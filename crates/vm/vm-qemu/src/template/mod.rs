@@ -2,6 +2,7 @@
 
 mod disk;
 mod initramfs;
+mod working_set;
 
 use std::fs::File;
 use std::io;
@@ -10,9 +11,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sandplane_lifecycle::{VmPlatform, VmSize};
+use sandplane_vm::RoaringBitmap;
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
+use self::working_set::{record_working_set, run_empty_command};
 use crate::arguments::{MachineConfig, StartMode};
 use crate::boot::{BootFiles, BootLayout};
 use crate::channel::Channel;
@@ -46,7 +49,7 @@ pub struct TemplateInputs {
 pub enum BuildStep {
     /// Copying the root file system to an ext4 image.
     CreateDisk,
-    /// Booting until the guest agent answers.
+    /// Booting until the guest agent answers, and recording the working set.
     Boot,
 }
 
@@ -58,6 +61,8 @@ pub struct TemplateImages {
     pub device_state: Bytes,
     /// The platform on which it resumes.
     pub platform: VmPlatform,
+    /// The memory pages that the guest needs to resume and run a command.
+    pub working_set: RoaringBitmap,
     _files: [File; 2],
 }
 
@@ -109,11 +114,15 @@ pub async fn build_template(
         let tail = lines[lines.len().saturating_sub(SHOWN_CONSOLE_LINE_COUNT)..].join("\n");
         describe_failure("boot the guest")(io::Error::other(format!("{error}\n{tail}")))
     })?;
+    let working_set = record_working_set(settings, &files, &layout, &stream)
+        .await
+        .map_err(describe_failure("resume the booted guest"))?;
     let state = DeviceState { platform, boot_layout: Some(layout), stream: Some(stream) };
     Ok(TemplateImages {
         paths,
         device_state: state.encode(),
         platform: state.platform,
+        working_set,
         _files: files,
     })
 }
@@ -123,8 +132,13 @@ async fn boot_and_save(machine: &mut Machine, layout: &BootLayout) -> io::Result
     machine.hide_boot_files(layout).await?;
     machine.resume().await?;
     let channel = Channel::open(machine.ports.clone())?;
+    // The command leaves the shell in the guest's page cache, so no session reads it from the disk.
+    let start_agent = async {
+        check_agent(&channel).await?;
+        run_empty_command(&channel).await
+    };
     tokio::select! {
-        result = tokio::time::timeout(BOOT_TIMEOUT, check_agent(&channel)) => result??,
+        result = tokio::time::timeout(BOOT_TIMEOUT, start_agent) => result??,
         () = machine.wait_for_exit() => {
             machine.has_guest_shut_down()?;
             return Err(io::Error::other("it stopped before its agent answered"));

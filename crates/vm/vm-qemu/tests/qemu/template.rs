@@ -125,6 +125,8 @@ pub(crate) async fn build_snapshot(settings: QemuSettings) -> Snapshot {
     let (inputs, _programs) = create_inputs();
     let images =
         build_template(settings, &inputs, drop).await.unwrap_or_else(|error| panic!("{error}"));
+    let working_set_bytes = images.working_set.len() * u64::from(PAGE_BYTES);
+    assert!((1 << 20..GUEST_SIZE.memory_bytes / 4).contains(&working_set_bytes));
     let geometry = Geometry { size: GUEST_SIZE, page_bytes: PAGE_BYTES };
     let [memory, disk] = &images.paths;
     let capture = ImageCapture::open(create_runtime(), geometry, Some(memory), Some(disk));

@@ -115,7 +115,7 @@ impl Paging {
         }
     }
 
-    /// Makes the VM independent of the store.
+    /// Loads the session's own pages, and the template if the cache admits it.
     async fn load_in_background(&self) {
         let started_at = self.host.runtime.now();
         if buggify("background_load_delayed") {
@@ -123,10 +123,6 @@ impl Paging {
         }
         self.load_with_retries(LoadScope::Session).await;
         self.host.record_phase(RestorePhase::StoreDependence, started_at);
-        if let Some(Some(loader)) = self.base_loader.get() {
-            loader.wait_for_template_eviction().await;
-        }
-        self.load_with_retries(LoadScope::All).await;
     }
 
     async fn load_with_retries(&self, scope: LoadScope) {

@@ -79,7 +79,7 @@ fn run_fleet_test<T>(test: impl AsyncFnOnce(Fleet<'_>) -> T) -> T {
         let mut session = Session::new("alice");
         Device::ALL.into_iter().for_each(|device| session.vm.write(device, 0..DEVICE_PAGES, 1));
         let mut options = UploadOptions::default();
-        options.working_set.pages = vec![[(0..64).collect(), RoaringBitmap::new()]];
+        options.working_set.expected_pages = [(0..64).collect(), RoaringBitmap::new()];
         let upload = fixture.engine.upload_with_options(session.create_request(false), options);
         let snapshot = upload.await.unwrap();
         let store = SimStore::new(&simulation, StoreConfig::default()).unwrap();

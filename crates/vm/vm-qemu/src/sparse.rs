@@ -12,7 +12,7 @@ const PAGE: u64 = PAGE_BYTES as u64;
 const MAX_CHUNK_PAGES: usize = 64;
 
 /// Returns the pages of `file` that are not holes. All others are zeros.
-pub(super) fn list_allocated_pages(file: &File) -> io::Result<RoaringBitmap> {
+pub(crate) fn list_allocated_pages(file: &File) -> io::Result<RoaringBitmap> {
     let (mut pages, mut end) = (RoaringBitmap::new(), 0);
     loop {
         let start = match seek(file, SeekFrom::Data(end)) {
@@ -25,7 +25,7 @@ pub(super) fn list_allocated_pages(file: &File) -> io::Result<RoaringBitmap> {
 }
 
 /// Reads `pages` of `file`, and calls `visit(offset, data)` for each chunk of consecutive ones.
-pub(super) fn visit_chunks(
+pub(crate) fn visit_chunks(
     file: &File,
     pages: &RoaringBitmap,
     mut visit: impl FnMut(u64, &[u8]) -> io::Result<()>,

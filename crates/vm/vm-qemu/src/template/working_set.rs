@@ -1,0 +1,74 @@
+//! Recording the memory pages that a template's guest needs to resume and run a command.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use sandplane_vm::RoaringBitmap;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::BOOT_TIMEOUT;
+use crate::QemuSettings;
+use crate::arguments::{MachineConfig, StartMode};
+use crate::boot::BootLayout;
+use crate::channel::Channel;
+use crate::machine::{Machine, create_memory_file, get_descriptor_path};
+use crate::pagemap::select_mapped_pages;
+use crate::sparse::{list_allocated_pages, visit_chunks};
+
+/// How E2B's SDKs start a command.
+const START_MESSAGE: &str = r#"{"process":{"cmd":"/bin/bash","args":["-l","-c","true"]}}"#;
+
+/// Has the guest agent run an empty command. Its result is ignored: an image without a shell still
+/// makes a template.
+pub(super) async fn run_empty_command(channel: &Channel) -> io::Result<()> {
+    let length = START_MESSAGE.len() as u32;
+    let body = [&[0], &length.to_be_bytes()[..], START_MESSAGE.as_bytes()].concat();
+    let head = format!(
+        "POST /process.Process/Start HTTP/1.1\r\nhost: guest\r\nconnection: close\r\n\
+         content-type: application/connect+json\r\ncontent-length: {}\r\n\r\n",
+        body.len()
+    );
+    let mut stream = channel.opener.open_stream().await?;
+    stream.write_all(&[head.as_bytes(), &body].concat()).await?;
+    stream.read_to_end(&mut Vec::new()).await.map(drop)
+}
+
+fn copy_file(source: &File, target: File) -> io::Result<File> {
+    target.set_len(source.metadata()?.len())?;
+    let write_chunk = |offset, data: &[u8]| target.write_all_at(data, offset);
+    visit_chunks(source, &list_allocated_pages(source)?, write_chunk).map(|()| target)
+}
+
+/// Resumes a copy of the guest with the memory and disk `files` and the migration `stream`, runs a
+/// command in it, and returns the memory pages that this touched.
+pub(super) async fn record_working_set(
+    settings: &QemuSettings,
+    files: &[File; 2],
+    layout: &BootLayout,
+    stream: &[u8],
+) -> io::Result<RoaringBitmap> {
+    let copies = [
+        copy_file(&files[0], create_memory_file()?)?,
+        copy_file(&files[1], tempfile::tempfile()?)?,
+    ];
+    let device_paths = &copies.each_ref().map(get_descriptor_path);
+    let (memory_bytes, start_mode) = (files[0].metadata()?.len(), StartMode::Incoming);
+    let mut machine =
+        Machine::spawn(&MachineConfig { settings, memory_bytes, device_paths, start_mode })?;
+    machine.initialize().await?;
+    machine.hide_boot_files(layout).await?;
+    machine.load_state(stream).await?;
+    machine.resume().await?;
+    let channel = Channel::open(machine.ports.clone())?;
+    tokio::select! {
+        result = tokio::time::timeout(BOOT_TIMEOUT, run_empty_command(&channel)) => result??,
+        () = machine.wait_for_exit() => return Err(io::Error::other("QEMU has exited")),
+    }
+    let memory_path = fs::read_link(&device_paths[0])?;
+    select_mapped_pages(
+        machine.pid,
+        &memory_path.to_string_lossy(),
+        &list_allocated_pages(&files[0])?,
+    )
+}
