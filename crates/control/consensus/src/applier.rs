@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt};
+use openraft::async_runtime::WatchReceiver;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::{EntryPayload, Membership, RaftSnapshotBuilder, StoredMembership};
@@ -19,6 +20,11 @@ use crate::{Applied, StateMachine};
 
 /// Limits the time for which readers of the state wait.
 const MAX_ENTRIES_PER_LOCK: usize = 64;
+/// The log gains at least one entry for this many bytes of a snapshot before the next is written.
+/// Snapshots then take a fixed share of the CPU, and replaying the log less time than loading one.
+const SNAPSHOT_BYTES_PER_ENTRY: u64 = 1024;
+/// A leader keeps this many times as many entries for a peer that lags.
+const LAGGING_PEER_FACTOR: u64 = 3;
 
 /// The local state, and the position of the last entry that it includes.
 #[derive(Clone, Default)]
@@ -42,6 +48,33 @@ pub(crate) fn to_raft_snapshot<M: StateMachine>(snapshot: Snapshot<M>) -> RaftSn
 }
 
 impl<M: StateMachine> Node<M> {
+    /// Returns the present state, unless the replica is empty.
+    fn clone_state(&self) -> Option<Snapshot<M>> {
+        let AppliedState { position, machine, .. } = self.state.read().clone();
+        Some(Snapshot {
+            position: position?,
+            members: self.config.get_member_ids(),
+            group_id: self.log.get_metadata().group_id,
+            state: machine,
+        })
+    }
+
+    /// Returns whether the log since the stored snapshot is long enough to justify another.
+    fn is_snapshot_due(&self) -> bool {
+        let applied_index = self.applied_position.get().unwrap_or_default().index;
+        let entry_count = applied_index.saturating_sub(self.snapshots.get_stored_index());
+        let min_entry_count = self.snapshots.estimate_encoded_length() / SNAPSHOT_BYTES_PER_ENTRY;
+        // The purge that follows would make a peer that restarts or receives a snapshot need another.
+        let is_peer_lagging = || {
+            let Ok(raft) = self.get_raft() else { return false };
+            let matched_ids =
+                raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
+            let min_index = applied_index.saturating_sub(self.config.tuning.retained_entry_count);
+            matched_ids.values().any(|id| id.map_or(0, |id| id.index()) < min_index)
+        };
+        entry_count >= min_entry_count * if is_peer_lagging() { LAGGING_PEER_FACTOR } else { 1 }
+    }
+
     /// Stores `snapshot` and replaces the state by it.
     pub(crate) async fn install_snapshot(&self, snapshot: Snapshot<M>) -> io::Result<()> {
         self.snapshots.save(snapshot.clone()).await?;
@@ -118,6 +151,10 @@ impl<M: StateMachine> RaftStateMachine<Types> for Applier<M> {
         Ok(())
     }
 
+    async fn try_create_snapshot_builder(&mut self, is_forced: bool) -> Option<Self> {
+        (is_forced || self.0.is_snapshot_due()).then(|| Self(self.0.clone()))
+    }
+
     async fn get_snapshot_builder(&mut self) -> Self {
         Self(self.0.clone())
     }
@@ -131,8 +168,10 @@ impl<M: StateMachine> RaftStateMachine<Types> for Applier<M> {
         self.0.install_snapshot(snapshot).await
     }
 
+    /// At the start this is the stored snapshot, because no entry has been applied. Later it is sent
+    /// to a peer, which then needs no entry that the log may have dropped.
     async fn get_current_snapshot(&mut self) -> io::Result<Option<RaftSnapshot<M>>> {
-        Ok(self.0.snapshots.get_newest().map(to_raft_snapshot))
+        Ok(self.0.clone_state().map(to_raft_snapshot))
     }
 }
 
@@ -140,15 +179,9 @@ impl<M: StateMachine> RaftSnapshotBuilder<Types> for Applier<M> {
     type SnapshotData = Snapshot<M>;
 
     async fn build_snapshot(&mut self) -> io::Result<RaftSnapshot<M>> {
-        let node = &self.0;
-        let AppliedState { position, machine, .. } = node.state.read().clone();
-        let snapshot = Snapshot {
-            position: position.ok_or_else(|| io::Error::other("no entry has been applied"))?,
-            members: node.config.get_member_ids(),
-            group_id: node.log.get_metadata().group_id,
-            state: machine,
-        };
-        node.snapshots.save(snapshot.clone()).await?;
+        let snapshot = self.0.clone_state();
+        let snapshot = snapshot.ok_or_else(|| io::Error::other("no entry has been applied"))?;
+        self.0.snapshots.save(snapshot.clone()).await?;
         Ok(to_raft_snapshot(snapshot))
     }
 }

@@ -45,7 +45,7 @@ pub struct Tuning {
     /// Limit of concurrent proposals, and separately of concurrent read barriers and leadership
     /// confirmations.
     pub max_pending_operations: usize,
-    /// Number of log entries between snapshots.
+    /// Minimum number of log entries between snapshots. A large state takes a multiple of it.
     pub snapshot_threshold: u64,
     /// Number of log entries kept below a snapshot, for followers that lag.
     pub retained_entry_count: u64,

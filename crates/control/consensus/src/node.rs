@@ -42,7 +42,7 @@ pub(crate) struct Node<M: StateMachine> {
     pub(crate) slowdown: Slowdown,
     pub(crate) rpc: RpcClient,
     pub(crate) log: Arc<Log>,
-    pub(crate) snapshots: SnapshotStore<M>,
+    pub(crate) snapshots: SnapshotStore,
     pub(crate) state: RwLock<AppliedState<M>>,
     /// Follows `state`, after `on_apply` has been called.
     pub(crate) applied_position: Watched<Option<Position>>,

@@ -139,6 +139,11 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
+    /// Returns whether the replica has caught up since it started.
+    pub fn has_caught_up(&self) -> bool {
+        self.node.is_recovered.load(Ordering::SeqCst)
+    }
+
     /// Returns whether the replica has caught up since it started, and has recently heard from a
     /// leader or, as the leader, from a quorum.
     pub fn is_ready(&self) -> bool {
@@ -151,7 +156,7 @@ impl<M: StateMachine> Replica<M> {
         let has_contact = node.config.peers.len() == 1
             || contact
                 .is_some_and(|it| call_in_scope(&node.runtime, || it.elapsed()) < max_silence);
-        has_contact && node.is_recovered.load(Ordering::SeqCst) && node.stop_reason.get().is_none()
+        has_contact && self.has_caught_up() && node.stop_reason.get().is_none()
     }
 
     /// Completes when the replica has stopped because of an error, such as a failed disk write.

@@ -1,7 +1,4 @@
 //! The snapshot file.
-//!
-//! The newest snapshot also stays in memory, as a clone that shares its unchanged parts with the
-//! live state. A transfer to a peer serializes that clone, so the file is read only at a start.
 
 use std::io;
 use std::sync::Arc;
@@ -13,9 +10,9 @@ use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
 use sandplane_runtime::{CpuWork, Disk, Runtime};
 
-use crate::executor::drop_in_background;
 use crate::image::Snapshot;
 use crate::log::read_file;
+use crate::types::Position;
 use crate::{FormatError, StartError, StateMachine};
 
 pub(crate) const FILE_NAME: &str = "snapshot";
@@ -36,34 +33,40 @@ fn take_block(mut parts: Parts) -> (Bytes, Option<Parts>) {
     (block.into(), Some(parts))
 }
 
-pub(crate) struct SnapshotStore<M> {
+pub(crate) struct SnapshotStore {
     runtime: Runtime,
     /// Locked while a snapshot is written, and `None` once the store is closed.
     disk: tokio::sync::Mutex<Option<Arc<dyn Disk>>>,
-    newest: Mutex<Option<Snapshot<M>>>,
+    stored_position: Mutex<Option<Position>>,
     /// The length of the last encoded snapshot, as an estimate of the next.
     encoded_length: AtomicU64,
 }
 
-impl<M: StateMachine> SnapshotStore<M> {
-    pub(crate) async fn open(runtime: Runtime, disk: Arc<dyn Disk>) -> Result<Self, StartError> {
+impl SnapshotStore {
+    /// Returns the store and the stored snapshot.
+    pub(crate) async fn open<M: StateMachine>(
+        runtime: Runtime,
+        disk: Arc<dyn Disk>,
+    ) -> Result<(Self, Option<Snapshot<M>>), StartError> {
         let store = Self {
             runtime,
             disk: Some(disk.clone()).into(),
-            newest: Mutex::new(None),
+            stored_position: Mutex::new(None),
             encoded_length: AtomicU64::new(0),
         };
-        if disk.list().await?.iter().any(|name| name == FILE_NAME) {
-            let bytes = read_file(&*disk.open(FILE_NAME).await?).await?;
-            let to_error = |cause| StartError::Corrupt { file: FILE_NAME.into(), cause };
-            let snapshot = store.decode(bytes).await.map_err(to_error)?;
-            *store.newest.lock() = Some(snapshot);
+        if !disk.list().await?.iter().any(|name| name == FILE_NAME) {
+            return Ok((store, None));
         }
-        Ok(store)
+        let bytes = read_file(&*disk.open(FILE_NAME).await?).await?;
+        let to_error = |cause| StartError::Corrupt { file: FILE_NAME.into(), cause };
+        let snapshot = store.decode(bytes).await.map_err(to_error)?;
+        *store.stored_position.lock() = Some(snapshot.position);
+        Ok((store, Some(snapshot)))
     }
 
-    pub(crate) fn get_newest(&self) -> Option<Snapshot<M>> {
-        self.newest.lock().clone()
+    /// Returns the index of the last entry that the stored snapshot includes, or 0.
+    pub(crate) fn get_stored_index(&self) -> u64 {
+        self.stored_position.lock().unwrap_or_default().index
     }
 
     pub(crate) fn estimate_encoded_length(&self) -> u64 {
@@ -71,7 +74,10 @@ impl<M: StateMachine> SnapshotStore<M> {
     }
 
     /// Encodes `snapshot` off the I/O threads, and yields each block with its offset.
-    pub(crate) fn encode(&self, snapshot: Snapshot<M>) -> BoxStream<'_, (u64, Bytes)> {
+    pub(crate) fn encode<M: StateMachine>(
+        &self,
+        snapshot: Snapshot<M>,
+    ) -> BoxStream<'_, (u64, Bytes)> {
         let encode_block = move |remainder: Option<(u64, _)>| async move {
             let (offset, parts) = remainder?;
             let length = self.estimate_encoded_length().saturating_sub(offset);
@@ -87,20 +93,24 @@ impl<M: StateMachine> SnapshotStore<M> {
             .boxed()
     }
 
-    pub(crate) async fn decode(&self, bytes: Bytes) -> Result<Snapshot<M>, FormatError> {
+    pub(crate) async fn decode<M: StateMachine>(
+        &self,
+        bytes: Bytes,
+    ) -> Result<Snapshot<M>, FormatError> {
         let length = bytes.len() as u64;
         self.encoded_length.store(length, Ordering::Relaxed);
         self.runtime.compute(CpuWork::Serialize(length), move || Snapshot::decode(&bytes)).await
     }
 
     /// Atomically and durably replaces the stored snapshot, unless that is as new as `snapshot`.
-    pub(crate) async fn save(&self, snapshot: Snapshot<M>) -> io::Result<()> {
+    pub(crate) async fn save<M: StateMachine>(&self, snapshot: Snapshot<M>) -> io::Result<()> {
+        let position = snapshot.position;
         let disk = self.disk.lock().await;
         let disk = disk.as_ref().ok_or_else(|| io::Error::other("the replica has stopped"))?;
-        if self.newest.lock().as_ref().is_some_and(|it| it.position >= snapshot.position) {
+        if *self.stored_position.lock() >= Some(position) {
             return Ok(());
         }
-        let mut blocks = self.encode(snapshot.clone());
+        let mut blocks = self.encode(snapshot);
         let file = disk.open(TEMPORARY_FILE_NAME).await?;
         file.set_length(0).await?;
         while let Some((offset, block)) = blocks.next().await {
@@ -109,7 +119,7 @@ impl<M: StateMachine> SnapshotStore<M> {
         }
         disk.rename(TEMPORARY_FILE_NAME, FILE_NAME).await?;
         disk.sync_directory().await?;
-        drop_in_background(self.newest.lock().replace(snapshot));
+        *self.stored_position.lock() = Some(position);
         Ok(())
     }
 

@@ -37,10 +37,10 @@ pub(crate) async fn start_node<M: StateMachine>(
     let (initial_state, backup_hash) = load_initial_state(&mut config, &runtime).await?;
     let (log, writer) =
         Log::open(runtime.clone(), disk.clone(), config.id, config.tuning.segment_bytes).await?;
-    let snapshots = SnapshotStore::open(runtime.clone(), disk).await?;
-    let snapshot = snapshots.get_newest();
+    let (snapshots, snapshot) = SnapshotStore::open(runtime.clone(), disk).await?;
     check_snapshot(&config, &log, snapshot.as_ref())?;
 
+    let stored_ids = snapshot.as_ref().map(|snapshot| (snapshot.position, snapshot.group_id));
     let state = snapshot.map_or_else(AppliedState::default, |snapshot| AppliedState {
         position: Some(snapshot.position),
         machine: snapshot.state,
@@ -71,7 +71,7 @@ pub(crate) async fn start_node<M: StateMachine>(
         stop_reason: Default::default(),
         is_closed: Default::default(),
     });
-    let task = supervise(node.clone(), writer, submissions, raft_config, initial_state);
+    let task = supervise(node.clone(), writer, submissions, raft_config, initial_state, stored_ids);
     runtime.spawn_detached(run_in_scope(runtime.clone(), Box::pin(task)));
     Ok(node)
 }
@@ -127,6 +127,7 @@ async fn supervise<M: StateMachine>(
     submissions: mpsc::Receiver<Submission>,
     raft_config: openraft::Config,
     initial_state: Snapshot<M>,
+    stored_ids: Option<(Position, Option<u64>)>,
 ) {
     let writer_task = node.runtime.spawn({
         let node = node.clone();
@@ -141,7 +142,7 @@ async fn supervise<M: StateMachine>(
         async move { node.adapt_to_latency().await }
     });
     let run = async {
-        let raft = join_cluster(&node, raft_config, initial_state).await?;
+        let raft = join_cluster(&node, raft_config, initial_state, stored_ids).await?;
         let services = async {
             futures::join!(
                 finish_recovery(&node, &raft),
@@ -171,12 +172,14 @@ async fn supervise<M: StateMachine>(
 
 type Failure = Box<dyn Error + Send + Sync>;
 
+/// `stored_ids` are the position and the group id of the stored snapshot.
 async fn join_cluster<M: StateMachine>(
     node: &Arc<Node<M>>,
     raft_config: openraft::Config,
     initial_state: Snapshot<M>,
+    stored_ids: Option<(Position, Option<u64>)>,
 ) -> Result<Raft<M>, Failure> {
-    if let Some(Snapshot { position, group_id, .. }) = node.snapshots.get_newest() {
+    if let Some((position, group_id)) = stored_ids {
         node.log.align_with_snapshot(position).await?;
         node.log.adopt_group_id(group_id).await?;
     }
