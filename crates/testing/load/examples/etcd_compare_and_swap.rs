@@ -11,6 +11,8 @@ use h2::client::SendRequest;
 use sandplane_load::Measurement;
 
 const CLIENTS_PER_CONNECTION: usize = 16;
+/// Keeps refused clients from taking the time of the others.
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The encoded `succeeded: true` of a `TxnResponse`.
 const SUCCEEDED: [u8; 2] = [0x10, 1];
 
@@ -72,18 +74,18 @@ async fn main() -> anyhow::Result<()> {
     let measurement = Measurement::start(&runtime);
     let spawn_client = |sender: &SendRequest<Bytes>| {
         let (sender, measurement) = (sender.clone(), measurement.clone());
-        let create_key = {
-            let runtime = runtime.clone();
-            move || format!("s-{:032x}", runtime.random_u64())
-        };
+        let clock = runtime.clone();
         runtime.spawn(async move {
+            let create_key = || format!("s-{:032x}", clock.random_u64());
             let (mut key, mut version) = (create_key(), 0);
             while measurement.get_elapsed_time() < duration {
-                match measurement.measure(swap_value(sender.clone(), &key, version)).await {
-                    Some(()) => version += 1,
-                    // The swap may have been applied, so the version of the key is unknown.
-                    None => (key, version) = (create_key(), 0),
+                if measurement.measure(swap_value(sender.clone(), &key, version)).await.is_some() {
+                    version += 1;
+                    continue;
                 }
+                // The swap may have been applied, so the version of the key is unknown.
+                (key, version) = (create_key(), 0);
+                clock.sleep(RETRY_DELAY).await;
             }
         })
     };
