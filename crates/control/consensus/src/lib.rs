@@ -4,10 +4,12 @@
 //! form a cluster by themselves, and a member that returns with an empty or rolled-back disk
 //! catches up before it votes. `docs/replication.md` describes the protocol and the files.
 
+mod appends;
 mod applier;
 mod config;
 mod error;
 mod executor;
+mod failover;
 mod floor;
 mod forwarding;
 mod image;

@@ -4,18 +4,25 @@ use openraft::EntryPayload;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use sandplane_fuzzing::fuzz_decoder;
 use sandplane_protocol::rpc::{Rpc, decode_message, encode_message};
+use sandplane_protocol::stream::StreamProtocol;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::messages::{
-    Append, Envelope, Forward, InstallSnapshot, QueryFloor, RequestVote, SendChunk, TransferId,
-    TransferLeadership,
+    Append, AppendStream, ConfirmLeaderExit, Envelope, Forward, InstallSnapshot, QueryFloor,
+    RequestVote, SendChunk, TransferId, TransferLeadership,
 };
 use crate::types::{Entry, LogId, Operation, Position, ProposalId, Vote};
 
-/// Also decodes each input as the reply to `request`.
 fn fuzz_request<R: Rpc>(request: R) {
+    fuzz_exchange::<R, R::Reply>(request);
+}
+
+/// Also decodes each input as the reply to `request`.
+fn fuzz_exchange<R: Serialize + DeserializeOwned, Reply: DeserializeOwned>(request: R) {
     let sample = encode_message(&Envelope { receiver_id: 1, group_id: Some(2), request });
     fuzz_decoder(&sample, 5000, |bytes| {
-        decode_message::<R::Reply>(bytes).ok();
+        decode_message::<Reply>(bytes).ok();
         decode_message::<Envelope<R>>(bytes).is_ok()
     });
 }
@@ -32,7 +39,8 @@ fn mutated_messages_are_decoded_in_bounded_memory() {
 
     fuzz_request(QueryFloor { nonce: 8 });
     let request = AppendEntriesRequest { vote, prev_log_id, entries, leader_commit };
-    fuzz_request(Append { origin: 7, sequence: 8, request });
+    fuzz_exchange::<_, <AppendStream as StreamProtocol>::ServerMessage>(Append(request));
+    fuzz_request(ConfirmLeaderExit { term: 3 });
     fuzz_request(RequestVote { request: VoteRequest::new(vote, Some(log_id)), is_pre_vote: true });
     fuzz_request(TransferLeadership(TransferLeaderRequest::new(vote, 2, Some(log_id))));
     fuzz_request(Forward { term: 3, origin: 5, sequence: 9, operations: vec![operation; 2] });

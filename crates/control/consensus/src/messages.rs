@@ -7,7 +7,9 @@ use openraft::raft::{
     AppendEntriesRequest, StreamAppendResult, TransferLeaderRequest, TransferLeaderResponse,
     VoteRequest, VoteResponse,
 };
+use sandplane_protocol::ApiError;
 use sandplane_protocol::rpc::Rpc;
+use sandplane_protocol::stream::StreamProtocol;
 use serde::{Deserialize, Serialize};
 
 use crate::types::{Operation, Position, Types, Vote};
@@ -43,12 +45,23 @@ pub(crate) struct FloorReply {
     pub(crate) backup_hash: Option<[u8; 32]>,
 }
 
-/// `origin` and `sequence` identify the message.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Append {
-    pub(crate) origin: u64,
-    pub(crate) sequence: u64,
-    pub(crate) request: AppendEntriesRequest<Types>,
+pub(crate) struct Append(pub(crate) AppendEntriesRequest<Types>);
+
+/// A leader's appends, each of which gets one reply.
+pub(crate) struct AppendStream;
+
+impl StreamProtocol for AppendStream {
+    const PATH: &'static str = "/raft/v1/appends";
+    type ClientMessage = Envelope<Append>;
+    type ServerMessage = Result<StreamAppendResult<Types>, ApiError>;
+}
+
+/// Asks a follower whether the leader of `term` refuses its connections too. If so, the reply is
+/// the end of its log.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ConfirmLeaderExit {
+    pub(crate) term: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -116,7 +129,7 @@ macro_rules! define_routes {
 
 define_routes! {
     QueryFloor => FloorReply, "floor";
-    Append => StreamAppendResult<Types>, "append";
+    ConfirmLeaderExit => Option<Position>, "confirm-leader-exit";
     RequestVote => VoteResponse<Types>, "vote";
     TransferLeadership => TransferLeaderResponse<Types>, "transfer-leadership";
     Forward => ForwardOutcome, "forward";

@@ -1,8 +1,10 @@
 //! `openraft`'s network traits on node-to-node RPCs. The library sets no timeouts of its own.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
+use futures::future::{self, BoxFuture};
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::impls::EmptyNode;
 use openraft::network::v2::RaftNetworkV2;
@@ -11,12 +13,14 @@ use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
+use parking_lot::Mutex;
 use sandplane_protocol::rpc::{Rpc, RpcError};
 
 use crate::StateMachine;
+use crate::appends::{Connection, Pipeline};
 use crate::applier::RaftSnapshot;
 use crate::image::Snapshot;
-use crate::messages::{Append, RequestVote, TransferLeadership};
+use crate::messages::{RequestVote, TransferLeadership};
 use crate::node::{Node, run_until};
 use crate::types::{Types, Vote};
 
@@ -26,14 +30,18 @@ impl<M: StateMachine> RaftNetworkFactory<Types> for Network<M> {
     type Network = Peer<M>;
 
     async fn new_client(&mut self, id: u64, _: &EmptyNode) -> Peer<M> {
-        Peer { node: self.0.clone(), id }
+        Peer { node: self.0.clone(), id, connection: Mutex::new(None) }
     }
 }
 
 pub(crate) struct Peer<M: StateMachine> {
     node: Arc<Node<M>>,
     id: u64,
+    /// Never locked: the mutex only makes the type `Sync`, which the library requires.
+    connection: Mutex<Option<Connection>>,
 }
+
+type AppendReplies<'a> = BoxStream<'a, Result<AppendResult<Types>, RPCError<Types>>>;
 
 /// `openraft` backs off after `Unreachable`, and retries most other errors at once.
 fn to_unreachable(error: RpcError) -> Unreachable<Types> {
@@ -53,16 +61,23 @@ impl<M: StateMachine> RaftNetworkV2<Types> for Peer<M> {
     async fn append_entries(
         &mut self,
         request: AppendEntriesRequest<Types>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let tuning = &self.node.config.tuning;
-        // A lost heartbeat blocks the next until it times out, which must be before an election.
-        let is_heartbeat = request.entries.is_empty();
-        let timeout = if is_heartbeat { tuning.election_timeout } else { tuning.rpc_timeout };
-        let sequence = self.node.append_count.fetch_add(1, Ordering::Relaxed);
-        let append = Append { origin: self.node.proposals.origin, sequence, request };
-        let reply = self.node.call(self.id, append, timeout).await;
-        Ok(reply.map_err(to_unreachable)?.map_err(Into::into))
+        let mut replies = self.stream_append(stream::iter([request]), option).await?;
+        replies.next().await.expect("each request gets a reply or an error")
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, Result<AppendReplies<'s>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let pipeline = Pipeline::new(&self.node, self.id, self.connection.get_mut(), requests);
+        let replies = pipeline.into_replies().map_err(|error| to_unreachable(error).into());
+        Box::pin(future::ok(replies.boxed()))
     }
 
     async fn vote(

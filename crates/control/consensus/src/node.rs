@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::future::{self, Either};
@@ -11,6 +11,7 @@ use parking_lot::{Mutex, RwLock};
 use sandplane_protocol::rpc::{Rpc, RpcClient, RpcError};
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::{Backoff, Runtime};
+use tokio::sync::Notify;
 
 use crate::applier::{AppliedState, Applier};
 use crate::executor::Watched;
@@ -55,9 +56,8 @@ pub(crate) struct Node<M: StateMachine> {
     pub(crate) is_recovered: AtomicBool,
     pub(crate) proposals: Proposals<M::Output>,
     pub(crate) seen_batches: Mutex<SeenMessages>,
-    pub(crate) seen_appends: Mutex<SeenMessages>,
-    /// Number of appends that this process has sent.
-    pub(crate) append_count: AtomicU64,
+    /// Signals that a stream of appends to this replica has ended.
+    pub(crate) closed_stream_signal: Notify,
     pub(crate) reads: Reads,
     pub(crate) transfers: Transfers,
     pub(crate) stop_reason: Watched<Option<StopReason>>,
@@ -91,12 +91,20 @@ impl<M: StateMachine> Node<M> {
         request: R,
         timeout: Duration,
     ) -> Result<R::Reply, RpcError> {
-        let url = self.config.peers.get(&peer_id).ok_or_else(|| {
-            to_unavailable(format_args!("replica {peer_id} is not one of the configured peers"))
-        })?;
-        let group_id = self.log.get_metadata().group_id;
         let _timer = self.slowdown.start_call();
-        self.rpc.call(url, &Envelope { receiver_id: peer_id, group_id, request }, timeout).await
+        self.rpc
+            .call(self.get_peer_url(peer_id)?, &self.create_envelope(peer_id, request), timeout)
+            .await
+    }
+
+    pub(crate) fn get_peer_url(&self, peer_id: u64) -> Result<&str, ApiError> {
+        self.config.peers.get(&peer_id).map(String::as_str).ok_or_else(|| {
+            to_unavailable(format_args!("replica {peer_id} is not one of the configured peers"))
+        })
+    }
+
+    pub(crate) fn create_envelope<R>(&self, receiver_id: u64, request: R) -> Envelope<R> {
+        Envelope { receiver_id, group_id: self.log.get_metadata().group_id, request }
     }
 
     /// Awaits `future`, unless this replica stops regarding `leader` as the leader first.

@@ -8,7 +8,7 @@ const REMEMBERED_MESSAGE_COUNT: usize = 4096;
 /// The messages of one kind that this replica has received in the latest `term`.
 #[derive(Default)]
 pub(crate) struct SeenMessages {
-    pub(crate) term: u64,
+    term: u64,
     sequences_by_origin: BTreeMap<u64, BTreeSet<u64>>,
 }
 

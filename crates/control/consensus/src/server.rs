@@ -7,13 +7,15 @@ use axum::extract::State;
 use axum::middleware::from_fn_with_state;
 use axum::routing::post;
 use sandplane_protocol::rpc::{Message, Rpc, decode_message};
+use sandplane_protocol::stream::{StreamProtocol, accept_stream};
 use sandplane_protocol::{ApiError, ErrorCode, require_token};
+use sandplane_runtime::{Body, Response};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use crate::executor::run_in_scope;
 use crate::messages::{
-    Append, Envelope, Forward, InstallSnapshot, QueryFloor, QueryReadPosition, RequestVote,
-    SendChunk, TransferLeadership,
+    AppendStream, ConfirmLeaderExit, Envelope, Forward, InstallSnapshot, QueryFloor,
+    QueryReadPosition, RequestVote, SendChunk, TransferLeadership,
 };
 use crate::node::{Node, to_unavailable};
 use crate::types::Operation;
@@ -22,7 +24,9 @@ use crate::{MAX_COMMAND_BYTES, ReplicaError, StateMachine};
 pub(crate) fn create_router<M: StateMachine>(node: Arc<Node<M>>) -> Router {
     Routes(Router::new())
         .add(async |node: Arc<Node<M>>, query: QueryFloor| Ok(node.answer_floor_query(query)))
-        .add(handle_append)
+        .add(async |node: Arc<Node<M>>, request: ConfirmLeaderExit| {
+            Ok(node.confirm_leader_exit(request.term).await)
+        })
         .add(handle_vote_request)
         .add(handle_leadership_transfer)
         .add(handle_forward)
@@ -37,6 +41,7 @@ pub(crate) fn create_router<M: StateMachine>(node: Arc<Node<M>>) -> Router {
             node.install_transfer(request).await
         })
         .0
+        .route(AppendStream::PATH, post(accept_appends))
         .route_layer(from_fn_with_state(node.config.node_tokens.clone(), require_token))
         .with_state(node)
 }
@@ -59,7 +64,10 @@ impl<M: StateMachine> Routes<M> {
 }
 
 /// Refuses a request that is meant for another replica or comes from another cluster (rule R14).
-fn open_envelope<M: StateMachine, R>(node: &Node<M>, envelope: Envelope<R>) -> Result<R, ApiError> {
+pub(crate) fn open_envelope<M: StateMachine, R>(
+    node: &Node<M>,
+    envelope: Envelope<R>,
+) -> Result<R, ApiError> {
     let Envelope { receiver_id, group_id, request } = envelope;
     let id = node.config.id;
     if receiver_id != id {
@@ -80,20 +88,15 @@ fn open_envelope<M: StateMachine, R>(node: &Node<M>, envelope: Envelope<R>) -> R
 
 type Reply<R> = Result<<R as Rpc>::Reply, ApiError>;
 
-async fn handle_append<M: StateMachine>(node: Arc<Node<M>>, append: Append) -> Reply<Append> {
-    let Append { origin, sequence, request } = append;
-    // Each append restarts the election timer, so late copies of a dead leader's appends would
-    // postpone the election for as long as they keep arriving. Raft itself refuses an older term.
-    let term = request.vote.leader_id().term;
-    let is_duplicate = {
-        let mut seen = node.seen_appends.lock();
-        term >= seen.term && !seen.insert(term, origin, sequence)
-    };
-    if is_duplicate {
-        return Err(to_unavailable("the append is a duplicate or is outdated"));
-    }
-    let result = node.get_raft()?.append_entries(request).await.map_err(to_unavailable)?;
-    Ok(result.map_err(Into::into))
+async fn accept_appends<M: StateMachine>(
+    State(node): State<Arc<Node<M>>>,
+    body: Body,
+) -> Result<Response, ApiError> {
+    node.get_raft()?;
+    let (response, sender, receiver) = accept_stream::<AppendStream>(body);
+    let task = run_in_scope(node.runtime.clone(), node.clone().serve_appends(sender, receiver));
+    node.runtime.spawn_detached(task);
+    Ok(response)
 }
 
 async fn handle_vote_request<M: StateMachine>(

@@ -64,8 +64,7 @@ pub(crate) async fn start_node<M: StateMachine>(
         is_recovered: Default::default(),
         proposals,
         seen_batches: Default::default(),
-        seen_appends: Default::default(),
-        append_count: Default::default(),
+        closed_stream_signal: Default::default(),
         reads: Reads::new(capacity),
         transfers: Default::default(),
         stop_reason: Default::default(),
@@ -147,6 +146,7 @@ async fn supervise<M: StateMachine>(
             futures::join!(
                 finish_recovery(&node, &raft),
                 node.serve_reads(),
+                node.replace_exited_leaders(),
                 node.forward_submissions(submissions)
             );
             Ok(())

@@ -123,7 +123,7 @@ async fn a_host_token_cannot_act_for_another_host() {
     let other_token = read_token(&cluster, &format!("{other_host}-token"));
     let renamed_token = other_token.replace(other_host.as_str(), host.as_str());
     assert_eq!(get_status(&url, "POST /node/v2/report", &renamed_token).await, 401);
-    assert_eq!(get_status(&url, "POST /raft/v1/append", &other_token).await, 401);
+    assert_eq!(get_status(&url, "POST /raft/v1/appends", &other_token).await, 401);
     sandbox.verify().await;
 }
 
@@ -157,7 +157,7 @@ async fn node_tokens_rotate_without_a_restart_or_an_epoch_change() {
     assert_eq!(sandbox.fetch_session().await.epoch, epoch);
     let url = cluster.get_node("1").unwrap().url;
     assert_eq!(get_status(&url, "POST /node/v2/report", &old_host_token).await, 401);
-    assert_eq!(get_status(&url, "POST /raft/v1/append", &old_token).await, 401);
+    assert_eq!(get_status(&url, "POST /raft/v1/appends", &old_token).await, 401);
     let other_host = cluster.get_other_host(&sandbox.get_host());
     sandbox.evict().await;
     wait_until("the other host is ready", async || {

@@ -118,7 +118,8 @@ fn failed_leader_stalls_a_wave_for_at_most_a_second() {
     for seed in 0..12 {
         let mut fixture = Fixture::new(seed);
         fixture.config.duration = 3 * SECOND;
-        let (leader, _) = fixture.replicas.iter().find(|(_, it)| it.is_leader()).unwrap().clone();
+        let leader_index = fixture.replicas.iter().position(|(_, it)| it.is_leader()).unwrap();
+        let leader = fixture.replicas[leader_index].0.clone();
         let delay = fixture.runtime.sleep(SECOND * 3 / 2);
         fixture.runtime.spawn_detached(async move {
             delay.await;
@@ -130,7 +131,12 @@ fn failed_leader_stalls_a_wave_for_at_most_a_second() {
             assert_eq!(summary.failure_count, 0, "seed {seed}: {report}");
             assert!(summary.max_ms <= 1000.0, "seed {seed}: {report}");
         }
-        assert!(report.operations["resume"].max_ms >= 350.0, "seed {seed} had no election");
+        let has_new_leader = fixture
+            .replicas
+            .iter()
+            .enumerate()
+            .any(|(index, (_, replica))| index != leader_index && replica.is_leader());
+        assert!(has_new_leader, "seed {seed} had no election");
         fixture.assert_population();
     }
 }

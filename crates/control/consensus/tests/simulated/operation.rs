@@ -62,6 +62,35 @@ fn a_proposal_survives_the_loss_of_the_leader() {
 }
 
 #[test]
+fn a_leader_whose_process_has_ended_is_replaced_without_a_timeout() {
+    for seed in 0..50 {
+        let mut cluster = Cluster::start_three(seed, &Tuning::default());
+        let [leader, follower, _] = cluster.get_roles();
+        cluster.kill(leader);
+        let stall = measure(&cluster, || cluster.append(follower, 1));
+        assert!(stall < Tuning::default().heartbeat_interval, "seed {seed}: {stall:?}");
+    }
+}
+
+#[test]
+fn a_proposal_does_not_wait_for_the_append_before_it() {
+    let cluster = Cluster::start_three(7, &Tuning::default());
+    let round_trip = 60 * MILLISECOND;
+    set_round_trip(&cluster, round_trip);
+    let (leader, simulation) = (cluster.get_member(cluster.get_roles()[0]), &cluster.simulation);
+    let runtime = leader.process.runtime();
+    let append_after = async |delay| {
+        runtime.sleep(delay).await;
+        let start = runtime.now();
+        leader.append().await.unwrap();
+        runtime.now() - start
+    };
+    let delays = [0, 10, 20, 30].map(|millis| millis * MILLISECOND);
+    let latencies = simulation.block_on(join_all(delays.map(append_after)));
+    assert!(latencies.iter().all(|&it| it < round_trip * 5 / 4), "{latencies:?}");
+}
+
+#[test]
 fn shutdown_hands_over_to_a_reachable_peer() {
     for seed in 0..10 {
         let mut cluster = Cluster::start_three(seed, &Tuning::default());

@@ -17,7 +17,7 @@ use crate::{ClusterConfig, DiskFault, Fault, FaultKind, MessageFault, Node, Obje
 /// Separates the faults' random stream from that of the settings.
 const FAULT_STREAM: u64 = 1;
 
-const RAFT_APPEND_PATH: &str = "/raft/v1/append";
+const RAFT_APPEND_PATH: &str = "/raft/v1/appends";
 const IDLE_TIMEOUT_PATH: &str = "/idle-timeout";
 /// Matches drains and undrains.
 const DRAIN_PATH: &str = "drain";

@@ -1,0 +1,182 @@
+//! Pipelined appends on a message stream. `openraft` uses one stream for a peer's entries, and
+//! another for its heartbeats.
+
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{self, Either};
+use futures::{Stream, StreamExt, stream};
+use openraft::raft::{AppendEntriesRequest, AppendResult};
+use sandplane_protocol::rpc::RpcError;
+use sandplane_protocol::stream::{MessageReceiver, MessageSender, StreamError, StreamProtocol};
+use sandplane_runtime::{Instant, TransportError};
+
+use crate::StateMachine;
+use crate::messages::{Append, AppendStream, Envelope};
+use crate::node::{Node, run_until, to_unavailable};
+use crate::server::open_envelope;
+use crate::slowdown::CallTimer;
+use crate::types::Types;
+
+/// Entries that arrive while this many appends to a peer are unanswered form the next append.
+const MAX_APPENDS_IN_FLIGHT: usize = 8;
+
+type Reply = <AppendStream as StreamProtocol>::ServerMessage;
+
+/// An open stream to a follower.
+pub(crate) struct Connection {
+    sender: MessageSender<Envelope<Append>>,
+    receiver: MessageReceiver<Reply>,
+    has_pending_replies: bool,
+}
+
+/// The leader's side of one call of `stream_append`.
+pub(crate) struct Pipeline<'a, M: StateMachine, S> {
+    node: &'a Node<M>,
+    peer_id: u64,
+    connection: &'a mut Option<Connection>,
+    /// `None` once it has ended.
+    requests: Option<S>,
+    /// The timeout of each unanswered append. It starts when the previous one is answered.
+    pending: VecDeque<(Duration, CallTimer<'a>)>,
+    last_progress_time: Instant,
+}
+
+enum Event {
+    Request(Option<AppendEntriesRequest<Types>>),
+    Reply(Result<Reply, StreamError>),
+    Timeout(Duration),
+}
+
+fn to_rpc_error(error: StreamError) -> RpcError {
+    TransportError::Interrupted(error.to_string()).into()
+}
+
+/// Awaits `future`, or never completes.
+async fn await_if_present<F: Future>(future: Option<F>) -> F::Output {
+    match future {
+        Some(future) => future.await,
+        None => future::pending().await,
+    }
+}
+
+impl<'a, M, S> Pipeline<'a, M, S>
+where
+    M: StateMachine,
+    S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin,
+{
+    pub(crate) fn new(
+        node: &'a Node<M>,
+        peer_id: u64,
+        connection: &'a mut Option<Connection>,
+        requests: S,
+    ) -> Self {
+        // A reply to an earlier call must not count for this one.
+        connection.take_if(|connection| connection.has_pending_replies);
+        let (pending, last_progress_time) = (VecDeque::new(), node.runtime.now());
+        Self { node, peer_id, connection, requests: Some(requests), pending, last_progress_time }
+    }
+
+    /// Sends the requests, and yields the reply to each. It ends after an error.
+    pub(crate) fn into_replies(self) -> impl Stream<Item = Result<AppendResult<Types>, RpcError>> {
+        stream::unfold(self, |mut pipeline| async move {
+            let result = pipeline.wait_for_reply().await.transpose()?;
+            if result.is_err() {
+                (*pipeline.connection, pipeline.requests) = (None, None);
+                pipeline.pending.clear();
+            }
+            Some((result, pipeline))
+        })
+    }
+
+    async fn wait_for_reply(&mut self) -> Result<Option<AppendResult<Types>>, RpcError> {
+        while self.requests.is_some() || !self.pending.is_empty() {
+            match self.wait_for_event().await {
+                Event::Request(Some(request)) => self.send_request(request).await?,
+                Event::Request(None) => self.requests = None,
+                // A server closes an idle stream. The next request opens another.
+                Event::Reply(_) if self.pending.is_empty() => *self.connection = None,
+                Event::Reply(reply) => {
+                    self.pending.pop_front();
+                    self.last_progress_time = self.node.runtime.now();
+                    if let Some(connection) = self.connection {
+                        connection.has_pending_replies = !self.pending.is_empty();
+                    }
+                    return Ok(Some(reply.map_err(to_rpc_error)??.map_err(Into::into)));
+                }
+                Event::Timeout(timeout) => return Err(RpcError::Timeout(timeout)),
+            }
+        }
+        Ok(None)
+    }
+
+    async fn wait_for_event(&mut self) -> Event {
+        let reply = self.connection.as_mut().map(|connection| connection.receiver.receive());
+        let requests =
+            self.requests.as_mut().filter(|_| self.pending.len() < MAX_APPENDS_IN_FLIGHT);
+        let (reply, request) = (await_if_present(reply), await_if_present(requests.map(S::next)));
+        let event = async {
+            match future::select(pin!(reply), pin!(request)).await {
+                Either::Left((reply, _)) => Event::Reply(reply),
+                Either::Right((request, _)) => Event::Request(request),
+            }
+        };
+        let Some(&(timeout, _)) = self.pending.front() else { return event.await };
+        let remaining_time = (self.last_progress_time + timeout) - self.node.runtime.now();
+        self.node.runtime.timeout(remaining_time, event).await.unwrap_or(Event::Timeout(timeout))
+    }
+
+    async fn send_request(&mut self, request: AppendEntriesRequest<Types>) -> Result<(), RpcError> {
+        let (node, tuning) = (self.node, &self.node.config.tuning);
+        // A lost heartbeat blocks the next until it times out, which must be before an election.
+        let is_heartbeat = request.entries.is_empty() && self.pending.is_empty();
+        let timeout = if is_heartbeat { tuning.election_timeout } else { tuning.rpc_timeout };
+        let connection = match self.connection {
+            Some(connection) => connection,
+            None => {
+                let _timer = node.slowdown.start_call();
+                let open = node.rpc.open_stream::<AppendStream>(node.get_peer_url(self.peer_id)?);
+                let result = node.runtime.timeout(timeout, open).await;
+                let (sender, receiver) = result.map_err(|_| RpcError::Timeout(timeout))??;
+                self.connection.insert(Connection { sender, receiver, has_pending_replies: false })
+            }
+        };
+        if self.pending.is_empty() {
+            self.last_progress_time = node.runtime.now();
+        }
+        connection.has_pending_replies = true;
+        self.pending.push_back((timeout, node.slowdown.start_call()));
+        let envelope = node.create_envelope(self.peer_id, Append(request));
+        let result = node.runtime.timeout(timeout, connection.sender.send(&envelope)).await;
+        result.map_err(|_| RpcError::Timeout(timeout))?.map_err(to_rpc_error)
+    }
+}
+
+impl<M: StateMachine> Node<M> {
+    /// Answers the appends of one stream in order, and then checks whether their sender has died.
+    pub(crate) async fn serve_appends(
+        self: Arc<Self>,
+        sender: MessageSender<Reply>,
+        receiver: MessageReceiver<Envelope<Append>>,
+    ) {
+        let node = &self;
+        let serve = async move {
+            let envelopes = stream::unfold(receiver, |mut receiver| async {
+                Some((receiver.receive().await.ok()?, receiver))
+            });
+            let append = |envelope| async move {
+                let Append(request) = open_envelope(node, envelope)?;
+                let result = node.get_raft()?.append_entries(request).await;
+                Ok(result.map_err(to_unavailable)?.map_err(Into::into))
+            };
+            let mut replies = pin!(envelopes.map(append).buffered(MAX_APPENDS_IN_FLIGHT));
+            while let Some(reply) = replies.next().await
+                && sender.send(&reply).await.is_ok()
+            {}
+        };
+        run_until(self.wait_until_stopped(), serve).await;
+        self.closed_stream_signal.notify_one();
+    }
+}
