@@ -46,6 +46,14 @@ enum LoadCommand {
     Cycle(PhaseArguments),
     /// Resume one idle session from all clients at once, repeatedly
     Contend(PhaseArguments),
+    /// Offer resumes at a fixed rate without retries, at most --clients at once, and count the 429s
+    Overload {
+        /// Resumes per second
+        #[arg(long, value_name = "N")]
+        resume_rate: u32,
+        #[command(flatten)]
+        phase: PhaseArguments,
+    },
     /// Resume idle sessions at a fixed rate, and evict active ones after a third of --duration
     Wave {
         /// Resumes per second
@@ -117,6 +125,7 @@ pub(crate) async fn run_load(arguments: LoadArguments) -> anyhow::Result<()> {
         LoadCommand::Commit(phase) => (Phase::Commit, phase),
         LoadCommand::Cycle(phase) => (Phase::Cycle, phase),
         LoadCommand::Contend(phase) => (Phase::Contend, phase),
+        LoadCommand::Overload { resume_rate, phase } => (Phase::Overload { resume_rate }, phase),
         LoadCommand::Wave { resume_rate, evictions, spread, phase } => {
             (Phase::Wave { resume_rate, eviction_count: evictions, eviction_spread: spread }, phase)
         }

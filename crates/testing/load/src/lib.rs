@@ -49,8 +49,8 @@ pub enum LoadError {
     #[error("host {0} was fenced: {1}")]
     Fenced(HostId, Fenced),
     /// The coordinators' metrics cannot be read.
-    #[error("no coordinator's /metrics has sandplane_replica_applied_index")]
-    NoMetrics,
+    #[error("no coordinator's /metrics has {0}")]
+    NoMetric(&'static str),
 }
 
 async fn require_synthetic_cluster(client: &Client) -> Result<(), LoadError> {

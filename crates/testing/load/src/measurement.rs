@@ -83,7 +83,12 @@ impl Measurement {
         self.summarize()
     }
 
-    fn record<T, E: Display>(&self, started_at: Instant, result: Result<T, E>) -> Option<T> {
+    /// Records the outcome of an operation that began at `started_at`.
+    pub(crate) fn record<T, E: Display>(
+        &self,
+        started_at: Instant,
+        result: Result<T, E>,
+    ) -> Option<T> {
         let latency = self.runtime.now() - started_at;
         let mut outcomes = self.outcomes.lock();
         match &result {

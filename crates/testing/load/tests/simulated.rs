@@ -114,6 +114,18 @@ fn every_phase_succeeds_and_leaves_the_population() {
 }
 
 #[test]
+fn overload_accounts_for_every_offered_resume() {
+    let mut fixture = Fixture::new(1);
+    (fixture.config.duration, fixture.config.client_count) = (SECOND / 50, 4.try_into().unwrap());
+    let report = fixture.run_phase(&Phase::Overload { resume_rate: 10_000 }).unwrap();
+    let get_count = |name| report.operations[name].success_count;
+    assert!(get_count("resume") >= 4 && get_count("not_sent") > 0, "{report}");
+    assert_eq!(get_count("resume") + get_count("refused") + get_count("not_sent"), 200, "{report}");
+    assert_eq!((get_count("evict"), get_count("lease_check")), (get_count("resume"), 1));
+    fixture.assert_population();
+}
+
+#[test]
 fn failed_leader_stalls_a_wave_for_at_most_a_second() {
     for seed in 0..12 {
         let mut fixture = Fixture::new(seed);

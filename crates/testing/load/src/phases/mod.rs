@@ -1,5 +1,7 @@
 //! The clients' requests. Every phase works on sessions whose ids follow from their numbers.
 
+mod overload;
+
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
@@ -18,7 +20,8 @@ use serde::Serialize;
 
 use crate::{LoadError, Measurement, Summary, require_synthetic_cluster};
 
-const MAX_METRICS_BYTES: usize = 1 << 20;
+const APPLIED_INDEX_METRIC: &str = "sandplane_replica_applied_index";
+const MAX_RESPONSE_BYTES: usize = 1 << 20;
 /// A wave follows one in this many evictions to its end. Following costs a request and a command.
 const EVICTIONS_PER_SAMPLE: u64 = 50;
 const METRICS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -38,6 +41,12 @@ pub enum Phase {
     Cycle,
     /// All clients resume one idle session at once, and it is evicted again, round after round.
     Contend,
+    /// Offers resumes of idle sessions at a fixed rate without retries, and evicts each session again.
+    /// It counts the answers with 429, and fails if a host turns suspect.
+    Overload {
+        /// Resumes per second.
+        resume_rate: u32,
+    },
     /// Resumes idle sessions at a fixed rate. After a third of the duration it evicts active ones.
     /// Afterwards it restores the population.
     Wave {
@@ -110,18 +119,19 @@ pub async fn run_phase(
     }
     require_synthetic_cluster(&load.clients[0]).await?;
     let active_epochs = load.read_epochs(active_count).await?;
-    let (first_index, started_at) = (load.read_applied_index().await?, runtime.now());
+    let (first_index, started_at) = (load.read_metric(APPLIED_INDEX_METRIC).await?, runtime.now());
     let operations = match phase {
         Phase::Populate { template } => vec![("create", load.populate(template).await)],
         Phase::Commit => vec![("checkpoint", load.commit_checkpoints().await?)],
         Phase::Cycle => vec![("resume", load.cycle_sessions().await)],
         Phase::Contend => vec![("resume", load.contend_for_session().await?)],
+        Phase::Overload { .. } => load.run_overload(idle_count).await,
         Phase::Wave { eviction_spread, .. } => {
             load.run_wave(idle_count, &active_epochs, *eviction_spread).await
         }
     };
     let seconds = (runtime.now() - started_at).as_secs_f64();
-    let command_count = load.read_applied_index().await?.saturating_sub(first_index);
+    let command_count = load.read_metric(APPLIED_INDEX_METRIC).await?.saturating_sub(first_index);
     if let Phase::Wave { .. } = phase {
         load.undo_wave(idle_count, active_count).await?;
     }
@@ -132,13 +142,14 @@ pub async fn run_phase(
 impl Load {
     /// Returns the numbers of active and of idle sessions that `phase` uses.
     fn count_required_sessions(&self, phase: &Phase) -> (u64, u64) {
+        let count_resumes = |rate| (self.config.duration.as_secs_f64() * f64::from(rate)) as u64;
         match *phase {
             Phase::Populate { .. } => (0, 0),
             Phase::Commit | Phase::Cycle => (0, self.clients.len() as u64),
             Phase::Contend => (0, 1),
+            Phase::Overload { resume_rate } => (0, count_resumes(resume_rate)),
             Phase::Wave { resume_rate, eviction_count, .. } => {
-                let resume_count = self.config.duration.as_secs_f64() * f64::from(resume_rate);
-                (eviction_count.into(), resume_count as u64)
+                (eviction_count.into(), count_resumes(resume_rate))
             }
         }
     }
@@ -356,24 +367,21 @@ impl Load {
         results.await.into_iter().collect()
     }
 
-    /// Returns the highest applied index among the replicas that answer.
-    async fn read_applied_index(&self) -> Result<u64, LoadError> {
+    /// Returns the highest value of the metric `name` among the replicas that answer.
+    async fn read_metric(&self, name: &'static str) -> Result<u64, LoadError> {
         let ClientConfig { coordinator_urls, api_token, .. } = &self.config.client;
-        let read_index = async |url: &String| {
+        let read_value = async |url: &String| {
             let request = http::Request::get(format!("{url}/metrics"))
                 .header(header::AUTHORIZATION, api_token.to_header_value());
             let response = self.runtime.send(request.body(Body::empty()).ok()?).await.ok()?;
-            let body = read_body(response.into_body(), MAX_METRICS_BYTES).await.ok()?;
+            let body = read_body(response.into_body(), MAX_RESPONSE_BYTES).await.ok()?;
             let mut lines = str::from_utf8(&body).ok()?.lines();
-            lines
-                .find_map(|line| line.strip_prefix("sandplane_replica_applied_index "))?
-                .parse()
-                .ok()
+            lines.find_map(|line| line.strip_prefix(name)?.strip_prefix(' '))?.parse().ok()
         };
         let reads = coordinator_urls
             .iter()
-            .map(|url| self.runtime.timeout(METRICS_TIMEOUT, read_index(url)));
-        join_all(reads).await.into_iter().flatten().flatten().max().ok_or(LoadError::NoMetrics)
+            .map(|url| self.runtime.timeout(METRICS_TIMEOUT, read_value(url)));
+        join_all(reads).await.into_iter().flatten().flatten().max().ok_or(LoadError::NoMetric(name))
     }
 }
 
