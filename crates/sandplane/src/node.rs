@@ -6,9 +6,9 @@ use std::sync::Arc;
 use axum::Router;
 use sandplane_runtime::Runtime;
 use sandplane_runtime_tokio::{
-    ServerOptions, bind_listener, create_runtime_with_transport, serve_with_options,
+    ServerOptions, bind_socket, create_runtime_with_transport, serve_with_options, start_listening,
 };
-use tokio::net::TcpListener;
+use tokio::net::TcpSocket;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::network_arguments::{ServerArguments, TransportArguments};
@@ -17,9 +17,10 @@ use crate::signals::StopSignals;
 /// Reads files again. After an error the previous contents stay in effect.
 type Reload = Box<dyn Fn() -> anyhow::Result<()>>;
 
-/// A node process that has bound its address.
+/// A node process that has bound its address. It refuses connections until it serves its router, so
+/// that no request waits while the node loads its disk.
 pub(crate) struct NodeProcess {
-    listener: TcpListener,
+    socket: TcpSocket,
     options: ServerOptions,
     runtime: Runtime,
     signals: StopSignals,
@@ -48,7 +49,7 @@ impl NodeProcess {
             std::process::abort();
         }));
         Ok(Self {
-            listener: bind_listener(address)?,
+            socket: bind_socket(address)?,
             signals: StopSignals::install()?,
             hangup: signal(SignalKind::hangup())?,
             reloads,
@@ -64,7 +65,7 @@ impl NodeProcess {
     }
 
     pub(crate) fn get_address(&self) -> std::io::Result<SocketAddr> {
-        self.listener.local_addr()
+        self.socket.local_addr()
     }
 
     /// Returns the base URL of the bound address.
@@ -86,8 +87,9 @@ impl NodeProcess {
         failure: impl Future<Output = anyhow::Error>,
         shut_down: impl Future<Output = ()>,
     ) -> anyhow::Result<()> {
-        tracing::info!(address = %self.get_address()?, "listening");
-        let Self { listener, mut signals, hangup, reloads, mut options, .. } = self;
+        let Self { socket, mut signals, hangup, reloads, mut options, .. } = self;
+        let listener = start_listening(socket)?;
+        tracing::info!(address = %listener.local_addr()?, "listening");
         let mut error = None;
         let stop = async {
             error = signals.run_until_signal(failure).await;

@@ -26,6 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::middleware::from_fn_with_state;
 use parking_lot::Mutex;
 use sandplane_consensus::{ReplicaConfig, ReplicaError};
 use sandplane_lifecycle::{ClusterState, InvalidTimeout, Timeouts};
@@ -112,8 +113,9 @@ impl Coordinator {
     /// Returns the API, the hosts' endpoints and the replicas' endpoints.
     pub fn router(&self) -> Router {
         let node = &self.node;
+        let require_caught_up = from_fn_with_state(node.clone(), node::require_caught_up);
         let router = api::create_router(node)
-            .merge(host_rpc::create_router(node))
+            .merge(host_rpc::create_router(node).route_layer(require_caught_up))
             .merge(deleted_sessions::create_router(node))
             .merge(peers::create_router(node))
             .merge(dashboard::create_router());

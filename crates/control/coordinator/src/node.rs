@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use axum::extract::State;
+use axum::middleware::Next;
 use parking_lot::Mutex;
 use sandplane_consensus::{Replica, ReplicaConfig, StartError, StateMachine};
 use sandplane_lifecycle::{
@@ -9,7 +11,7 @@ use sandplane_lifecycle::{
 };
 use sandplane_protocol::rpc::{RpcClient, encode_message};
 use sandplane_protocol::{ApiError, ErrorCode, Token, TokenSet};
-use sandplane_runtime::{Disk, Runtime};
+use sandplane_runtime::{Disk, Request, Response, Runtime};
 use sandplane_testpoint::publish_event;
 use serde::{Deserialize, Serialize};
 
@@ -124,6 +126,22 @@ impl Node {
         self.replica.is_ready()
             && self.read(|state| state.id().is_some() && state.recovery_phase().is_none())
     }
+}
+
+/// Middleware that refuses a request while the replica is catching up after its start. The request
+/// would wait for seconds, and another replica can serve it.
+pub(crate) async fn require_caught_up(
+    State(node): State<Arc<Node>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    if !node.replica.has_caught_up() {
+        return Err(ErrorCode::Unavailable.with_message(format_args!(
+            "replica {} has not caught up since its start, or has no quorum",
+            node.config.replica.id
+        )));
+    }
+    Ok(next.run(request).await)
 }
 
 pub(crate) fn get_cluster_id(state: &ClusterState) -> Result<&ClusterId, ApiError> {

@@ -27,8 +27,8 @@ pub use disk::{DirectoryDisk, DirectoryLock, lock_directory, run_blocking};
 pub use s3::{InvalidS3Config, S3Config, S3Credentials, S3Store};
 use sandplane_runtime::Runtime;
 pub use server::{
-    DEFAULT_CLIENT_TIMEOUT, ProgressReporter, ServerOptions, bind_listener, serve,
-    serve_with_options,
+    DEFAULT_CLIENT_TIMEOUT, ProgressReporter, ServerOptions, bind_listener, bind_socket, serve,
+    serve_with_options, start_listening,
 };
 pub use tls::{ServerCertificate, TlsError};
 pub use transport::{HttpTransport, TransportConfig, is_plaintext_off_loopback};

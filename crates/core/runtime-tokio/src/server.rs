@@ -45,15 +45,27 @@ const SHUTDOWN_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 /// Listens on `address` with `SO_REUSEADDR`, so that a restarted node can bind it at once.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let listen = || {
+    start_listening(bind_socket(address)?)
+}
+
+/// Binds `address` with `SO_REUSEADDR`. Connections are refused until [`start_listening`].
+pub fn bind_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let bind = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(LISTEN_BACKLOG)
+        socket.bind(address).map(|()| socket)
     };
-    listen().map_err(|error| {
-        io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
-    })
+    bind().map_err(|error| describe_listen_error(address, error))
+}
+
+/// Accepts connections on a bound `socket`.
+pub fn start_listening(socket: TcpSocket) -> io::Result<TcpListener> {
+    let address = socket.local_addr()?;
+    socket.listen(LISTEN_BACKLOG).map_err(|error| describe_listen_error(address, error))
+}
+
+fn describe_listen_error(address: SocketAddr, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
 }
 
 /// How a server treats its connections.

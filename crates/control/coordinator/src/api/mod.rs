@@ -27,7 +27,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use self::access::{Role, require_role};
 use self::admission::{RequestClass, require_permit};
 use self::conversions::to_api_error;
-use crate::node::Node;
+use crate::node::{Node, require_caught_up};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -48,7 +48,12 @@ struct ApiDocument;
 
 pub(crate) fn create_router(node: &Arc<Node>) -> Router {
     let admission = &node.admission;
-    let admit = |class: &RequestClass| from_fn_with_state(class.clone(), require_permit);
+    let admit = |class: &RequestClass| {
+        (
+            from_fn_with_state(node.clone(), require_caught_up),
+            from_fn_with_state(class.clone(), require_permit),
+        )
+    };
     let require = |role| from_fn_with_state((node.config.api_tokens.clone(), role), require_role);
     let resume_routes = Router::new()
         .route("/v1/sessions/{id}/resume", post(resume::resume_session))
