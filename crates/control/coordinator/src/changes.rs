@@ -25,6 +25,8 @@ pub(crate) struct Changes {
     pub(crate) collectable_sessions: WorkSet<SessionId>,
     /// Restores that began, and that the leader may move.
     pub(crate) movable_restores: WorkSet<(SessionId, VmId)>,
+    /// Sessions without a record whose VMs hosts have reported.
+    pub(crate) unknown_sessions: WorkSet<SessionId>,
     pub(crate) history: Mutex<History>,
     resume_timers: Mutex<ResumeTimers>,
     /// The end time, session and duration of each resume that is not recorded yet.
@@ -40,6 +42,7 @@ impl Changes {
             outdated_hosts: WorkSet::new(),
             collectable_sessions: WorkSet::new(),
             movable_restores: WorkSet::new(),
+            unknown_sessions: WorkSet::new(),
             history: Mutex::default(),
             resume_timers: Mutex::default(),
             completed_resumes: WorkSet::new(),
@@ -77,6 +80,7 @@ impl Changes {
         }
         effect.outdated_hosts.into_iter().for_each(|host| self.outdated_hosts.insert(host));
         effect.movable_restores.into_iter().for_each(|it| self.movable_restores.insert(it));
+        effect.unknown_sessions.into_iter().for_each(|id| self.unknown_sessions.insert(id));
         for session in effect.collectable_sessions {
             if crc32fast::hash(session.as_str().as_bytes()) as usize % self.replica_count
                 == self.replica_index

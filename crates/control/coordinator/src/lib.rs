@@ -20,6 +20,7 @@ mod placement;
 mod push;
 mod recovery;
 mod resume_times;
+mod tombstones;
 mod verification;
 
 use std::sync::Arc;
@@ -41,6 +42,9 @@ pub use crate::recovery::decode_backup;
 /// Default of [`CoordinatorConfig::sweep_interval`].
 pub const DEFAULT_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 
+/// Default of [`CoordinatorConfig::deleted_retention`].
+pub const DEFAULT_DELETED_RETENTION: Duration = Duration::from_secs(12 * 3600);
+
 /// Default of [`CoordinatorConfig::max_requests`].
 pub const DEFAULT_MAX_REQUESTS: usize = 8192;
 
@@ -56,6 +60,9 @@ pub struct CoordinatorConfig {
     /// Each replica examines every session's objects once in this time. That finds late PUTs and
     /// whatever the collection after each change missed.
     pub sweep_interval: Duration,
+    /// A deleted session keeps its record for 1 to 2 times this after its last VM is destroyed. It
+    /// should exceed `sweep_interval`, because only a session with a record is swept.
+    pub deleted_retention: Duration,
     /// Accepts an object store that has lost its contents, so that sessions can be saved again and
     /// those whose snapshots are missing become dead. Off by default, since a wrong bucket or an
     /// unmounted volume looks the same; turn it on once the loss is certain. See
@@ -159,11 +166,14 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         cluster,
         Default::default(),
     );
+    let engine = node.engine.get_or_init(|| engine).clone();
     futures::join!(
         initialization::maintain_store_marker(&node, &engine),
         recovery::run_recovery(&node, &engine),
         verifier.verify_pending_snapshots(),
         verifier.verify_reported_templates(),
         collector::run_collector(&node, &engine),
+        tombstones::remove_deleted_records(&node, &engine),
+        tombstones::look_up_reported_sessions(&node),
     );
 }

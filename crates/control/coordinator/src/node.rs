@@ -1,6 +1,6 @@
 //! The state that a coordinator's handlers and tasks share.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use axum::extract::State;
 use axum::middleware::Next;
@@ -12,6 +12,7 @@ use sandplane_lifecycle::{
 use sandplane_protocol::rpc::{RpcClient, encode_message};
 use sandplane_protocol::{ApiError, ErrorCode, Token, TokenSet};
 use sandplane_runtime::{Disk, Request, Response, Runtime};
+use sandplane_snapshot::SnapshotEngine;
 use sandplane_testpoint::publish_event;
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +63,8 @@ pub(crate) struct Node {
     pub(crate) replica: Replica<ReplicatedState>,
     pub(crate) admission: Admission,
     pub(crate) changes: Arc<Changes>,
+    /// Set once the cluster has an id.
+    pub(crate) engine: OnceLock<SnapshotEngine>,
     pub(crate) resume_times: ResumeTimes,
     /// The timers of the latest term that this replica led. Lock order: this, then the state.
     pub(crate) lease_timers: Mutex<LeaseTimers>,
@@ -86,6 +89,7 @@ impl Node {
             config,
             runtime,
             changes,
+            engine: OnceLock::new(),
             resume_times: ResumeTimes::default(),
         })
     }

@@ -17,6 +17,7 @@ use sandplane_snapshot::{ListedSession, RestoreError, SnapshotEngine, StallError
 use sandplane_testpoint::is_bug_planted;
 
 use crate::node::{Node, ReplicatedState};
+use crate::tombstones::record_lookup;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -137,8 +138,12 @@ async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), Recove
             unlisted_ids.remove(&session.id);
         }
         let searches = stream::iter(group).map(|session| search_session(engine, session));
-        record_results(node, searches.buffered(MAX_CONCURRENT_SEARCHES).try_collect().await?)
-            .await?;
+        let results: Vec<_> = searches.buffered(MAX_CONCURRENT_SEARCHES).try_collect().await?;
+        // Late PUTs can have completed a snapshot of a session whose record was removed.
+        let lookups =
+            stream::iter(results.clone()).map(async |(id, _)| record_lookup(node, &id).await);
+        lookups.buffered(MAX_CONCURRENT_SEARCHES).try_collect::<()>().await?;
+        record_results(node, results).await?;
     }
     check_marker().await?;
     record_results(node, unlisted_ids.into_iter().map(|id| (id, None)).collect()).await

@@ -40,6 +40,19 @@ impl SnapshotEngine {
         Operation::new(&self.shared).probe_marker().await
     }
 
+    /// Writes the object that keeps the id of the deleted `session` from being used again.
+    pub async fn write_tombstone(&self, session: &SessionId) -> Result<(), StallError> {
+        let key = self.shared.keys.format_tombstone_key(session);
+        let operation = Operation::new(&self.shared);
+        operation.retry(&key, || operation.put(&key, Bytes::from_static(b"deleted\n"))).await
+    }
+
+    /// Returns whether `session` has a tombstone. Sends one request, without retries.
+    pub async fn has_tombstone(&self, session: &SessionId) -> Result<bool, StoreError> {
+        let key = self.shared.keys.format_tombstone_key(session);
+        Operation::new(&self.shared).probe_object(&key).await
+    }
+
     /// Lists the packs and manifests of `session`, in key order. Other objects are omitted.
     pub async fn list_session_objects(
         &self,

@@ -12,7 +12,8 @@ use clap::builder::RangedU64ValueParser;
 use sandplane_client::parse_base_url;
 use sandplane_consensus::{ReplicaConfig, Tuning};
 use sandplane_coordinator::{
-    Coordinator, CoordinatorConfig, DEFAULT_MAX_REQUESTS, DEFAULT_SWEEP_INTERVAL,
+    Coordinator, CoordinatorConfig, DEFAULT_DELETED_RETENTION, DEFAULT_MAX_REQUESTS,
+    DEFAULT_SWEEP_INTERVAL,
 };
 use sandplane_runtime_tokio::{DirectoryDisk, S3Store, get_connection_limit};
 
@@ -45,6 +46,10 @@ pub(crate) struct CoordinatorArguments {
     #[arg(long, env = "SANDPLANE_SWEEP_INTERVAL", value_name = "DURATION", value_parser = parse_positive_duration,
         default_value = format_duration(DEFAULT_SWEEP_INTERVAL))]
     sweep_interval: Duration,
+    /// Keep a deleted session readable for at least this long; its id is never reused
+    #[arg(long, env = "SANDPLANE_DELETED_RETENTION", value_name = "DURATION", value_parser = parse_positive_duration,
+        default_value = format_duration(DEFAULT_DELETED_RETENTION))]
+    deleted_retention: Duration,
     /// Limit on API requests that wait for a host, of which each class of open requests gets a
     /// fraction; at most a quarter of the open-file limit
     #[arg(long, env = "SANDPLANE_MAX_REQUESTS", value_name = "N", default_value_t = DEFAULT_MAX_REQUESTS,
@@ -98,6 +103,7 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
         api_tokens: api_tokens.clone(),
         timeouts: arguments.timeouts.get_timeouts()?,
         sweep_interval: arguments.sweep_interval,
+        deleted_retention: arguments.deleted_retention,
         accept_empty_store: arguments.accept_empty_store,
         max_requests: arguments.max_requests.min(get_connection_limit()),
     };

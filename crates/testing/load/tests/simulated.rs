@@ -45,6 +45,7 @@ impl Fixture {
                 api_tokens: ApiTokens::new(create_token("api")),
                 timeouts: Default::default(),
                 sweep_interval: sandplane_coordinator::DEFAULT_SWEEP_INTERVAL,
+                deleted_retention: sandplane_coordinator::DEFAULT_DELETED_RETENTION,
                 accept_empty_store: false,
                 max_requests: sandplane_coordinator::DEFAULT_MAX_REQUESTS,
             };

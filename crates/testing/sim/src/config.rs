@@ -27,6 +27,8 @@ pub struct ClusterConfig {
     pub tuning: Tuning,
     /// Interval in which each replica examines every session's objects.
     pub sweep_interval: Duration,
+    /// Minimum time for which a deleted session keeps its record.
+    pub deleted_retention: Duration,
     /// Limit on the open API requests of each replica.
     pub max_requests: usize,
     /// Limits of each host.
@@ -73,6 +75,7 @@ impl Default for ClusterConfig {
             timeouts: Timeouts::default(),
             tuning: Tuning::default(),
             sweep_interval: sandplane_coordinator::DEFAULT_SWEEP_INTERVAL,
+            deleted_retention: sandplane_coordinator::DEFAULT_DELETED_RETENTION,
             max_requests: sandplane_coordinator::DEFAULT_MAX_REQUESTS,
             capacity: Capacity {
                 max_vms,

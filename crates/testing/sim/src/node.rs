@@ -226,6 +226,7 @@ impl Cluster {
             api_tokens: ApiTokens::new(create_token("api")),
             timeouts: settings.timeouts,
             sweep_interval: settings.sweep_interval,
+            deleted_retention: settings.deleted_retention,
             accept_empty_store: false,
             max_requests: settings.max_requests,
         };

@@ -70,6 +70,11 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("io_stopped_vm_keeps_budget", IO_TEST),
     expect_test("io_window_has_no_floor", IO_TEST),
     expect_test("r7_appends_batch_twice", CONSENSUS_TEST),
+    expect_test("r7_ignores_tombstone", "testing/sim/tests/replicas.rs"),
+    expect_test(
+        "r7_outdated_tombstone_lookup_applies",
+        "core/lifecycle/tests/machines/tombstones.rs",
+    ),
     expect_swarm("r7_late_idle_timeout_applies", P5, "idle_timeout_reverted", 2000),
     expect_swarm("r7_late_registration_applies", Process, "unexpected_exit", 500),
     expect_swarm("r7_repeated_drain_refused", P4, "drain_not_idempotent", 200),

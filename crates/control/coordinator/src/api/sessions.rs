@@ -16,6 +16,7 @@ use super::resume::wait_for_binding;
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
 use crate::node::Node;
 use crate::recovery::read_recovered_state;
+use crate::tombstones::propose_creation;
 
 const MAX_METADATA_BYTES: usize = 4096;
 const DEFAULT_PAGE_SIZE: u32 = 100;
@@ -42,14 +43,8 @@ pub(super) async fn create_session(
             "metadata has {metadata_bytes} bytes, and the limit is {MAX_METADATA_BYTES}"
         )));
     }
-    let command = Command::CreateSession(NewSession {
-        id: id.clone(),
-        template,
-        memory_bytes,
-        disk_bytes,
-        metadata,
-    });
-    let accepted = commit(&node, command).await?;
+    let request = NewSession { id: id.clone(), template, memory_bytes, disk_bytes, metadata };
+    let accepted = propose_creation(&node, request).await?.map_err(to_api_error)?;
     // A repeat joins a create that is still in progress, and otherwise changes and awaits nothing.
     let existing = node.read(|state| {
         let is_settled = |session: &Arc<sandplane_lifecycle::Session>| {

@@ -123,15 +123,29 @@ pub enum Command {
         /// The hosts among which the new one is chosen.
         targets: Vec<HostId>,
     },
+    /// Removes the records of deleted sessions whose tombstones are stored.
+    RemoveRecords(Vec<SessionId>),
+    /// [`Self::CreateSession`] for an id that had no tombstone after the removal at the given index.
+    CreateUnusedSession(NewSession, LogIndex),
+    /// Creates the record of a session that a host or the store knows, unless it has one.
+    RecordLookup {
+        /// The session.
+        session: SessionId,
+        /// Log index of the latest removal of records before the lookup began.
+        removal_index: LogIndex,
+        /// Whether the store has its tombstone.
+        has_tombstone: bool,
+    },
 }
 
 impl Command {
     pub(super) fn is_allowed_in(&self, phase: Option<RecoveryPhase>) -> bool {
         let Some(phase) = phase else { return true };
         match self {
-            Self::RegisterHost(_) | Self::DegradeLease { .. } | Self::RenewLease(_) => {
-                phase != RecoveryPhase::Restored
-            }
+            Self::RegisterHost(_)
+            | Self::DegradeLease { .. }
+            | Self::RenewLease(_)
+            | Self::RecordLookup { .. } => phase != RecoveryPhase::Restored,
             Self::Report { .. } => phase == RecoveryPhase::Adopting,
             Self::UpgradeRules(_) => true,
             _ => false,
@@ -295,6 +309,8 @@ pub struct Effect {
     pub outdated_hosts: Vec<HostId>,
     /// The sessions whose epoch alarm was raised, each with the epoch that was never issued.
     pub epoch_alarms: Vec<(SessionId, Epoch)>,
+    /// The sessions of reported VMs that need a [`Command::RecordLookup`].
+    pub unknown_sessions: Vec<SessionId>,
     /// The transitions and rejected actions.
     pub events: Vec<(SessionId, SessionEvent)>,
     /// The restores that began and that [`Command::MoveRestore`] can move.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::extension::SessionExtension;
 use super::placement::{AvailableHosts, RebalancingBudget};
+use super::tombstones::Removals;
 use super::{ClusterState, Host, RecoveryPhase, RulesVersion, Session, Template, TemplateDamage};
 use crate::{ClusterId, HostHealth, HostId, Intent, LogIndex, SnapshotOrigin, TemplateName};
 
@@ -21,7 +22,13 @@ use crate::{ClusterId, HostHealth, HostId, Intent, LogIndex, SnapshotOrigin, Tem
 enum Preamble {
     Version2Uninitialized,
     Version2(ClusterId),
-    Version3(Option<ClusterId>, RulesVersion, OrdMap<TemplateName, TemplateDamage>, PlacementFacts),
+    Version3(
+        Option<ClusterId>,
+        RulesVersion,
+        OrdMap<TemplateName, TemplateDamage>,
+        PlacementFacts,
+        Removals,
+    ),
 }
 
 /// What placement knows from format version 3 on.
@@ -83,6 +90,7 @@ impl ClusterState {
             lease_order,
             recovery_phase,
             counter_floor,
+            removals,
             rebalancing_budget,
             unhealthy_hosts,
             host_ring: _,
@@ -97,7 +105,8 @@ impl ClusterState {
         let health = self.hosts().map(|host| (host.id.clone(), host.health));
         let health = health.filter(|(_, health)| *health != HostHealth::Healthy).collect();
         let placement = PlacementFacts { health, unhealthy_hosts, rebalancing_budget };
-        let preamble = Preamble::Version3(id, rules_version, damaged_templates, placement);
+        let preamble =
+            Preamble::Version3(id, rules_version, damaged_templates, placement, removals);
         Header {
             preamble,
             hosts,
@@ -112,11 +121,15 @@ impl ClusterState {
     fn from_header(header: Header) -> Self {
         let Header { preamble, mut hosts, templates, available_hosts, lease_order, .. } = header;
         let Header { recovery_phase, counter_floor, .. } = header;
-        let create_version2 = |id| (id, RulesVersion::Version2, OrdMap::new(), Default::default());
-        let (id, rules_version, damaged_templates, placement) = match preamble {
+        let create_version2 = |id| {
+            (id, RulesVersion::Version2, OrdMap::new(), Default::default(), Default::default())
+        };
+        let (id, rules_version, damaged_templates, placement, removals) = match preamble {
             Preamble::Version2Uninitialized => create_version2(None),
             Preamble::Version2(id) => create_version2(Some(id)),
-            Preamble::Version3(id, version, templates, facts) => (id, version, templates, facts),
+            Preamble::Version3(id, version, templates, facts, removals) => {
+                (id, version, templates, facts, removals)
+            }
         };
         for (id, health) in placement.health {
             if let Some(host) = hosts.get_mut(&id) {
@@ -135,6 +148,7 @@ impl ClusterState {
             lease_order,
             recovery_phase,
             counter_floor,
+            removals,
             ..Self::default()
         }
     }

@@ -31,7 +31,7 @@ impl Command {
     /// Returns the cause of the transitions that the command makes. A report has one per event.
     pub(super) fn get_cause(&self) -> EventCause {
         match self {
-            Self::CreateSession(_) => EventCause::Create,
+            Self::CreateSession(_) | Self::CreateUnusedSession(..) => EventCause::Create,
             Self::Resume(_, options) if options.allow_rollback => EventCause::Rollback,
             Self::Resume(..) => EventCause::Resume,
             Self::Evict(..) => EventCause::Evict,

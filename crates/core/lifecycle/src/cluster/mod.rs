@@ -19,6 +19,7 @@ mod session;
 mod session_commands;
 mod shared_specs;
 mod template_damage;
+mod tombstones;
 mod transaction;
 
 use std::ops::Bound;
@@ -42,6 +43,7 @@ pub use self::rules::RulesVersion;
 pub use self::session::{SavedSnapshot, Session, SessionSpec, StartFailure, Template};
 use self::shared_specs::SharedSpecs;
 pub use self::template_damage::TemplateDamage;
+use self::tombstones::Removals;
 use self::transaction::Transaction;
 use crate::{ClusterId, HostId, LogIndex, SessionId, SessionState, TemplateName, Term};
 
@@ -74,6 +76,7 @@ pub struct ClusterState {
     recovery_phase: Option<RecoveryPhase>,
     /// Above every epoch and incarnation that was issued before the latest restore, or 0.
     counter_floor: u64,
+    removals: Removals,
 }
 
 impl ClusterState {
@@ -102,7 +105,17 @@ impl ClusterState {
             Command::ClearTemplateDamage(name, report_index) => {
                 transaction.clear_template_damage(&name, report_index)
             }
-            Command::CreateSession(request) => transaction.create_session(request),
+            Command::CreateSession(request) => transaction.create_session(request, None),
+            Command::CreateUnusedSession(request, index) => {
+                transaction.create_session(request, Some(index))
+            }
+            Command::RemoveRecords(ids) => {
+                transaction.remove_records(&ids);
+                Ok(())
+            }
+            Command::RecordLookup { session, removal_index, has_tombstone } => {
+                transaction.record_lookup(session, removal_index, has_tombstone)
+            }
             Command::Resume(id, options) => transaction.resume(&id, options),
             Command::Evict(id, epoch) => transaction.evict(&id, epoch),
             Command::SetIdleTimeout(id, timeout) => {

@@ -134,6 +134,14 @@ impl SessionRecords {
         self.0.insert(session.id.clone(), Record::new(session));
     }
 
+    pub(super) fn remove(&mut self, id: &SessionId) {
+        self.0.remove(id);
+    }
+
+    pub(super) fn contains(&self, id: &SessionId) -> bool {
+        self.0.contains_key(id)
+    }
+
     pub(super) fn len(&self) -> usize {
         self.0.len()
     }

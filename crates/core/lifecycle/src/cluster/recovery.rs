@@ -102,7 +102,10 @@ impl ClusterState {
             .list_after(None)
             .map(|it| it.epoch.max(it.alarm_epoch.unwrap_or_default()));
         let hosts = self.hosts().map(|host| host.incarnation.0.max(host.generation.0));
-        epochs.map(|epoch| epoch.0).chain(hosts).fold(self.counter_floor, u64::max)
+        epochs
+            .map(|epoch| epoch.0)
+            .chain(hosts)
+            .fold(self.counter_floor.max(self.removals.max_epoch.0), u64::max)
     }
 }
 

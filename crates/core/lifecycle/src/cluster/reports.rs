@@ -1,6 +1,5 @@
 //! Events that hosts report. One that is outdated or duplicated changes nothing.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use sandplane_testpoint::{is_bug_planted, record_coverage};
@@ -8,11 +7,10 @@ use sandplane_testpoint::{is_bug_planted, record_coverage};
 use super::recovery::MAX_ISSUED_EPOCH;
 use super::session::{Contact, Eviction, Placement};
 use super::transaction::Transaction;
-use super::{Integrity, LeaseState, Refusal, RulesVersion, SavedSnapshot, Session, SessionSpec};
+use super::{Integrity, LeaseState, Refusal, RulesVersion, SavedSnapshot, Session};
 use crate::{
     Epoch, HostHealth, HostId, Incarnation, RestoreFailure, RestoreFailureKind, SnapshotBasis,
     SnapshotOrigin, SnapshotPurpose, SnapshotRef, StoredSnapshot, VmContents, VmEvent, VmReport,
-    VmSize,
 };
 
 impl Transaction<'_> {
@@ -57,20 +55,19 @@ impl Transaction<'_> {
 
     /// Returns the session of `report`. A VM that has run is evidence of a session that is missing
     /// from the state.
-    fn find_reported_session(&self, report: &VmReport) -> Option<Session> {
+    fn find_reported_session(&mut self, report: &VmReport) -> Option<Session> {
         let record = self.state.copy_record(&report.session);
         match report.event {
+            VmEvent::Unassigned(_) if self.state.get_required_lookup(&report.session).is_some() => {
+                self.effect.unknown_sessions.push(report.session.clone());
+                None
+            }
             VmEvent::Unassigned(VmContents::Written(size)) => {
                 Some(self.get_recovered_session(&report.session, size))
             }
             // The record approves the VM's destruction, and stays invisible to clients.
             VmEvent::Unassigned(VmContents::Disposable) if record.is_none() => {
-                let spec = SessionSpec {
-                    size: VmSize::DEFAULT,
-                    template: None,
-                    metadata: BTreeMap::new(),
-                };
-                Some(Session::new(report.session.clone(), spec, self.state.counter_floor))
+                Some(self.state.create_placeholder(report.session.clone()))
             }
             _ => record,
         }

@@ -8,7 +8,7 @@ use sandplane_testpoint::is_bug_planted;
 use super::session::{Contact, Eviction};
 use super::transaction::Transaction;
 use super::{NewSession, Refusal, ResumeOptions, Session, SessionSpec, Template};
-use crate::{Epoch, Generation, SessionId, SessionState, Timeouts, VmSize};
+use crate::{Epoch, Generation, LogIndex, SessionId, SessionState, Timeouts, VmSize};
 
 impl Transaction<'_> {
     pub(super) fn add_template(&mut self, template: Template) -> Result<(), Refusal> {
@@ -23,8 +23,13 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    pub(super) fn create_session(&mut self, request: NewSession) -> Result<(), Refusal> {
+    pub(super) fn create_session(
+        &mut self,
+        request: NewSession,
+        lookup_index: Option<LogIndex>,
+    ) -> Result<(), Refusal> {
         let id = request.id.clone();
+        self.state.check_lookup(&id, lookup_index)?;
         let record = self.state.copy_record(&id);
         if let Some(deleted) = record.as_ref().filter(|session| session.deleted_at_epoch.is_some())
         {
@@ -40,7 +45,11 @@ impl Transaction<'_> {
                 return Ok(());
             }
             Some(failed) => Session { spec: Arc::new(spec), ..failed },
-            None => Session::new(id, spec, self.state.counter_floor),
+            None => Session::new(
+                id,
+                spec,
+                self.state.counter_floor.max(self.state.removals.max_epoch.0),
+            ),
         };
         self.start_vm(&mut session, None, None)?;
         session.spec = self.state.shared_specs.share_spec(session.spec, &self.state.templates);

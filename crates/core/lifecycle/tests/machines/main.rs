@@ -14,4 +14,5 @@ mod recovery;
 mod retention;
 mod rules;
 mod sessions;
+mod tombstones;
 mod vm;

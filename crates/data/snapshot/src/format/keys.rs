@@ -38,6 +38,10 @@ impl KeySpace {
         format!("{}/cluster-marker", self.format_root(self.cluster.as_str()))
     }
 
+    pub(crate) fn format_tombstone_key(&self, session: &SessionId) -> String {
+        format!("{}/tombstones/{session}", self.format_root(session.as_str()))
+    }
+
     /// Returns the prefixes under which all objects of the cluster's sessions are.
     pub(crate) fn format_session_roots(&self) -> Vec<String> {
         (0..PREFIX_COUNT).map(|prefix| format!("{prefix:02x}/{}/sessions/", self.cluster)).collect()

@@ -250,8 +250,12 @@ impl<'a> Operation<'a> {
     /// Asks once whether the cluster marker exists. Its key identifies the cluster, so its contents
     /// are not used.
     pub(crate) async fn probe_marker(&self) -> Result<bool, StoreError> {
-        let key = self.engine.keys.format_marker_key();
-        match self.send(self.engine.store.get(&key, None)).await {
+        self.probe_object(&self.engine.keys.format_marker_key()).await
+    }
+
+    /// Returns whether the small object `key` exists. Sends one request.
+    pub(crate) async fn probe_object(&self, key: &str) -> Result<bool, StoreError> {
+        match self.send(self.engine.store.get(key, None)).await {
             Ok(_) => Ok(true),
             Err(StoreError::NotFound) => Ok(false),
             Err(error) => Err(error),

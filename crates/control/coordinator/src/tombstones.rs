@@ -1,0 +1,118 @@
+//! Replacing the records of deleted sessions by tombstones in the object store.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use sandplane_lifecycle::{
+    Command, DeadReason, NewSession, Outcome, Refusal, SessionId, SessionState,
+};
+use sandplane_protocol::{ApiError, ErrorCode};
+use sandplane_snapshot::SnapshotEngine;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
+
+use crate::node::Node;
+
+/// Each removal voids the lookups in flight, so removals are large and rare.
+const MAX_SESSIONS_PER_REMOVAL: usize = 4096;
+const MAX_CONCURRENT_REQUESTS: usize = 16;
+const MAX_LOOKUP_COUNT: usize = 3;
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// As the leader, removes the records that have been removable for `deleted_retention`. Until then
+/// the sweep collects the objects of PUTs that arrive late.
+pub(crate) async fn remove_deleted_records(node: &Node, engine: &SnapshotEngine) {
+    loop {
+        let ids: Vec<_> = {
+            let state = node.read(Clone::clone);
+            let sessions = state.list_sessions(Some(SessionState::Dead), None, None);
+            sessions.filter(|it| it.is_removable()).map(|it| it.id().clone()).collect()
+        };
+        node.runtime.sleep(node.config.deleted_retention).await;
+        for batch in ids.chunks(MAX_SESSIONS_PER_REMOVAL) {
+            if node.replica.leader_term().is_none() {
+                break;
+            }
+            let results = stream::iter(batch.to_vec()).map(|id| store_tombstone(node, engine, id));
+            let results: Vec<_> = results.buffered(MAX_CONCURRENT_REQUESTS).collect().await;
+            let ids: Vec<_> = results.into_iter().flatten().collect();
+            // A store that is not this cluster's lists no objects either.
+            if !ids.is_empty() && engine.has_cluster_marker().await == Ok(true) {
+                record_coverage("deleted_records_removed");
+                if let Err(error) = node.propose(Command::RemoveRecords(ids)).await {
+                    tracing::debug!(%error, "cannot remove the records of deleted sessions");
+                }
+            }
+        }
+    }
+}
+
+/// Returns `id` once its tombstone is stored. A session that still has objects keeps its record.
+async fn store_tombstone(node: &Node, engine: &SnapshotEngine, id: SessionId) -> Option<SessionId> {
+    node.read(|state| state.get_record(&id)).filter(|session| session.is_removable())?;
+    engine.list_session_objects(&id).await.ok().filter(Vec::is_empty)?;
+    engine.write_tombstone(&id).await.ok()?;
+    Some(id)
+}
+
+/// Commits the creation of a session, unless its id belonged to one whose record was removed.
+pub(crate) async fn propose_creation(
+    node: &Node,
+    request: NewSession,
+) -> Result<Outcome, ApiError> {
+    for _ in 0..MAX_LOOKUP_COUNT {
+        let command = match node.read(|state| state.get_required_lookup(&request.id)) {
+            None => Command::CreateSession(request.clone()),
+            Some(_) if has_tombstone(node, &request.id).await? => {
+                return Ok(Err(Refusal::Dead(DeadReason::Deleted)));
+            }
+            Some(removal_index) => Command::CreateUnusedSession(request.clone(), removal_index),
+        };
+        match node.propose(command).await? {
+            Err(Refusal::StaleObservation) => {}
+            outcome => return Ok(outcome),
+        }
+    }
+    Err(ErrorCode::Unavailable.with_message("records were removed during each check of the id"))
+}
+
+/// As the leader, looks up the sessions without a record whose VMs hosts report. A host repeats its
+/// report, so a failure needs no retry.
+pub(crate) async fn look_up_reported_sessions(node: &Node) {
+    loop {
+        let ids = node.changes.unknown_sessions.take_all().await;
+        let look_up = async |id: SessionId| {
+            if let Err(error) = record_lookup(node, &id).await {
+                tracing::debug!(session = %id, %error, "cannot look up a reported session");
+            }
+        };
+        if node.replica.leader_term().is_some() {
+            stream::iter(ids).for_each_concurrent(MAX_CONCURRENT_REQUESTS, look_up).await;
+        }
+    }
+}
+
+/// Gives `id` a record that says whether it was deleted, if it may be that of a removed record.
+pub(crate) async fn record_lookup(node: &Node, id: &SessionId) -> Result<(), ApiError> {
+    let Some(removal_index) = node.read(|state| state.get_required_lookup(id)) else {
+        return Ok(());
+    };
+    let has_tombstone = has_tombstone(node, id).await?;
+    let command = Command::RecordLookup { session: id.clone(), removal_index, has_tombstone };
+    node.propose(command).await?.map_err(|refusal| ErrorCode::Unavailable.with_message(refusal))?;
+    Ok(())
+}
+
+async fn has_tombstone(node: &Node, id: &SessionId) -> Result<bool, ApiError> {
+    let to_error = |cause: &dyn std::fmt::Display| {
+        ErrorCode::Unavailable.with_message(format_args!(
+            "cannot check in the object store whether session {id} was deleted: {cause}"
+        ))
+    };
+    let engine = node.engine.get().ok_or_else(|| to_error(&"the replica is starting"))?;
+    let reads = futures::future::try_join(engine.has_tombstone(id), engine.has_cluster_marker());
+    let result = node.runtime.timeout(LOOKUP_TIMEOUT, reads).await.map_err(|it| to_error(&it))?;
+    match result.map_err(|error| to_error(&error))? {
+        (_, false) => Err(to_error(&"it lacks this cluster's marker")),
+        (is_found, true) => Ok(is_found && !is_bug_planted("r7_ignores_tombstone")),
+    }
+}

@@ -1,0 +1,95 @@
+//! Removing the records of deleted sessions, without freeing their ids.
+//!
+//! A record is removed only after a *tombstone* for its id is in the object store. From the first
+//! removal on, an id without a record may be such a session's, so no record is created for it until
+//! a coordinator has looked for the tombstone. A lookup names the latest removal that preceded it,
+//! and is void after another.
+
+use std::collections::BTreeMap;
+
+use sandplane_testpoint::is_bug_planted;
+use serde::{Deserialize, Serialize};
+
+use super::transaction::Transaction;
+use super::{ClusterState, Refusal, Session, SessionSpec};
+use crate::{Epoch, LogIndex, SessionId, SessionState, VmSize};
+
+/// What remains of all removed records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Removals {
+    /// The log index of the latest removal.
+    last_index: Option<LogIndex>,
+    /// The highest epoch of a removed record. New sessions start above it, so that no epoch repeats
+    /// even if the store loses a tombstone.
+    pub(super) max_epoch: Epoch,
+}
+
+impl Session {
+    /// Returns whether it is deleted, and no host has a VM of it.
+    pub fn is_removable(&self) -> bool {
+        self.deleted_at_epoch.is_some() && self.retired.is_empty() && !self.has_epoch_alarm()
+    }
+}
+
+impl ClusterState {
+    /// Returns the log index of the latest removal if `id` may be that of a removed record.
+    pub fn get_required_lookup(&self, id: &SessionId) -> Option<LogIndex> {
+        self.removals.last_index.filter(|_| !self.sessions.contains(id))
+    }
+
+    /// Fails unless a lookup that followed the removal at `lookup_index` shows that `id` is unused.
+    pub(super) fn check_lookup(
+        &self,
+        id: &SessionId,
+        lookup_index: Option<LogIndex>,
+    ) -> Result<(), Refusal> {
+        let is_outdated = self.get_required_lookup(id) > lookup_index;
+        if is_outdated && !is_bug_planted("r7_outdated_tombstone_lookup_applies") {
+            return Err(Refusal::StaleObservation);
+        }
+        Ok(())
+    }
+
+    /// Returns a record that clients cannot see, for a session of which only a host knows.
+    pub(super) fn create_placeholder(&self, id: SessionId) -> Session {
+        let spec = SessionSpec { size: VmSize::DEFAULT, template: None, metadata: BTreeMap::new() };
+        Session::new(id, spec, self.counter_floor)
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn remove_records(&mut self, ids: &[SessionId]) {
+        for id in ids {
+            let Some(session) = self.state.get_record(id).filter(|it| it.is_removable()) else {
+                continue;
+            };
+            self.state.sessions.remove(id);
+            self.state.sessions_by_state[SessionState::Dead as usize].remove(id);
+            self.state.removals = Removals {
+                last_index: Some(self.index()),
+                max_epoch: self.state.removals.max_epoch.max(session.epoch),
+            };
+        }
+    }
+
+    /// Creates the record that lets the next report of a VM of `id` be decided.
+    pub(super) fn record_lookup(
+        &mut self,
+        id: SessionId,
+        removal_index: LogIndex,
+        has_tombstone: bool,
+    ) -> Result<(), Refusal> {
+        if self.state.sessions.contains(&id) {
+            return Ok(());
+        }
+        self.state.check_lookup(&id, Some(removal_index))?;
+        let mut session = self.state.create_placeholder(id);
+        if has_tombstone {
+            session.epoch = session.epoch.max(self.state.removals.max_epoch);
+            (session.deleted_at_epoch, session.first_epoch) =
+                (Some(session.epoch), Epoch::default());
+        }
+        self.store_session(session);
+        Ok(())
+    }
+}

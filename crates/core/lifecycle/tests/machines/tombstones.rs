@@ -1,0 +1,69 @@
+//! The removal of deleted sessions' records.
+
+#![allow(clippy::unwrap_used, reason = "the helpers are part of the tests")]
+
+use sandplane_lifecycle::*;
+use sandplane_testpoint::run_with_planted_bug;
+
+use crate::fixture::*;
+
+/// Deletes the session, destroys its VM and removes its record. Returns the index of the removal.
+fn remove_session(fixture: &mut Fixture) -> LogIndex {
+    let removal = Command::RemoveRecords(vec![get_session_id()]);
+    fixture.assert_no_effect(removal.clone()).unwrap();
+    fixture.commit(Command::Delete(get_session_id(), None));
+    fixture.assert_no_effect(removal.clone()).unwrap();
+    fixture.report("a", VmEvent::Destroyed { was_found: true });
+    let index = fixture.commit(removal.clone()).index;
+    assert_eq!(fixture.state.get_record(&get_session_id()), None);
+    assert_eq!(fixture.state.count_sessions(SessionState::Dead), 0);
+    fixture.assert_no_effect(removal).unwrap();
+    index
+}
+
+fn create_lookup(removal_index: LogIndex, has_tombstone: bool) -> Command {
+    Command::RecordLookup { session: get_session_id(), removal_index, has_tombstone }
+}
+
+#[test]
+fn late_commands_do_not_revive_a_removed_session() {
+    let mut fixture = Fixture::with_active_session();
+    remove_session(&mut fixture);
+    let unchecked_creation = Command::CreateSession(create_request("s"));
+    let creation = Command::CreateUnusedSession(create_request("s"), LogIndex(1));
+    for command in [unchecked_creation, creation.clone(), create_lookup(LogIndex(1), false)] {
+        assert_eq!(fixture.assert_no_effect(command), Err(Refusal::StaleObservation));
+    }
+    run_with_planted_bug("r7_outdated_tombstone_lookup_applies", || fixture.commit(creation));
+    assert!(fixture.get_session().is_being_created());
+}
+
+#[test]
+fn new_session_starts_above_every_removed_epoch_after_a_restart() {
+    let mut fixture = Fixture::with_active_session();
+    let index = remove_session(&mut fixture);
+    fixture.state = postcard::from_bytes_exact(&postcard::to_vec(&fixture.state).unwrap()).unwrap();
+    assert_eq!(fixture.state.get_required_lookup(&get_session_id()), Some(index));
+    fixture.commit(Command::CreateUnusedSession(create_request("s"), index));
+    fixture.assert_state(SessionState::Resuming, 3);
+}
+
+#[test]
+fn reported_vm_without_a_record_is_retired_only_if_it_has_a_tombstone() {
+    for has_tombstone in [true, false] {
+        let mut fixture = Fixture::with_active_session();
+        let event = VmEvent::Unassigned(VmContents::Written(VmSize::DEFAULT));
+        let report = fixture.create_report("a", event);
+        let index = remove_session(&mut fixture);
+        let (_, effect) = fixture.state.clone().apply(Term(1), index.next(), report.clone());
+        assert_eq!(effect.unknown_sessions, [get_session_id()]);
+        fixture.assert_no_effect(report.clone()).unwrap();
+        fixture.commit(create_lookup(index, has_tombstone));
+        fixture.commit(report);
+        let session = fixture.get_session();
+        let intents: Vec<_> = session.assignments().map(|(_, it)| it.intent).collect();
+        assert_eq!(intents, Vec::from_iter(has_tombstone.then_some(Intent::Retire)));
+        assert_eq!(session.dead_reason() == Some(DeadReason::Deleted), has_tombstone);
+        assert_eq!(session.has_epoch_alarm(), !has_tombstone);
+    }
+}

@@ -1,0 +1,77 @@
+//! A replica's start, and the bound on the records that it keeps.
+
+#![allow(clippy::unwrap_used)]
+
+use std::time::Duration;
+
+use sandplane_client::Device;
+use sandplane_lifecycle::{SessionId, SessionState};
+use sandplane_protocol::ErrorCode;
+use sandplane_protocol::api::CreateSession;
+use sandplane_runtime::Body;
+use sandplane_sim::{Cluster, ClusterConfig, ClusterSimulation, Node, RunOptions};
+
+const SECOND: Duration = Duration::from_secs(1);
+const RETENTION: Duration = Duration::from_secs(10);
+
+fn run_cluster(planted_bug: Option<&str>, steps: impl AsyncFnOnce(&Cluster)) {
+    let config =
+        ClusterConfig { host_count: 1, deleted_retention: RETENTION, ..ClusterConfig::default() };
+    let options = RunOptions { planted_bug: planted_bug.map(Into::into), ..RunOptions::default() };
+    let report = ClusterSimulation::new(0, config, &options).unwrap().run(async |cluster| {
+        cluster.wait_until_ready(60 * SECOND).await;
+        steps(cluster).await;
+    });
+    assert!(report.violations.is_empty() || planted_bug.is_some(), "{:?}", report.violations);
+}
+
+fn create_request(name: &str) -> CreateSession {
+    let (id, size): (SessionId, _) = (name.parse().unwrap(), Some(1 << 20));
+    CreateSession { memory_bytes: size, disk_bytes: size, ..CreateSession::new(id) }
+}
+
+/// Returns whether a late copy of a create request is refused after its session's record is gone.
+fn is_late_creation_refused(planted_bug: Option<&str>) -> bool {
+    let mut is_refused = false;
+    run_cluster(planted_bug, async |cluster| {
+        let client = cluster.create_client(cluster.client_runtime());
+        let (request, kept_request) = (create_request("deleted"), create_request("kept"));
+        let session = client.create_session(&request).await.unwrap();
+        client.open_guest(&request.id).write(Device::Disk, 0, "data".into()).await.unwrap();
+        client.checkpoint_session(&request.id, session.epoch).await.unwrap();
+        client.delete_session(&request.id, None).await.unwrap();
+        cluster.world().sleep(RETENTION - SECOND).await;
+        assert_eq!(client.get_session(&request.id).await.unwrap().state, SessionState::Dead);
+        cluster.world().sleep(RETENTION + 2 * SECOND).await;
+        assert_eq!(cluster.read_committed_state(|state| state.get_record(&request.id)), None);
+        let error = client.get_session(&request.id).await.unwrap_err();
+        assert_eq!(error.code(), Some(ErrorCode::NotFound));
+
+        assert!(client.create_session(&kept_request).await.unwrap().epoch > session.epoch);
+        let result = client.create_session(&request).await;
+        is_refused = result.is_err_and(|error| error.code() == Some(ErrorCode::SessionDead));
+    });
+    is_refused
+}
+
+#[test]
+fn record_of_a_deleted_session_is_removed_and_its_id_stays_taken() {
+    assert!(is_late_creation_refused(None));
+    assert!(!is_late_creation_refused(Some("r7_ignores_tombstone")));
+}
+
+#[test]
+fn replica_that_has_not_caught_up_refuses_at_once() {
+    run_cluster(None, async |cluster| {
+        // The first replica needs the floor of the second.
+        cluster.list_replicas().take(2).for_each(|node| cluster.kill_node(node));
+        cluster.start_node(Node::Replica(1));
+        cluster.world().sleep(2 * SECOND).await;
+        let (runtime, config) = (cluster.client_runtime(), cluster.create_client_config());
+        let request = http::Request::get(format!("{}/v1/sessions", config.coordinator_urls[0]))
+            .header(http::header::AUTHORIZATION, config.api_token.to_header_value());
+        let response =
+            runtime.timeout(SECOND / 20, runtime.send(request.body(Body::empty()).unwrap()));
+        assert_eq!(response.await.unwrap().unwrap().status(), ErrorCode::Unavailable.status());
+    });
+}
