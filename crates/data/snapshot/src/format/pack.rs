@@ -5,6 +5,7 @@
 //! hash per frame.
 
 use std::cell::RefCell;
+use std::io::Cursor;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -36,6 +37,16 @@ fn compress_frame(plain: &[u8], level: i32) -> Vec<u8> {
         .with_borrow_mut(|context| context.compress(&mut frame, plain, level))
         .expect("zstd compression");
     frame
+}
+
+/// Decompresses `frame` to the end of `output`. Returns whether that added `expected_bytes`.
+fn append_frame(output: &mut Vec<u8>, frame: &[u8], expected_bytes: usize) -> bool {
+    output.reserve(expected_bytes);
+    let position = output.len() as u64;
+    let mut cursor = Cursor::new(output);
+    cursor.set_position(position);
+    DECOMPRESSOR.with_borrow_mut(|context| context.decompress(&mut cursor, frame))
+        == Ok(expected_bytes)
 }
 
 /// Which pages a pack holds, and in which frames. Pages are stored in address order.
@@ -225,7 +236,7 @@ impl Pack {
         let page_bytes = self.layout.page_bytes as usize;
         let pages_per_frame = self.layout.pages_per_frame as usize;
         let mut output = Vec::with_capacity(read.pages.len() as usize * page_bytes);
-        let mut plain = Vec::with_capacity(pages_per_frame * page_bytes);
+        let mut plain = Vec::new();
         let mut stored_pages = self.layout.pages.iter().skip(read.first_frame * pages_per_frame);
         let mut addresses = Vec::new();
         for frame_number in read.first_frame..self.layout.frame_lengths.len() {
@@ -235,14 +246,16 @@ impl Pack {
             let frame = self.take_frame(frame_number, &mut data)?;
             addresses.clear();
             addresses.extend(stored_pages.by_ref().take(pages_per_frame));
-            if !addresses.iter().any(|address| read.pages.contains(*address)) {
+            let needed_count = addresses.iter().filter(|it| read.pages.contains(**it)).count();
+            if needed_count == 0 {
                 continue;
             }
             let compressed = self.verify_frame(frame_number, frame)?;
-            let length = DECOMPRESSOR
-                .with_borrow_mut(|context| context.decompress(&mut plain, compressed).ok());
+            let is_whole = needed_count == addresses.len();
+            plain.clear();
+            let destination = if is_whole { &mut output } else { &mut plain };
             ensure!(
-                length == Some(addresses.len() * page_bytes),
+                append_frame(destination, compressed, addresses.len() * page_bytes),
                 "frame {frame_number} does not decompress to {} pages",
                 addresses.len()
             );
