@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use tokio::net::UnixStream;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::identity::{Service, VmName, require_same_user};
-use crate::pager::InstallSockets;
+use crate::pager::PagerChannels;
 use crate::process::Process;
 use crate::shared_page::LeasePage;
 use crate::wire::{Command, CommandMessage, Frame, Reply, receive_frame, send_frame};
@@ -60,8 +60,10 @@ struct Job {
 pub(crate) struct Connection {
     pub(crate) endpoint: Arc<Endpoint>,
     pub(crate) latest_run: LatestRun,
-    pub(crate) install_sockets: Arc<InstallSockets>,
+    pub(crate) pager_channels: Arc<PagerChannels>,
     pub(crate) has_pager: bool,
+    /// Whether an earlier agent started the VM, which may therefore be of an earlier release.
+    pub(crate) is_adopted: bool,
     instance: DriverInstance,
     jobs: mpsc::Sender<Job>,
 }
@@ -75,7 +77,7 @@ impl Connection {
         instance: DriverInstance,
         lease: Arc<LeasePage>,
     ) -> Self {
-        let endpoint = Arc::new(endpoint);
+        let (endpoint, is_adopted) = (Arc::new(endpoint), stream.is_none());
         let (jobs, queue) = mpsc::channel(MAX_QUEUED_COMMANDS);
         let sender = CommandSender { endpoint: endpoint.clone(), stream, instance, lease };
         let watched = endpoint.clone();
@@ -85,8 +87,9 @@ impl Connection {
         Self {
             endpoint,
             latest_run: LatestRun::default(),
-            install_sockets: Arc::default(),
+            pager_channels: Arc::default(),
             has_pager: true,
+            is_adopted,
             instance,
             jobs,
         }
@@ -116,8 +119,9 @@ impl Connection {
         stream: &mut Option<UnixStream>,
         command: Command,
         payload: &[u8],
+        descriptors: &[BorrowedFd<'_>],
     ) -> Result<Frame<Reply>, VmError> {
-        match self.exchange_unordered(stream, command, payload).await {
+        match self.exchange_unordered(stream, command, payload, descriptors).await {
             Ok(frame) => check_reply(frame),
             Err(error) => Err(self.endpoint.classify_failure(error).await),
         }
@@ -129,13 +133,14 @@ impl Connection {
         stream: &mut Option<UnixStream>,
         command: Command,
         payload: &[u8],
+        descriptors: &[BorrowedFd<'_>],
     ) -> io::Result<Frame<Reply>> {
         let stream = match stream {
             Some(stream) => stream,
             None => stream.insert(self.endpoint.connect(Service::Control).await?),
         };
         let message = CommandMessage { instance: self.instance, command };
-        send_frame(stream, &message, payload, &[]).await?;
+        send_frame(stream, &message, payload, descriptors).await?;
         receive_frame(stream).await
     }
 }

@@ -4,33 +4,77 @@
 //! operation. Concurrent installs share no socket, so a small one never waits for a large one. The
 //! caller limits their number.
 
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::FileExt;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use rustix::fs::{MemfdFlags, memfd_create};
 use sandplane_vm::{Device, MissingPages, PAGE_BYTES, PageFault, Pager, RoaringBitmap, VmError};
 use tokio::net::UnixStream;
 
 use crate::connection::Connection;
 use crate::wire::{Command, Reply};
 
-/// A chunk fits in a socket's buffer, so the VM receives it at once into memory that it reuses.
-const CHUNK_PAGES: usize = 32;
-/// Lets the agent send a chunk while the VM writes an earlier one.
+/// Bounds the time for which one install occupies the VM's thread.
+const CHUNK_PAGES: usize = 64;
+/// Lets the agent stage a chunk while the VM writes an earlier one.
 const CONCURRENT_CHUNKS: usize = 2;
-const MAX_IDLE_SOCKETS: usize = 8;
+const MAX_IDLE_CHANNELS: usize = 6;
 
-/// The idle sockets on which one VM receives pages. Reusing them saves a connection for each chunk.
-pub(crate) type InstallSockets = Mutex<Vec<UnixStream>>;
+/// A socket to a VM, and the memfd in which pages are staged for it. Passing pages through the
+/// socket would allocate and free kernel buffers, which costs as much as the install itself.
+///
+/// A cancellation or an error drops the channel, so its file never changes while the VM reads it.
+#[derive(Default)]
+pub(crate) struct Channel {
+    stream: Option<UnixStream>,
+    staging_file: Option<File>,
+}
+
+/// The idle channels of one VM.
+pub(crate) type PagerChannels = Mutex<Vec<Channel>>;
+
+fn stage_pages<'a>(file: &'a mut Option<File>, data: &[u8]) -> io::Result<BorrowedFd<'a>> {
+    let file: &File = match file {
+        Some(file) => file,
+        None => file.insert(memfd_create("sandplane-staging", MemfdFlags::CLOEXEC)?.into()),
+    };
+    file.write_all_at(data, 0).map(|()| file.as_fd())
+}
 
 impl Connection {
-    /// A cancellation or an error closes the socket, which may be in the middle of a frame.
-    async fn install_chunk(&self, command: Command, data: &[u8]) -> Result<(), VmError> {
-        let mut stream = self.install_sockets.lock().pop();
-        self.send_unordered(&mut stream, command, data).await?;
-        let mut sockets = self.install_sockets.lock();
-        sockets.extend(stream);
-        sockets.truncate(MAX_IDLE_SOCKETS);
+    fn take_channel(&self) -> Channel {
+        self.pager_channels.lock().pop().unwrap_or_default()
+    }
+
+    fn release_channel(&self, channel: Channel) {
+        let mut channels = self.pager_channels.lock();
+        channels.push(channel);
+        channels.truncate(MAX_IDLE_CHANNELS);
+    }
+
+    async fn install_chunk(
+        &self,
+        device: Device,
+        pages: RoaringBitmap,
+        data: &[u8],
+    ) -> Result<(), VmError> {
+        let mut channel = self.take_channel();
+        if self.is_adopted {
+            let command = Command::InstallPages(device, pages);
+            self.send_unordered(&mut channel.stream, command, data, &[]).await?;
+        } else {
+            let descriptor = stage_pages(&mut channel.staging_file, data)
+                .map_err(|error| VmError::Failed(format!("cannot stage pages: {error}")))?;
+            let command = Command::InstallStagedPages(device, pages);
+            self.send_unordered(&mut channel.stream, command, &[], &[descriptor]).await?;
+        }
+        self.release_channel(channel);
         Ok(())
     }
 }
@@ -54,16 +98,14 @@ impl Pager for Connection {
         }
         let mut indexes = pages.iter();
         let chunks = data.chunks(CHUNK_PAGES * PAGE_BYTES as usize);
-        let install_chunk = |chunk| {
-            let command = Command::InstallPages(device, (&mut indexes).take(CHUNK_PAGES).collect());
-            self.install_chunk(command, chunk)
-        };
+        let install_chunk =
+            |chunk| self.install_chunk(device, (&mut indexes).take(CHUNK_PAGES).collect(), chunk);
         let installs: Vec<_> = chunks.map(install_chunk).collect();
         stream::iter(installs).buffer_unordered(CONCURRENT_CHUNKS).try_collect().await
     }
 
     async fn get_missing_pages(&self) -> Result<MissingPages, VmError> {
-        let frame = self.send_unordered(&mut None, Command::GetMissingPages, &[]).await?;
+        let frame = self.send_unordered(&mut None, Command::GetMissingPages, &[], &[]).await?;
         match frame.message {
             Reply::MissingPages(pages) => Ok(MissingPages { pages, source: frame.payload }),
             _ => Err(VmError::Failed("the VM's reply is not its missing pages".into())),
@@ -71,8 +113,10 @@ impl Pager for Connection {
     }
 
     async fn wait_for_fault(&self, previous: Option<PageFault>) -> Result<PageFault, VmError> {
-        match self.send_unordered(&mut None, Command::WaitForFault { previous }, &[]).await?.message
-        {
+        let (mut channel, command) = (self.take_channel(), Command::WaitForFault { previous });
+        let frame = self.send_unordered(&mut channel.stream, command, &[], &[]).await?;
+        self.release_channel(channel);
+        match frame.message {
             Reply::Fault(fault) => Ok(fault),
             _ => Err(VmError::Failed("the VM's reply is not a page fault".into())),
         }

@@ -126,7 +126,7 @@ impl Vm for Connection {
     async fn wait_for_reboot(&self, known_count: u64) -> u64 {
         while !self.endpoint.process.has_exited() {
             let command = Command::WaitForReboot { known_count };
-            match self.exchange_unordered(&mut None, command, &[]).await.map(|it| it.message) {
+            match self.exchange_unordered(&mut None, command, &[], &[]).await.map(|it| it.message) {
                 Ok(Reply::RebootCount(reboot_count)) => return reboot_count,
                 Ok(_) => break,
                 // The VM is exiting, or is of a release whose guests do not reboot.

@@ -74,6 +74,8 @@ pub(crate) enum Command {
     WaitForReboot {
         known_count: u64,
     },
+    /// The descriptor is a file that starts with the pages.
+    InstallStagedPages(Device, RoaringBitmap),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -146,7 +148,7 @@ impl<M> Frame<M> {
     }
 }
 
-fn check_length(length: usize) -> io::Result<usize> {
+pub(crate) fn check_length(length: usize) -> io::Result<usize> {
     if length > MAX_PART_BYTES {
         let message = format!("{length} bytes exceed the frame limit of {MAX_PART_BYTES} bytes");
         return Err(io::Error::other(message));
