@@ -9,8 +9,8 @@ use std::time::Duration;
 use sandplane_runtime::Instant;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
-/// The size with which a host starts, and above which it does not restart after being idle.
-pub(super) const INITIAL_SIZE: f64 = 4.0;
+/// The size above which a host does not restart after being idle.
+pub(super) const RESTART_SIZE: f64 = 4.0;
 /// The floor that makes every load end: one connection for a quarter of the time.
 const MIN_SIZE: f64 = 0.25;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -74,15 +74,16 @@ fn compute_median(values: impl Iterator<Item = f64>) -> f64 {
 }
 
 impl CongestionWindow {
+    /// Starts with one connection, to measure the baseline, and doubles until the first congestion.
     pub(super) fn new(max_size: u32) -> Self {
         let max_size = f64::from(max_size.max(1));
         Self {
-            size: INITIAL_SIZE.min(max_size),
+            size: 1.0,
             max_size,
             baseline: f64::INFINITY,
             round_trip_bytes: None,
             round: Round::default(),
-            growth_count: 0,
+            growth_count: u32::MAX,
             decreased_at: Instant::default(),
             last_active_at: Instant::default(),
             throttling: None,
@@ -101,7 +102,7 @@ impl CongestionWindow {
     /// Records that a bulk read starts or ends. Growth from before an idle time is forgotten.
     pub(super) fn record_activity(&mut self, now: Instant, was_idle: bool) {
         if was_idle && now - self.last_active_at > IDLE_TIMEOUT {
-            self.size = self.size.min(INITIAL_SIZE);
+            self.size = self.size.min(RESTART_SIZE);
             self.round = Round::default();
         }
         self.last_active_at = now;
@@ -139,10 +140,11 @@ impl CongestionWindow {
         self.round_trip_bytes = Some(latency / byte_time).filter(|bytes| bytes.is_finite());
         if latency + length * byte_time > MAX_SLOWDOWN * (latency + length * self.baseline) {
             record_coverage("bulk_window_reduced");
-            self.size = (self.size * (self.baseline / byte_time).max(0.25)).max(min_size);
+            // The decrease overshoots, so hosts that started on a full store find a better baseline.
+            self.size = (self.size * (self.baseline / byte_time).clamp(0.25, 0.5)).max(min_size);
             (self.growth_count, self.decreased_at) = (0, now);
         } else if round.is_limited {
-            self.growth_count += 1;
+            self.growth_count = self.growth_count.saturating_add(1);
             let growth = (GROWTH_STEP * f64::from(self.growth_count)).min(self.size);
             self.size = (self.size + growth).min(self.max_size);
         }

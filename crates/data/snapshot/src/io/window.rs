@@ -5,7 +5,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sandplane_runtime::{Instant, Runtime};
 
-use super::congestion::{CongestionWindow, INITIAL_SIZE, MAX_REQUEST_INTERVAL, ReadSample};
+use super::congestion::{CongestionWindow, MAX_REQUEST_INTERVAL, RESTART_SIZE, ReadSample};
 use super::{IoClass, Permit, PrioritySemaphore};
 use crate::EngineConfig;
 
@@ -111,7 +111,7 @@ impl BulkWindow {
     pub(crate) fn get_round_trip_bytes(&self) -> u64 {
         let congestion = &self.state.lock().congestion;
         let size = congestion.get_size();
-        let connection_count = size.max(size.min(INITIAL_SIZE) * BulkQueue::Elevated.get_weight());
+        let connection_count = size.max(size.min(RESTART_SIZE) * BulkQueue::Elevated.get_weight());
         let read_bytes = 2.0 * self.range_bytes as f64;
         let connection_bytes = congestion.get_connection_round_trip_bytes().unwrap_or(read_bytes);
         (connection_count * connection_bytes.min(read_bytes)) as u64

@@ -177,9 +177,8 @@ fn load_session(loader: Arc<PageLoader>) -> BoxFuture<'static, ()> {
 fn window_grows_on_a_store_with_spare_bandwidth() {
     run_fleet_test(async |fleet| {
         let host = fleet.add_host(CpuConfig::default());
-        let initial_size = host.engine.get_bulk_window();
         join_all(host.start_loads(4).await).await;
-        assert!(host.engine.get_bulk_window() >= 4.0 * initial_size);
+        assert!(host.engine.get_bulk_window() >= 16.0);
     });
 }
 
@@ -211,6 +210,25 @@ fn background_loads_of_many_hosts_fill_the_store_and_barely_delay_a_resume() {
     });
 }
 
+#[test]
+fn hosts_that_never_saw_the_store_uncongested_also_yield() {
+    for (host_count, connection_count) in [(3, 4.0), (12, 12.0), (24, 36.0)] {
+        run_fleet_test(async |fleet| {
+            fleet.limit_store(connection_count);
+            let (hosts, idle_host) = (fleet.add_hosts(host_count), fleet.add_host(<_>::default()));
+            let restore_vm = async || idle_host.restore_vm(Duration::ZERO).await;
+            let time_alone = fleet.measure_mean(restore_vm).await;
+            let _loads = join_all(hosts.iter().map(|host| host.start_loads(6))).await;
+            fleet.runtime.sleep(3 * SECOND).await;
+            let time = fleet.measure_mean(restore_vm).await;
+            assert!(
+                time < time_alone.mul_f64(1.3),
+                "{host_count}: {time:?} against {time_alone:?}"
+            );
+        });
+    }
+}
+
 /// Returns the duration of a load after bodies have become three times slower.
 fn measure_load_on_congested_store() -> Duration {
     run_fleet_test(async |fleet| {
@@ -218,7 +236,7 @@ fn measure_load_on_congested_store() -> Duration {
         host.load_new_vm().await;
         let bandwidth = Some(ByteSize(CONNECTION_BANDWIDTH / 3));
         fleet.configure_store(|profile| profile.connection_bandwidth = bandwidth);
-        host.load_new_vm().await;
+        join_all(host.start_loads(2).await).await;
         assert!(host.engine.get_bulk_window() < 1.0);
         fleet.measure_time(host.load_new_vm()).await
     })
