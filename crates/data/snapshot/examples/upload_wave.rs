@@ -75,7 +75,7 @@ fn create_store(simulation: &Simulation, bandwidth: u64) -> SimStore {
     store.set_cost_model(|transfer| {
         let pack_bytes = count_pack_pages(transfer.object).map(|it| it * STORED_BYTES_PER_PAGE);
         let byte_count = pack_bytes.unwrap_or(transfer.range.len() as u64);
-        TransferCost { delay: Duration::ZERO, byte_count }
+        TransferCost::from_bytes(byte_count)
     });
     store
 }

@@ -39,6 +39,9 @@ pub(crate) struct SimArguments {
     /// Run a scenario file at its reduced size: by default a 25th of its hosts and sessions
     #[arg(long, conflicts_with = "print")]
     reduced: bool,
+    /// Run only a scenario file's detailed size: a reduced fleet with real requests and faults
+    #[arg(long, conflicts_with_all = ["print", "reduced"])]
+    detailed: bool,
     /// Stop a scenario file's run this long after its warm-up, without the final checks
     #[arg(long, value_name = "DURATION", value_parser = crate::arguments::parse_duration)]
     stop_after: Option<Duration>,
@@ -81,11 +84,14 @@ pub(crate) fn run_sim(arguments: &SimArguments) -> anyhow::Result<ExitCode> {
     // SAFETY: `mi_option_set` takes no pointers, and no other thread reads the options yet.
     unsafe { mimalloc::sys::mi_option_set(mimalloc::sys::mi_option_purge_delay, -1) };
     let mut scenario = SimScenario::load(&arguments.scenario, arguments.stop_after)?;
-    if arguments.reduced {
+    if arguments.reduced || arguments.detailed {
         let SimScenario::File { scenario, .. } = &mut scenario else {
-            bail!("--reduced applies to scenario files, not to swarm")
+            bail!("--reduced and --detailed apply to scenario files, not to swarm")
         };
-        **scenario = scenario.to_reduced().context("invalid scenario at its reduced size")?;
+        **scenario = match arguments.detailed {
+            true => scenario.to_detailed().context("invalid scenario at its detailed size")?,
+            false => scenario.to_reduced().context("invalid scenario at its reduced size")?,
+        };
     }
     if arguments.print {
         let SimScenario::File { text, .. } = &scenario else {
@@ -204,7 +210,7 @@ fn print_report(arguments: &SimArguments, report: &RunReport) -> anyhow::Result<
     ))?;
     for (name, value) in &report.measurements {
         let precision = if value.fract() == 0.0 { 0 } else { 3 };
-        print_line(format_args!("  {name:<28}{value:>12.precision$}"))?;
+        print_line(format_args!("  {name:<48}{value:>12.precision$}"))?;
     }
     report.violations.iter().try_for_each(|violation| print_line(format_args!("  {violation}")))
 }
@@ -223,7 +229,8 @@ fn explain_failure(
     let session = report.violations[0].session.as_ref();
     let timeline = session.map(|id| format!(" --timeline --session {id}"));
     let size = arguments.reduced.then(|| " --reduced".to_owned());
-    let flags: String = [size, bug, timeline].into_iter().flatten().collect();
+    let detail = arguments.detailed.then(|| " --detailed".to_owned());
+    let flags: String = [size, detail, bug, timeline].into_iter().flatten().collect();
     format!("replay: sandplane sim --scenario {} --seed {}{flags}", arguments.scenario, report.seed)
 }
 

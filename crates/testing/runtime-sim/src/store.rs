@@ -1,6 +1,7 @@
 //! An in-memory bucket with the timing of a [`StoreModel`], faults and direct inspection.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
 use std::time::Duration;
@@ -91,12 +92,21 @@ pub struct StoreTransfer<'a> {
 }
 
 /// What a [`StoreTransfer`] is charged.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TransferCost {
-    /// Time between the request's admission and the start of its body's transfer.
+    /// Time between the request's admission and its first byte.
     pub delay: Duration,
     /// Bytes that pass through the links.
     pub byte_count: u64,
+    /// Number of connections that share those bytes.
+    pub connection_count: NonZeroU32,
+}
+
+impl TransferCost {
+    /// Returns the cost of `byte_count` bytes on one connection, without a delay.
+    pub fn from_bytes(byte_count: u64) -> Self {
+        Self { delay: Duration::ZERO, byte_count, connection_count: NonZeroU32::MIN }
+    }
 }
 
 type CostModel = Box<dyn FnMut(&StoreTransfer<'_>) -> TransferCost + Send>;
@@ -153,9 +163,8 @@ impl SimStore {
             objects: Mutex::default(),
             damage: Mutex::default(),
             listener: Mutex::default(),
-            cost_model: Mutex::new(Box::new(|transfer| TransferCost {
-                delay: Duration::ZERO,
-                byte_count: transfer.range.len() as u64,
+            cost_model: Mutex::new(Box::new(|transfer| {
+                TransferCost::from_bytes(transfer.range.len() as u64)
             })),
         })))
     }

@@ -59,10 +59,10 @@ impl StoreClient {
 
     /// Moves a body through both links, and decides whether the request succeeds.
     async fn transfer(&self, links: [&Link; 2], cost: TransferCost) -> Result<(), StoreError> {
-        self.store.0.executor.sleep(cost.delay).await;
         if cost.byte_count > 0 {
-            future::join(links[0].transfer(cost.byte_count), links[1].transfer(cost.byte_count))
-                .await;
+            let [first, second] =
+                links.map(|link| link.transfer_in_parallel(cost.byte_count, cost.connection_count));
+            future::join(first, second).await;
         }
         self.check_reachable().await?;
         let StoreState { faults, rng, .. } = &mut *self.store.0.state.lock();
@@ -80,6 +80,7 @@ impl StoreClient {
             request.writes.clear();
         }
         let connection = admission?;
+        self.store.0.executor.sleep(cost.delay).await;
         self.transfer([&self.outbound, self.store.0.model.upload_link()], cost).await?;
         connection.release();
         for write in mem::take(&mut request.writes) {
@@ -185,6 +186,7 @@ impl ObjectStore for StoreClient {
         };
         let (kind, data) = (RequestKind::Read, object.slice(range.clone()));
         let cost = self.compute_cost(&StoreTransfer { kind, key, object: &object, range });
+        self.store.0.executor.sleep(cost.delay).await;
         let client = self.clone();
         Ok(Box::pin(async move {
             client.transfer([&client.inbound, client.store.0.model.download_link()], cost).await?;
@@ -196,14 +198,17 @@ impl ObjectStore for StoreClient {
     async fn list(&self, prefix: &str, token: Option<String>) -> Result<ObjectPage, StoreError> {
         let connection = self.admit(RequestKind::Read, prefix).await?;
         let page = self.store.list_page(prefix, token);
-        self.transfer([&self.inbound, self.store.0.model.download_link()], TransferCost::default())
-            .await?;
+        self.transfer(
+            [&self.inbound, self.store.0.model.download_link()],
+            TransferCost::from_bytes(0),
+        )
+        .await?;
         connection.release();
         Ok(page)
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         let writes = keys.iter().map(|key| Write { key: key.clone(), data: None }).collect();
-        self.write(writes, TransferCost::default()).await
+        self.write(writes, TransferCost::from_bytes(0)).await
     }
 }

@@ -21,7 +21,7 @@ fn uploads_share_the_tighter_of_store_and_machine_bandwidth() {
         let store = SimStore::new(&simulation, config).unwrap();
         store.set_cost_model(|it| TransferCost {
             delay: SECOND,
-            byte_count: 10 * it.range.len() as u64,
+            ..TransferCost::from_bytes(10 * it.range.len() as u64)
         });
         let machine = MachineConfig { network_bandwidth, ..MachineConfig::default() };
         let client = store.connect(&simulation.add_machine("host", machine));

@@ -79,7 +79,7 @@ pub struct RunReport {
     pub settling_seconds: Option<f64>,
     /// The figures that a scenario file's `[expect]` table can name. Empty for `swarm`.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub measurements: BTreeMap<&'static str, f64>,
+    pub measurements: BTreeMap<String, f64>,
     /// What the run reached.
     pub coverage: Coverage,
     /// Empty unless `RunOptions::records_timeline` is set.

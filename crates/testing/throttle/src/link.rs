@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 
@@ -66,7 +67,7 @@ impl Link {
 
     /// Returns the number of transfers that share the bandwidth now.
     pub fn count_transfers(&self) -> usize {
-        self.update_state(|state| state.sharing.active.len())
+        self.update_state(|state| state.sharing.count_transfers())
     }
 
     /// Returns the bytes that had passed at the link's last event, unfinished transfers included.
@@ -84,17 +85,28 @@ impl Link {
 
     /// Completes once `length` bytes have passed. Dropping the future frees its share.
     pub async fn transfer(&self, length: u64) {
-        self.start_transfer(length).wait_for_bytes(length).await;
+        self.transfer_in_parallel(length, NonZeroU32::MIN).await;
+    }
+
+    /// Like [`Self::transfer`], but takes the share of `connection_count` transfers.
+    pub async fn transfer_in_parallel(&self, length: u64, connection_count: NonZeroU32) {
+        let length = length.div_ceil(connection_count.get().into());
+        self.start_connections(length, connection_count).wait_for_bytes(length).await;
     }
 
     /// Starts a transfer that takes its share until `length` bytes have passed or it is dropped.
     ///
     /// It progresses whether or not a task waits for it, so a late wake-up loses no bandwidth.
     pub fn start_transfer(&self, length: u64) -> Transfer {
+        self.start_connections(length, NonZeroU32::MIN)
+    }
+
+    /// `length` bytes pass on each connection.
+    fn start_connections(&self, length: u64, connection_count: NonZeroU32) -> Transfer {
         let (start, id) = self.update_state(|state| {
             let (start, id) = (state.sharing.position(), state.next_id);
             state.next_id += 1;
-            state.sharing.active.insert((add_bytes(start, length), id));
+            state.sharing.add_transfer(add_bytes(start, length), id, connection_count.get());
             (start, id)
         });
         Transfer { link: self.clone(), id, start, length, awaited: None }
@@ -191,7 +203,7 @@ impl Transfer {
 impl Drop for Transfer {
     fn drop(&mut self) {
         self.link.update_state(|state| {
-            state.sharing.active.remove(&(add_bytes(self.start, self.length), self.id));
+            state.sharing.remove_transfer(add_bytes(self.start, self.length), self.id);
             self.awaited.and_then(|awaited| state.waiters.remove(&(awaited, self.id)))
         });
     }

@@ -4,8 +4,9 @@
 //! that a transfer would have received had it always been active. A transfer ends when the counter
 //! reaches its value at the start plus the transfer's length. That end position depends neither on
 //! the limits nor on the other transfers, so no operation visits more than the first of them.
+//! A transfer on several connections counts as that many, each with an equal part of its length.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sandplane_runtime::Instant;
@@ -21,7 +22,7 @@ pub(crate) const UNITS_PER_BYTE: Position = 1_000_000_000;
 pub struct LinkLimits {
     /// Limit on all transfers together.
     pub bandwidth: Option<u64>,
-    /// Limit on each transfer.
+    /// Limit on each connection of a transfer.
     pub transfer_bandwidth: Option<u64>,
 }
 
@@ -29,8 +30,10 @@ pub struct LinkLimits {
 #[derive(Default)]
 pub(crate) struct Sharing {
     pub(crate) limits: LinkLimits,
-    /// End position and id of each active transfer.
-    pub(crate) active: BTreeSet<(Position, u64)>,
+    /// The number of connections of each active transfer, by its end position and id.
+    active: BTreeMap<(Position, u64), u32>,
+    /// Sum of the values of `active`.
+    connection_count: u128,
     position: Position,
     /// Service of all transfers together, until `updated_at`.
     pub(crate) total_service: Position,
@@ -42,9 +45,22 @@ impl Sharing {
         self.position
     }
 
-    /// Serves the active transfers until `now`. Call it before changing `limits` or `active`.
+    pub(crate) fn count_transfers(&self) -> usize {
+        self.active.len()
+    }
+
+    pub(crate) fn add_transfer(&mut self, end: Position, id: u64, connection_count: u32) {
+        self.active.insert((end, id), connection_count);
+        self.connection_count += u128::from(connection_count);
+    }
+
+    pub(crate) fn remove_transfer(&mut self, end: Position, id: u64) {
+        self.connection_count -= self.active.remove(&(end, id)).map_or(0, u128::from);
+    }
+
+    /// Serves the active transfers until `now`. Call it before changing the limits or transfers.
     pub(crate) fn advance_to(&mut self, now: Instant) {
-        while let Some(&(end, _)) = self.active.first() {
+        while let Some(&(end, id)) = self.active.keys().next() {
             let Some(end_time) = self.predict_time(end) else { break };
             if end_time > now {
                 let elapsed = (now - self.updated_at).as_nanos();
@@ -54,19 +70,19 @@ impl Sharing {
             }
             self.serve_until(self.position.max(end));
             self.updated_at = end_time;
-            self.active.pop_first();
+            self.remove_transfer(end, id);
         }
         self.updated_at = self.updated_at.max(now);
     }
 
     fn serve_until(&mut self, position: Position) {
-        self.total_service += (position - self.position) * self.active.len() as u128;
+        self.total_service += (position - self.position) * self.connection_count;
         self.position = position;
     }
 
     /// Returns when `target` is reached or the rate changes, whichever is first; `None` if never.
     pub(crate) fn predict_next_event(&self, target: Position) -> Option<Instant> {
-        self.predict_time(self.active.first().map_or(target, |&(end, _)| end.min(target)))
+        self.predict_time(self.active.keys().next().map_or(target, |&(end, _)| end.min(target)))
     }
 
     /// Returns when `target` is reached at the current rate.
@@ -84,7 +100,7 @@ impl Sharing {
 
     /// Returns each limit on the rate of one transfer as a fraction.
     fn list_rates(&self) -> impl Iterator<Item = (u128, u128)> {
-        let shared = self.limits.bandwidth.map(|rate| (rate.into(), self.active.len() as u128));
+        let shared = self.limits.bandwidth.map(|rate| (rate.into(), self.connection_count));
         shared.into_iter().chain(self.limits.transfer_bandwidth.map(|rate| (rate.into(), 1)))
     }
 }

@@ -129,3 +129,18 @@ fn many_transfers_use_the_whole_bandwidth() {
         assert_seconds(seconds, lengths.sum::<u64>() as f64 / 1e9);
     });
 }
+
+#[test]
+fn parallel_transfer_takes_the_share_and_the_limit_of_each_connection() {
+    let limits = LinkLimits { bandwidth: Some(4000), transfer_bandwidth: Some(1200) };
+    run_test(0, limits, async |runtime, link| {
+        let parallel = link.transfer_in_parallel(6600, 3.try_into().unwrap());
+        let (parallel_seconds, single_seconds) = join!(
+            measure_seconds(&runtime, parallel),
+            measure_seconds(&runtime, link.transfer(1000))
+        );
+        assert_seconds(single_seconds, 1.0);
+        assert_seconds(parallel_seconds, 2.0);
+        assert_eq!(link.measure_total_bytes(), 7600);
+    });
+}

@@ -1,14 +1,21 @@
 //! Settings and faults of a simulated machine.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use sandplane_throttle::Link;
 use sandplane_vm::PAGE_BYTES;
 
-/// Given a byte count, returns a future that completes once the disk has transferred it.
-pub type ChargeDisk = Arc<dyn Fn(u64) -> BoxFuture<'static, ()> + Send + Sync>;
+/// What the restored and captured pages of a machine's VMs cost.
+#[derive(Clone)]
+pub struct PageCosts {
+    /// The disk, which all of those pages pass.
+    pub disk: Link,
+    /// Bytes per second that one VM accepts. Its concurrent installs share this equally.
+    pub install_rate: u64,
+    /// Number of bytes that are charged for each byte of a page.
+    pub scale_factor: u64,
+}
 
 /// Settings of a [`VmMachine`](crate::VmMachine).
 #[derive(Clone)]

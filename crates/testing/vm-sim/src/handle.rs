@@ -122,7 +122,7 @@ impl PageWriter for VmHandle {
             it.vm.guest.lock_control(it.instance)?.write_pages(device, &pages, &data)
         })
         .await?;
-        self.vm.guest.platform().environment.charge_disk(byte_count).await;
+        self.vm.charge_install(byte_count).await;
         Ok(())
     }
 }
@@ -150,9 +150,8 @@ impl Pager for VmHandle {
         // As with the process driver, an install is not ordered with other operations, and can be
         // applied after its caller was cancelled.
         platform.runtime.spawn_detached(async move {
-            let platform = vm.guest.platform();
-            platform.runtime.sleep(plan.latency).await;
-            platform.environment.charge_disk(data.len()).await;
+            vm.guest.platform().runtime.sleep(plan.latency).await;
+            vm.charge_install(data.len()).await;
             let result = plan.apply(|| {
                 let pages =
                     vm.guest.lock_control(instance)?.install_pages(device, &pages, &data)?;

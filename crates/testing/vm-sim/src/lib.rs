@@ -12,7 +12,7 @@ mod machine;
 mod storage;
 mod vm;
 
-pub use config::{ChargeDisk, Faults, Latencies, MachineConfig};
+pub use config::{Faults, Latencies, MachineConfig, PageCosts};
 pub use event::{LeaseObserver, Observer, VmEvent};
 pub use machine::{DiskImage, DiskLoss, VmMachine};
 pub use vm::SimVm;

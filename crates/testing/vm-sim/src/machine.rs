@@ -14,7 +14,7 @@ use sandplane_vm::{VmDriver, VmError};
 use sandplane_vm_stand_in::DriverInstance;
 
 use crate::driver::SimDriver;
-use crate::{ChargeDisk, Faults, LeaseObserver, MachineConfig, Observer, SimVm, VmEvent};
+use crate::{Faults, LeaseObserver, MachineConfig, Observer, PageCosts, SimVm, VmEvent};
 
 /// The VMs of one machine. Clones share them.
 #[derive(Clone)]
@@ -28,7 +28,7 @@ pub(crate) struct Environment {
     pub(crate) config: MachineConfig,
     pub(crate) observer: Observer,
     pub(crate) lease_observer: OnceLock<LeaseObserver>,
-    disk_model: OnceLock<ChargeDisk>,
+    pub(crate) page_costs: OnceLock<PageCosts>,
     pub(crate) faults: Arc<Mutex<Faults>>,
 }
 
@@ -70,8 +70,8 @@ impl VmMachine {
             files: BTreeSet::new(),
             hidden: BTreeSet::new(),
         };
-        let (lease_observer, disk_model, faults) = Default::default();
-        let environment = Environment { config, observer, lease_observer, disk_model, faults };
+        let (lease_observer, page_costs, faults) = Default::default();
+        let environment = Environment { config, observer, lease_observer, page_costs, faults };
         Self { environment: Arc::new(environment), state: Arc::new(Mutex::new(state)) }
     }
 
@@ -98,9 +98,9 @@ impl VmMachine {
     }
 
     /// Charges time for the bytes of later restored and captured pages, which take none before.
-    /// Only the first model is kept.
-    pub fn set_disk_model(&self, model: ChargeDisk) {
-        self.environment.disk_model.get_or_init(|| model);
+    /// Only the first costs are kept.
+    pub fn set_page_costs(&self, costs: PageCosts) {
+        self.environment.page_costs.get_or_init(|| costs);
     }
 
     /// Reports later lease extensions to `observer`. Only the first observer is kept.
@@ -206,8 +206,8 @@ impl Environment {
     }
 
     pub(crate) async fn charge_disk(&self, byte_count: usize) {
-        if let Some(charge_disk) = self.disk_model.get() {
-            charge_disk(byte_count as u64).await;
+        if let Some(costs) = self.page_costs.get() {
+            costs.disk.transfer(byte_count as u64 * costs.scale_factor).await;
         }
     }
 }

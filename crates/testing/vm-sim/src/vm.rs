@@ -1,7 +1,7 @@
 //! One simulated VM process, and queries about its true state.
 
 use std::pin::pin;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use futures::FutureExt;
 use futures::channel::oneshot;
@@ -9,6 +9,7 @@ use futures::future::{self, Either};
 use parking_lot::Mutex;
 use sandplane_lifecycle::{Instant, SnapshotId, VmKey, VmSize};
 use sandplane_runtime::Runtime;
+use sandplane_throttle::{Link, LinkLimits};
 use sandplane_vm::{Device, Geometry, PageFault, PageSets, VmError};
 use sandplane_vm_stand_in::{AppliedWrite, Area, CaptureNumber, Guest, Platform};
 use tokio::sync::Notify;
@@ -25,6 +26,7 @@ pub struct SimVm {
     /// Completes when the most recently submitted control operation has been applied.
     pub(crate) last_operation: Mutex<Option<oneshot::Receiver<()>>>,
     reference: Mutex<Option<Arc<Self>>>,
+    install_link: OnceLock<Link>,
     exited: Notify,
 }
 
@@ -76,6 +78,7 @@ impl SimVm {
             open_capture: Mutex::default(),
             last_operation: Mutex::default(),
             reference: Mutex::default(),
+            install_link: OnceLock::new(),
             exited: Notify::new(),
         }))
     }
@@ -164,6 +167,16 @@ impl SimVm {
 
     pub(crate) fn emit_event(&self, event: VmEvent<'_>) {
         (self.guest.platform().environment.observer)(self, event);
+    }
+
+    /// Completes once the VM has accepted `byte_count` bytes of pages, and the disk has too.
+    pub(crate) async fn charge_install(&self, byte_count: usize) {
+        let SimPlatform { runtime, environment, .. } = self.guest.platform();
+        let Some(costs) = environment.page_costs.get() else { return };
+        let limits = LinkLimits { bandwidth: Some(costs.install_rate), transfer_bandwidth: None };
+        let link = self.install_link.get_or_init(|| Link::new(runtime.clone(), limits));
+        let install = link.transfer(byte_count as u64 * costs.scale_factor);
+        future::join(install, environment.charge_disk(byte_count)).await;
     }
 
     pub(crate) fn get_change_count(&self) -> u64 {

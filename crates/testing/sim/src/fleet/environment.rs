@@ -93,7 +93,7 @@ impl Environment for SimulatedEnvironment<'_> {
         self.wait_until_ready().await;
         let scale = Scale::new(self.scenario);
         scale.charge_store(self.cluster, &self.scenario.workload.store);
-        scale.charge_disks(self.cluster);
+        scale.charge_pages(self.cluster);
         self.cluster.monitor().start_metrics();
         self.start_sender.lock().take().map(|sender| sender.send(()));
     }

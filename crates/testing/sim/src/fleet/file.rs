@@ -6,6 +6,7 @@ use std::num::NonZeroU32;
 use std::str::FromStr;
 use std::time::Duration;
 
+use sandplane_coordinator::DEFAULT_MAX_REQUESTS;
 use sandplane_host::RestoreMode;
 use sandplane_snapshot::EngineConfig;
 use sandplane_throttle::ByteSize;
@@ -39,6 +40,8 @@ pub(super) struct Settings {
     pub(super) restore_mode: RestoreMode,
     /// See [`EngineConfig::hedge_percent`].
     pub(super) hedge_percent: u32,
+    /// See [`CoordinatorConfig::max_requests`](sandplane_coordinator::CoordinatorConfig).
+    pub(super) max_requests: NonZeroU32,
     pub(super) sweep_interval: Time,
     /// Limit on the delay of late messages, duplicates and late store writes.
     pub(super) max_late_delay: Time,
@@ -49,6 +52,8 @@ pub(super) struct Settings {
     pub(super) undisturbed_hosts: Option<UndisturbedHosts>,
     pub(super) expect: BTreeMap<String, Bounds>,
     pub(super) reduced: ReducedSize,
+    /// A part of the fleet that is simulated with fine pages.
+    pub(super) detailed: Option<ReducedSize>,
 }
 
 impl Default for Settings {
@@ -57,6 +62,7 @@ impl Default for Settings {
             bytes_per_page: None,
             restore_mode: RestoreMode::default(),
             hedge_percent: EngineConfig::default().hedge_percent,
+            max_requests: const { NonZeroU32::new(DEFAULT_MAX_REQUESTS as u32).unwrap() },
             sweep_interval: Time(Duration::from_secs(3600)),
             max_late_delay: Time(Duration::from_secs(10)),
             message_faults: Vec::new(),
@@ -64,11 +70,12 @@ impl Default for Settings {
             undisturbed_hosts: None,
             expect: BTreeMap::new(),
             reduced: ReducedSize::default(),
+            detailed: None,
         }
     }
 }
 
-/// The `[simulation.reduced]` table.
+/// The `[simulation.reduced]` or `[simulation.detailed]` table.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct ReducedSize {
@@ -209,6 +216,10 @@ impl Scenario {
             )?;
         }
         validate_expectations("simulation.expect", &settings.expect)?;
+        if let Some(detailed) = &settings.detailed {
+            validate_expectations("simulation.detailed.expect", &detailed.expect)?;
+            self.to_detailed()?;
+        }
         validate_expectations("simulation.reduced.expect", &settings.reduced.expect)
     }
 }

@@ -4,10 +4,12 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use sandplane_lifecycle::{HostState, SessionState};
+use sandplane_workload::RunProgress;
 use sandplane_workload::file::Action;
 use sandplane_workload::report::{LatencyKind, Report};
 
 use super::file::Bounds;
+use super::scale::Scale;
 use super::{Scenario, undisturbed};
 use crate::metrics::compute_quantile;
 use crate::{Invariant, RunReport, Sample, Span, Violation};
@@ -20,8 +22,9 @@ const WAVE_MARGIN: Duration = Duration::from_secs(2);
 pub(super) struct Observations {
     /// Simulated time at which the warm-up ended.
     pub(super) start: Duration,
-    /// `None` unless the run completed.
-    pub(super) load: Option<Report>,
+    /// The load's report, which is incomplete unless the run reached its end.
+    pub(super) load: Report,
+    pub(super) progress: RunProgress,
     pub(super) stale_eviction_count: u64,
     pub(super) undisturbed_counts: Option<undisturbed::Counts>,
 }
@@ -68,26 +71,13 @@ const MEASUREMENTS: &[(&str, Measure)] = &[
     ("resumes", |run| Some(run.report.metrics.returns.len() as f64)),
     ("resume_p50_seconds", |run| compute_seconds(&run.report.metrics.returns, 0.5)),
     ("resume_p99_seconds", |run| compute_seconds(&run.report.metrics.returns, 0.99)),
-    ("cold_resumes", |run| run.count_samples(LatencyKind::ColdResume)),
-    ("cold_resume_p50_seconds", |run| run.measure_latency(LatencyKind::ColdResume, 0.5)),
-    ("cold_resume_p99_seconds", |run| run.measure_latency(LatencyKind::ColdResume, 0.99)),
-    ("cached_resumes", |run| run.count_samples(LatencyKind::SameHostResume)),
-    ("cached_resume_p50_seconds", |run| run.measure_latency(LatencyKind::SameHostResume, 0.5)),
-    ("cached_resume_p99_seconds", |run| run.measure_latency(LatencyKind::SameHostResume, 0.99)),
-    ("first_resumes", |run| run.count_samples(LatencyKind::FirstResume)),
-    ("first_resume_p50_seconds", |run| run.measure_latency(LatencyKind::FirstResume, 0.5)),
-    ("first_resume_p99_seconds", |run| run.measure_latency(LatencyKind::FirstResume, 0.99)),
-    ("upload_return_p99_seconds", |run| run.measure_latency(LatencyKind::ReturnDuringUpload, 0.99)),
-    ("running_vm_p99_seconds", |run| run.measure_latency(LatencyKind::RunningVm, 0.99)),
-    ("first_minute_p99_seconds", |run| run.measure_latency(LatencyKind::FirstMinuteReads, 0.99)),
     ("activation_p50_seconds", |run| compute_seconds(&run.report.metrics.restores, 0.5)),
     ("activation_p99_seconds", |run| compute_seconds(&run.report.metrics.restores, 0.99)),
     ("missed_resumes", |run| run.count_misses(&LatencyKind::RETURNS)),
-    ("missed_cold_resumes", |run| run.count_misses(&[LatencyKind::ColdResume])),
     ("missed_requests", |run| run.count_misses(&[LatencyKind::Request, LatencyKind::RunningVm])),
     ("returns_during_upload", |run| run.read_coverage("return_during_upload")),
-    ("verified_answers", |run| Some(run.get_load()?.check.verified_answer_count as f64)),
-    ("rollbacks", |run| Some(run.get_load()?.check.rollback_count as f64)),
+    ("verified_answers", |run| Some(run.get_complete_load()?.check.verified_answer_count as f64)),
+    ("rollbacks", |run| Some(run.get_complete_load()?.check.rollback_count as f64)),
     ("leader_changes", |run| Some(run.report.metrics.leader_change_count as f64)),
     ("rejected_stale_evictions", |run| Some(run.observations.stale_eviction_count as f64)),
     ("rejected_stale_collections", |run| run.read_coverage("stale_collection_rejected")),
@@ -99,8 +89,46 @@ const MEASUREMENTS: &[(&str, Measure)] = &[
     }),
 ];
 
+/// The classes of latency: each one's name, its kind, and whether it needs fine pages. A coarse page
+/// fault loads what would take many, so it would understate those.
+const LATENCY_CLASSES: &[(&str, LatencyKind, bool)] = &[
+    ("cold_resume", LatencyKind::ColdResume, false),
+    ("cached_resume", LatencyKind::SameHostResume, false),
+    ("changing_resume", LatencyKind::ChangingColdResume, true),
+    ("changing_cached_resume", LatencyKind::ChangingSameHostResume, true),
+    ("first_resume", LatencyKind::FirstResume, true),
+    ("upload_return", LatencyKind::ReturnDuringUpload, false),
+    ("draining_host_return", LatencyKind::DrainingHostReturn, false),
+    ("other_resume", LatencyKind::OtherResume, false),
+    ("running_vm", LatencyKind::RunningVm, false),
+    ("first_minute", LatencyKind::FirstMinuteReads, true),
+];
+const QUANTILES: [(&str, f64); 4] = [("p50", 0.5), ("p90", 0.9), ("p99", 0.99), ("max", 1.0)];
+
+/// One figure of a class of latency.
+#[derive(Clone, Copy)]
+enum Statistic {
+    Count,
+    MissCount,
+    Quantile { quantile: f64, needs_fine_pages: bool },
+}
+
+fn list_latency_measurements() -> impl Iterator<Item = (String, LatencyKind, Statistic)> {
+    LATENCY_CLASSES.iter().flat_map(|&(class, kind, needs_fine_pages)| {
+        let quantiles = QUANTILES.map(|(name, quantile)| {
+            (format!("{class}_{name}_seconds"), Statistic::Quantile { quantile, needs_fine_pages })
+        });
+        let counts = [
+            (format!("{class}s"), Statistic::Count),
+            (format!("missed_{class}s"), Statistic::MissCount),
+        ];
+        counts.into_iter().chain(quantiles).map(move |(name, statistic)| (name, kind, statistic))
+    })
+}
+
 pub(super) fn is_measurement(name: &str) -> bool {
     MEASUREMENTS.iter().any(|(known, _)| *known == name)
+        || list_latency_measurements().any(|(known, ..)| known == name)
 }
 
 /// Returns whether measurement `name` grows with the number of hosts.
@@ -113,8 +141,8 @@ fn compute_seconds(spans: &[Span], quantile: f64) -> Option<f64> {
 }
 
 impl Run<'_> {
-    fn get_load(&self) -> Option<&Report> {
-        self.observations.load.as_ref()
+    fn get_complete_load(&self) -> Option<&Report> {
+        Some(&self.observations.load).filter(|load| load.is_complete)
     }
 
     fn find_peak(&self, read: impl Fn(&Sample) -> usize) -> Option<f64> {
@@ -139,17 +167,21 @@ impl Run<'_> {
     }
 
     fn count_misses(&self, kinds: &[LatencyKind]) -> Option<f64> {
-        let latencies = &self.get_load()?.latencies;
+        let latencies = &self.observations.load.latencies;
         let summaries = kinds.iter().filter_map(|kind| latencies.get(kind));
         Some(summaries.map(|summary| summary.miss_count).sum::<u64>() as f64)
     }
 
-    fn count_samples(&self, kind: LatencyKind) -> Option<f64> {
-        Some(self.get_load()?.samples.get(&kind).map_or(0, Vec::len) as f64)
-    }
-
-    fn measure_latency(&self, kind: LatencyKind, quantile: f64) -> Option<f64> {
-        compute_seconds(&self.scenario.list_latencies(self.observations, &[kind]), quantile)
+    fn measure_latency(&self, kind: LatencyKind, statistic: Statistic) -> Option<f64> {
+        let list_latencies = || self.scenario.list_latencies(self.observations, &[kind]);
+        match statistic {
+            Statistic::Count => Some(list_latencies().len() as f64),
+            Statistic::MissCount => self.count_misses(&[kind]),
+            Statistic::Quantile { quantile, needs_fine_pages } => {
+                let is_valid = !(needs_fine_pages && Scale::new(self.scenario).is_coarse());
+                compute_seconds(&list_latencies(), quantile).filter(|_| is_valid)
+            }
+        }
     }
 
     fn list_wave_evictions(&self) -> Vec<Span> {
@@ -173,15 +205,29 @@ impl Run<'_> {
     }
 }
 
+impl RunReport {
+    pub(super) fn add_detailed_run(&mut self, detailed: Self) {
+        let measurements = detailed.measurements.into_iter();
+        self.measurements.extend(measurements.map(|(name, it)| (format!("detailed_{name}"), it)));
+        self.violations.extend(detailed.violations.into_iter().map(|violation| Violation {
+            message: format!("{} (with --detailed)", violation.message),
+            ..violation
+        }));
+    }
+}
+
 impl Scenario {
     /// Adds the measurements to `report`, and a violation for each unmet expectation of a run that
     /// completed.
     pub(super) fn evaluate_run(&self, observations: Observations, report: &mut RunReport) {
         report.metrics.returns = self.list_latencies(&observations, &LatencyKind::RETURNS);
         let run = Run { scenario: self, observations: &observations, report };
-        let measure = |&(name, measure): &(&'static str, Measure)| Some((name, measure(&run)?));
-        report.measurements = MEASUREMENTS.iter().filter_map(measure).collect();
-        if observations.load.is_none() || !report.violations.is_empty() {
+        let figures = MEASUREMENTS.iter().map(|(name, measure)| (name.to_string(), measure(&run)));
+        let latencies = list_latency_measurements()
+            .map(|(name, kind, statistic)| (name, run.measure_latency(kind, statistic)));
+        report.measurements =
+            figures.chain(latencies).filter_map(|(name, value)| Some((name, value?))).collect();
+        if !observations.load.is_complete || !report.violations.is_empty() {
             return;
         }
         for (name, &Bounds { min, max }) in &self.settings.expect {
@@ -207,8 +253,7 @@ impl Scenario {
 
     /// A miss counts as `request_timeout`, which is a lower bound of its latency.
     fn list_latencies(&self, observations: &Observations, kinds: &[LatencyKind]) -> Vec<Span> {
-        let Some(load) = &observations.load else { return Vec::new() };
-        let samples = kinds.iter().filter_map(|kind| load.samples.get(kind)).flatten();
+        let samples = kinds.iter().filter_map(|kind| observations.load.samples.get(kind)).flatten();
         let to_span = |sample: &sandplane_workload::report::Sample| Span {
             start: observations.start + Duration::from_millis(sample.start_ms.into()),
             duration: match sample.get_latency_ms() {

@@ -15,6 +15,7 @@ mod race;
 mod reduction;
 mod scale;
 mod settling;
+mod store_costs;
 mod undisturbed;
 
 use std::cell::RefCell;
@@ -27,7 +28,7 @@ use parking_lot::Mutex;
 use sandplane_client::Client;
 use sandplane_workload::file::{Action, TimelineEntry};
 use sandplane_workload::report::Report;
-use sandplane_workload::{Recorder, RunContext, run_workload};
+use sandplane_workload::{Recorder, RunContext, RunProgress, run_workload};
 
 pub use self::built_in::BUILT_IN_SCENARIOS;
 use self::environment::SimulatedEnvironment;
@@ -48,7 +49,19 @@ impl Scenario {
     ///
     /// A run that reaches `limit`, a time since the warm-up ended, stops there. It has checked the
     /// promises until then, but neither settling nor the expectations.
+    ///
+    /// With a `[simulation.detailed]` table, a run of that size follows. Its violations are added,
+    /// and so are its measurements, under the prefix `detailed_`.
     pub fn run(&self, seed: u64, options: &RunOptions, limit: Option<Duration>) -> RunReport {
+        let mut report = self.run_fleet(seed, options, limit);
+        if self.settings.detailed.is_some() && !options.records_timeline {
+            let scenario = self.to_detailed().expect("the detailed size was validated");
+            report.add_detailed_run(scenario.run_fleet(seed, options, limit));
+        }
+        report
+    }
+
+    fn run_fleet(&self, seed: u64, options: &RunOptions, limit: Option<Duration>) -> RunReport {
         let mut scenario = self.clone();
         scenario.workload.seed = self.workload.seed.wrapping_add(seed);
         let config = Scale::new(&scenario).create_cluster_config();
@@ -65,7 +78,11 @@ impl Scenario {
             cluster.check_history_with_listener(listener, run_phases).await;
         };
         let mut report = simulation.expect("the store profile was validated").run(run_script);
-        scenario.evaluate_run(observations.into_inner(), &mut report);
+        let mut observations = observations.into_inner();
+        if !observations.load.is_complete {
+            observations.load = observations.progress.create_partial_report(None);
+        }
+        scenario.evaluate_run(observations, &mut report);
         if !options.records_metrics {
             report.metrics = Default::default();
         }
@@ -97,7 +114,8 @@ impl Scenario {
     ) {
         let (start_sender, start) = oneshot::channel();
         let environment = SimulatedEnvironment::new(self, cluster, start_sender);
-        let load = self.run_load(cluster, recorder, &environment);
+        let progress = observations.borrow().progress.clone();
+        let load = self.run_load(cluster, recorder, progress, &environment);
         let checks = async {
             if start.await.is_err() {
                 return future::pending().await;
@@ -127,7 +145,7 @@ impl Scenario {
         let finish = async {
             let report = load.await;
             settling::check_leaks(self, cluster).await;
-            observations.borrow_mut().load = report;
+            observations.borrow_mut().load = report.unwrap_or_default();
         };
         future::select(Box::pin(finish), Box::pin(checks)).await;
     }
@@ -144,6 +162,7 @@ impl Scenario {
         &self,
         cluster: &Cluster,
         recorder: &Recorder,
+        progress: RunProgress,
         environment: &SimulatedEnvironment<'_>,
     ) -> Option<Report> {
         let context = RunContext {
@@ -152,7 +171,7 @@ impl Scenario {
             recorder: recorder.clone(),
             scale: Scale::new(self).get_data_scale(),
             id_prefix: SESSION_PREFIX.parse().expect("the prefix is a valid id"),
-            progress: Default::default(),
+            progress,
             deletes_sessions: false,
         };
         match run_workload(&self.workload, &context, environment).await {

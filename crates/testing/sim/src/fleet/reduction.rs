@@ -2,18 +2,35 @@
 
 use std::num::NonZeroU32;
 
-use sandplane_throttle::StoreProfile;
+use sandplane_throttle::{ByteSize, StoreProfile};
 use sandplane_workload::file::{Action, FaultTarget, InvalidWorkload};
 
 use super::Scenario;
+use super::file::{ReducedSize, Settings};
 use super::measurements::is_proportional_to_fleet;
+use super::scale::MAX_FINE_PAGE_BYTES;
 
 impl Scenario {
     /// Returns the scenario at the size that its `[simulation.reduced]` table states. Counts are
     /// rounded up, which fails if a range of hosts then exceeds the fleet.
     pub fn to_reduced(&self) -> Result<Self, InvalidWorkload> {
+        self.divide(self.settings.reduced.clone())
+    }
+
+    /// Returns the scenario with fine pages, at the size that its `[simulation.detailed]` table
+    /// states. Only that table bounds its times.
+    pub fn to_detailed(&self) -> Result<Self, InvalidWorkload> {
+        let mut scenario = self.clone();
+        let Settings { bytes_per_page, expect, .. } = &mut scenario.settings;
+        *bytes_per_page = bytes_per_page.map(|bytes| bytes.min(ByteSize(MAX_FINE_PAGE_BYTES)));
+        expect.retain(|name, _| is_proportional_to_fleet(name));
+        scenario.divide(self.settings.detailed.clone().unwrap_or_default())
+    }
+
+    fn divide(&self, mut size: ReducedSize) -> Result<Self, InvalidWorkload> {
         let Self { mut workload, mut settings } = self.clone();
-        let divisor = settings.reduced.divisor;
+        let divisor = size.divisor;
+        settings.detailed = None;
         let reduce_count = |count: &mut NonZeroU32| *count = count.div_ceil(divisor);
         let reduce_hosts = |first_index: &mut u32, count: &mut NonZeroU32| {
             *first_index = first_index.div_ceil(divisor.get());
@@ -27,6 +44,7 @@ impl Scenario {
         };
 
         reduce_count(&mut workload.cluster.host_count);
+        reduce_count(&mut settings.max_requests);
         reduce_store(&mut workload.store);
         for class in &mut workload.classes {
             reduce_count(&mut class.session_count);
@@ -59,7 +77,7 @@ impl Scenario {
                 bounds.max = bounds.max.map(|max| (max / f64::from(divisor.get())).ceil());
             }
         }
-        settings.expect.append(&mut settings.reduced.expect);
+        settings.expect.append(&mut size.expect);
         let reduced = Self { workload, settings };
         reduced.validate().map(|()| reduced)
     }

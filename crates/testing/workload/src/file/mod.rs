@@ -226,6 +226,12 @@ pub struct HostModel {
     pub compress_rate: ByteSize,
     /// Bytes per second that one core verifies and decompresses.
     pub decompress_rate: ByteSize,
+    /// Bytes per second at which one VM accepts restored pages.
+    pub install_rate: ByteSize,
+    /// Bytes per second that a guest reads and hashes, or writes.
+    pub guest_rate: ByteSize,
+    /// Mean time to create a VM.
+    pub vm_create_time: Time,
     /// Bytes per second of the local disk.
     pub disk_bandwidth: ByteSize,
     /// Duration of one fsync.
@@ -243,6 +249,9 @@ impl Default for HostModel {
             core_count: const { NonZeroU32::new(16).unwrap() },
             compress_rate: ByteSize::mb(300),
             decompress_rate: ByteSize::mb(900),
+            install_rate: ByteSize::mb(650),
+            guest_rate: ByteSize::mb(1500),
+            vm_create_time: Time(Duration::from_millis(4)),
             disk_bandwidth: ByteSize::gb(2),
             fsync_latency: Time(Duration::from_millis(1)),
             cache_size: ByteSize::gb(200),

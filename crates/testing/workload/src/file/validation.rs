@@ -62,6 +62,8 @@ impl Workload {
             ("host.network_bandwidth", host.network_bandwidth.0 > 0),
             ("host.compress_rate", host.compress_rate.0 > 0),
             ("host.decompress_rate", host.decompress_rate.0 > 0),
+            ("host.install_rate", host.install_rate.0 > 0),
+            ("host.guest_rate", host.guest_rate.0 > 0),
             ("host.disk_bandwidth", host.disk_bandwidth.0 > 0),
         ] {
             require(is_positive, field, "be above 0")?;

@@ -3,6 +3,7 @@
 use std::num::NonZeroU16;
 use std::ops::Range;
 
+use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 use sandplane_lifecycle::VmSize;
 use sandplane_protocol::guest::{ByteRange, Device};
@@ -13,6 +14,8 @@ use crate::file::{Content, Distribution, Number};
 
 /// Length of one write or run in real bytes, well below the guest's limit on a transfer.
 const MAX_RUN_BYTES: u64 = 16 << 20;
+/// A digest of this many runs stays within the guest's limits.
+pub(super) const MAX_RUN_COUNT: u64 = 1 << 16;
 
 /// How the sizes in a workload file map to the bytes that are really written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,20 +24,20 @@ pub struct DataScale {
     pub page_bytes: u32,
     /// Number of bytes of the workload file that one page stands for.
     pub bytes_per_page: u64,
-    /// Runs are lengthened so that a working set, or the writes of a work period to one device,
-    /// have at most this many. Each write is one request, which dominates a simulation's cost.
-    pub max_run_count: u64,
-    /// Number of distinct versions of the sessions' initial data. With few, a preload generates
-    /// each snapshot once for many sessions.
+    /// Runs are lengthened so that the writes of a work period to one device have at most this
+    /// many. Their requests dominate a simulation's cost.
+    pub max_write_run_count: u64,
+    /// Number of distinct initial states of a class's sessions. With few, a preload generates each
+    /// snapshot once for many sessions.
     pub initial_version_count: u64,
 }
 
 impl DataScale {
-    /// Every byte is real. A digest of this many runs stays within the guest's limits.
+    /// Every byte is real.
     pub const FULL: Self = Self {
         page_bytes: PAGE_BYTES,
         bytes_per_page: PAGE_BYTES as u64,
-        max_run_count: 1 << 16,
+        max_write_run_count: MAX_RUN_COUNT,
         initial_version_count: u64::MAX,
     };
 
@@ -80,16 +83,22 @@ impl DataScale {
         }
     }
 
-    /// Draws the length of a run that has at least `min_length` pages.
-    fn draw_run_length(
+    /// Returns a function that draws the lengths of consecutive runs, of at least `min_length`
+    /// pages. The rounding error is carried over, so that scaled pages keep the number of runs.
+    fn create_length_sampler<R: Rng>(
         self,
         min_length: u64,
         run_pages: &Distribution<Number>,
-        rng: &mut impl Rng,
-    ) -> u64 {
+    ) -> impl FnMut(&mut R) -> u64 {
         let max_length = MAX_RUN_BYTES / u64::from(self.page_bytes);
-        let length = self.draw_pages(run_pages.draw(rng) * f64::from(PAGE_BYTES), rng);
-        length.clamp(min_length.clamp(1, max_length), max_length)
+        let (mut drawn_bytes, mut total_length) = (0.0, 0);
+        move |rng| {
+            drawn_bytes += run_pages.draw(rng) * f64::from(PAGE_BYTES);
+            let length = self.draw_pages(drawn_bytes, rng).saturating_sub(total_length);
+            let length = length.clamp(min_length.clamp(1, max_length), max_length);
+            total_length += length;
+            length
+        }
     }
 
     /// Draws runs of `page_count` pages in total from the first `page_counts` pages of the devices.
@@ -102,6 +111,7 @@ impl DataScale {
         run_pages: &Distribution<Number>,
         rng: &mut impl Rng,
     ) -> Vec<ByteRange> {
+        let mut draw_length = self.create_length_sampler(1, run_pages);
         let total_pages = page_counts.iter().sum();
         let (mut runs, mut remaining) = (Vec::new(), page_count.min(total_pages));
         while remaining > 0 {
@@ -110,12 +120,29 @@ impl DataScale {
                 None => (Device::Memory, page),
                 Some(start) => (Device::Disk, start),
             };
-            let length = self.draw_run_length(1, run_pages, rng).min(remaining);
+            let length = draw_length(rng).min(remaining);
             let end = page_counts[device as usize].min(start + length);
             runs.push(self.to_range(device, start..end));
             remaining -= end - start;
         }
         runs
+    }
+
+    /// Draws one of the written `runs`. Of one that was lengthened, it draws `length` bytes.
+    pub(super) fn draw_part(
+        self,
+        runs: &[ByteRange],
+        length: u64,
+        rng: &mut impl Rng,
+    ) -> Option<ByteRange> {
+        if self.max_write_run_count == MAX_RUN_COUNT {
+            return runs.choose(rng).copied();
+        }
+        let run = *runs.choose_weighted(rng, |run| run.length).ok()?;
+        let (length, page_bytes) = (length.min(run.length), u64::from(self.page_bytes));
+        let offset =
+            run.offset + rng.random_range(0..=(run.length - length) / page_bytes) * page_bytes;
+        Some(ByteRange { offset, length, ..run })
     }
 
     /// Draws disjoint runs of `page_count` pages in total, at most all of `region`.
@@ -124,16 +151,17 @@ impl DataScale {
         device: Device,
         region: Range<u64>,
         page_count: u64,
-        run_pages: &Distribution<Number>,
+        (run_pages, max_run_count): (&Distribution<Number>, u64),
         rng: &mut impl Rng,
     ) -> Vec<ByteRange> {
         let region_pages = region.end - region.start;
         let page_count = page_count.min(region_pages);
-        let min_length = page_count.div_ceil(self.max_run_count);
+        let mut draw_length =
+            self.create_length_sampler(page_count.div_ceil(max_run_count), run_pages);
         let mut lengths = Vec::new();
         let mut remaining = page_count;
         while remaining > 0 {
-            let length = self.draw_run_length(min_length, run_pages, rng).min(remaining);
+            let length = draw_length(rng).min(remaining);
             lengths.push(length);
             remaining -= length;
         }

@@ -189,7 +189,8 @@ impl SessionDriver<'_> {
             let is_private =
                 run.offset / page_bytes >= state.layouts[run.device as usize].template_end;
             if is_private && parameters.change_share.draw(rng) {
-                let recent = parameters.recent_share.draw(rng).then(|| state.recent_runs.pop());
+                let recent = (parameters.recent_share.draw(rng))
+                    .then(|| population.scale.draw_part(&state.recent_runs, run.length, rng));
                 *run = recent.flatten().or(other_runs.choose(rng).copied()).unwrap_or(*run);
             }
         }

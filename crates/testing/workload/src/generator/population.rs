@@ -9,7 +9,7 @@ use sandplane_lifecycle::{SessionId, TemplateName, VmSize};
 use sandplane_protocol::guest::{BackgroundWrites, ByteRange, Device};
 use sandplane_vm::Geometry;
 
-use super::layout::{DataScale, DeviceLayout, round_randomly};
+use super::layout::{DataScale, DeviceLayout, MAX_RUN_COUNT, round_randomly};
 use crate::content::{Extent, Fill, mix};
 use crate::file::{Number, SessionClass, TemplateFamily, Workload};
 
@@ -55,7 +55,7 @@ pub struct InitialSession {
     /// Number of times that it was resumed before.
     pub resume_count: u64,
     pub(super) layouts: [DeviceLayout; 2],
-    /// Selects its data and its working set; below [`DataScale::initial_version_count`].
+    /// Selects its template, data and working set; below [`DataScale::initial_version_count`].
     version: u64,
 }
 
@@ -113,13 +113,13 @@ impl Population {
     pub fn describe_session(&self, index: u32) -> InitialSession {
         let class = self.get_class(index);
         let (sandbox, scale) = (&class.sandbox, self.scale);
-        let mut rng = self.create_rng(index, Stream::Sandbox, 0);
+        let version = u64::from(index) % scale.initial_version_count;
+        let mut rng = self.create_rng(0, Stream::Sandbox, version);
         let family = self.find_family(class);
         let template = family.map(|(family_index, family)| {
             let rank = draw_zipf_rank(family.count.get(), family.popularity_skew, &mut rng);
             self.create_template(class, family_index, rank)
         });
-        let version = rng.random::<u64>() % scale.initial_version_count;
         let key = mix(self.workload.seed, version);
         let fill = Fill { key, entropy: scale.to_entropy(sandbox.content) };
         let layouts = Device::ALL.map(|device| {
@@ -182,11 +182,11 @@ impl Population {
         let [memory_pages, disk_pages] = layouts.map(|it| it.resident_end - it.template_end);
         let disk_share = disk_pages as f64 / (memory_pages + disk_pages).max(1) as f64;
         let disk_count = ((page_count as f64 * disk_share) as u64).min(page_count);
-        let run_pages = &self.get_class(index).working_set.run_pages;
+        let run_limits = (&self.get_class(index).working_set.run_pages, MAX_RUN_COUNT);
         let mut runs = Vec::new();
         for (device, count) in Device::ALL.into_iter().zip([page_count - disk_count, disk_count]) {
             let region = layouts[device as usize].get_region(1.0, count);
-            runs.extend(self.scale.draw_runs(device, region, count, run_pages, rng));
+            runs.extend(self.scale.draw_runs(device, region, count, run_limits, rng));
         }
         runs
     }
@@ -200,11 +200,12 @@ impl Population {
     ) -> Vec<Extent> {
         let SessionClass { sandbox, writes, .. } = self.get_class(index);
         let entropy = self.scale.to_entropy(sandbox.content);
+        let run_limits = (&writes.run_pages, self.scale.max_write_run_count);
         let mut extents = Vec::new();
         for (device, size) in Device::ALL.into_iter().zip([&writes.memory, &writes.disk]) {
             let page_count = self.scale.draw_pages(size.draw(rng), rng);
             let region = layouts[device as usize].get_region(writes.hot_share.0, page_count);
-            for range in self.scale.draw_runs(device, region, page_count, &writes.run_pages, rng) {
+            for range in self.scale.draw_runs(device, region, page_count, run_limits, rng) {
                 for _ in 0..round_randomly(writes.writes_per_page.0, rng) {
                     extents.push(Extent { range, fill: Fill { key: rng.random(), entropy } });
                 }

@@ -90,8 +90,12 @@ fn burst_of_unused_sessions_chooses_none_twice() {
 
 #[test]
 fn writes_and_reads_have_the_stated_sizes_at_every_scale() {
-    let reduced =
-        DataScale { page_bytes: 16, bytes_per_page: 1 << 20, max_run_count: 4, ..DataScale::FULL };
+    let reduced = DataScale {
+        page_bytes: 16,
+        bytes_per_page: 1 << 20,
+        max_write_run_count: 4,
+        ..DataScale::FULL
+    };
     for (scale, max_write_count) in [(DataScale::FULL, 2200), (reduced, 16)] {
         let population = create_population(FLEET, scale);
         let to_mib =

@@ -9,10 +9,11 @@ use http::StatusCode;
 use parking_lot::Mutex;
 use sandplane_lifecycle::VmSize;
 use sandplane_runtime_tokio::{create_runtime, read_boot_clock};
+use sandplane_throttle::{Link, LinkLimits};
 use sandplane_vm::MissingPages;
 use sandplane_vm::{Device, RoaringBitmap};
 use sandplane_vm_sim::{
-    DiskImage, DiskLoss, Faults, MachineConfig, Observer, SimVm, VmEvent, VmMachine,
+    DiskImage, DiskLoss, Faults, MachineConfig, Observer, PageCosts, SimVm, VmEvent, VmMachine,
 };
 
 use crate::machines::{Machine, SimMachine};
@@ -77,15 +78,14 @@ async fn write_is_not_acknowledged_if_the_lease_expires_after_it() {
 
 #[tokio::test]
 async fn tiny_pages_are_tracked_hashed_and_charged() {
-    let charged = Arc::new(Mutex::new(Vec::new()));
-    let recorded = charged.clone();
-    let charge_disk = Arc::new(move |byte_count| {
-        recorded.lock().push(byte_count);
-        async {}.boxed()
-    });
+    let disk = Link::new(create_runtime(), LinkLimits::default());
     let config = MachineConfig { page_bytes: 16, ..Default::default() };
     let machine = VmMachine::new(create_runtime(), config, Arc::new(|_, _| ()));
-    machine.set_disk_model(charge_disk);
+    machine.set_page_costs(PageCosts {
+        disk: disk.clone(),
+        install_rate: 1 << 30,
+        scale_factor: 10,
+    });
     let driver = machine.create_driver(create_runtime());
     let size = VmSize { memory_bytes: 4096, disk_bytes: 4096 };
     let vm = boot_vm(&*driver, &create_key(1), size).await;
@@ -100,7 +100,7 @@ async fn tiny_pages_are_tracked_hashed_and_charged() {
     let data: Bytes = read_captured(&*captured, Device::Memory).await.unwrap();
     copy.write_pages(Device::Memory, &RoaringBitmap::from([15, 16]), data).await.unwrap();
     assert_eq!(hash_vm(1), hash_vm(2));
-    assert_eq!(*charged.lock(), [32, 32]);
+    assert_eq!(disk.measure_total_bytes(), (32 + 32) * 10);
 }
 
 #[tokio::test]
