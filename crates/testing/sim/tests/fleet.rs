@@ -111,7 +111,7 @@ fn first_answer_reads_the_working_set_and_the_last_write_with_scaled_pages() {
         if let Operation::Guest { request, .. } = &operation {
             if is_first_request && let Some(written) = last_write {
                 let GuestRequest::Digest { ranges, .. } = request else { panic!("{request:?}") };
-                assert_eq!(ranges[1..], [ByteRange { length: 64, ..written }]);
+                assert_eq!(ranges[1..], [ByteRange { length: 8, ..written }]);
                 answer_count += 1;
             }
             if let GuestRequest::Write(extent) = request {

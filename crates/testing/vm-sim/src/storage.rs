@@ -2,17 +2,19 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sandplane_vm::{Device, PageSets};
+use sandplane_vm::{Device, Geometry, PAGE_BYTES, PageSets};
 use sandplane_vm_stand_in::{Area, Storage};
 
 use crate::Faults;
 
 /// Smaller pages share a block, which limits the overhead of the index.
-const MIN_BLOCK_BYTES: u32 = 256;
+const MIN_BLOCK_BYTES: u64 = 256;
+/// Pages that share a block are grouped so that the memory has at most this many blocks.
+const MAX_MEMORY_BLOCK_COUNT: u64 = 128;
 
 pub(crate) struct MemoryStorage {
     /// Blocks by index, for each area.
@@ -25,31 +27,31 @@ pub(crate) struct MemoryStorage {
 }
 
 impl MemoryStorage {
-    pub(crate) fn new(page_bytes: u32, faults: Arc<Mutex<Faults>>) -> Self {
-        let block_bytes = page_bytes.max(MIN_BLOCK_BYTES).into();
-        Self {
-            areas: Default::default(),
-            page_bytes: page_bytes.into(),
-            block_bytes,
-            faults,
-            change_count: 0,
-        }
+    pub(crate) fn new(geometry: Geometry, faults: Arc<Mutex<Faults>>) -> Self {
+        let page_bytes = u64::from(geometry.page_bytes);
+        let block_bytes = match page_bytes {
+            MIN_BLOCK_BYTES.. => page_bytes,
+            _ => (geometry.size.memory_bytes / MAX_MEMORY_BLOCK_COUNT)
+                .next_power_of_two()
+                .clamp(MIN_BLOCK_BYTES, PAGE_BYTES.into()),
+        };
+        Self { areas: Default::default(), page_bytes, block_bytes, faults, change_count: 0 }
     }
 
     /// Hashes the live contents. A block of zeros hashes like a missing one.
     pub(crate) fn hash_contents(&self) -> [u8; 32] {
-        let mut hasher = blake3::Hasher::new();
+        let mut hasher = create_hasher();
         for device in Device::ALL {
             for (index, block) in &self.areas[Area::Live(device).index()] {
                 hash_block(&mut hasher, device, *index, block);
             }
         }
-        hasher.finalize().into()
+        finish_hash(hasher)
     }
 
     /// Returns what `hash_contents` would after `missing` pages were copied from `reference`.
     pub(crate) fn hash_merged_contents(&self, missing: &PageSets, reference: &Self) -> [u8; 32] {
-        let mut hasher = blake3::Hasher::new();
+        let mut hasher = create_hasher();
         let mut block = vec![0; self.block_bytes as usize];
         for (device, missing) in Device::ALL.into_iter().zip(missing) {
             let area = Area::Live(device);
@@ -60,16 +62,17 @@ impl MemoryStorage {
                 let (start, end) = (index * self.block_bytes, (index + 1) * self.block_bytes);
                 self.copy_bytes(area, start, &mut block);
                 let pages = (start / self.page_bytes) as u32..end.div_ceil(self.page_bytes) as u32;
-                for page in missing.range(pages).map(u64::from) {
-                    let offset = start.max(page * self.page_bytes);
-                    let page_end = end.min((page + 1) * self.page_bytes);
-                    let span = (offset - start) as usize..(page_end - start) as usize;
+                let mut pages = missing.range(pages);
+                while let Some(run) = pages.next_range() {
+                    let offset = start.max(u64::from(*run.start()) * self.page_bytes);
+                    let run_end = end.min((u64::from(*run.end()) + 1) * self.page_bytes);
+                    let span = (offset - start) as usize..(run_end - start) as usize;
                     reference.copy_bytes(area, offset, &mut block[span]);
                 }
                 hash_block(&mut hasher, device, index, &block);
             }
         }
-        hasher.finalize().into()
+        finish_hash(hasher)
     }
 
     pub(crate) fn copy_bytes(&self, area: Area, offset: u64, buffer: &mut [u8]) {
@@ -86,9 +89,22 @@ impl MemoryStorage {
     }
 }
 
-fn hash_block(hasher: &mut blake3::Hasher, device: Device, index: u64, block: &[u8]) {
+/// BLAKE3 is several times faster on large inputs than on single blocks.
+type Hasher = BufWriter<blake3::Hasher>;
+
+fn create_hasher() -> Hasher {
+    BufWriter::with_capacity(64 << 10, blake3::Hasher::new())
+}
+
+fn finish_hash(hasher: Hasher) -> [u8; 32] {
+    hasher.into_inner().expect("hashing cannot fail").finalize().into()
+}
+
+fn hash_block(hasher: &mut Hasher, device: Device, index: u64, block: &[u8]) {
     if block.iter().any(|&byte| byte != 0) {
-        hasher.update(&[device as u8]).update(&index.to_le_bytes()).update(block);
+        for part in [&[device as u8], &index.to_le_bytes()[..], block] {
+            hasher.write_all(part).expect("hashing cannot fail");
+        }
     }
 }
 

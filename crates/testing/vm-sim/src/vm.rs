@@ -67,7 +67,7 @@ impl SimVm {
     ) -> Result<Arc<Self>, VmError> {
         let geometry = Geometry { size, page_bytes: environment.config.page_bytes };
         sandplane_vm_stand_in::validate_geometry(geometry)?;
-        let storage = MemoryStorage::new(geometry.page_bytes, environment.faults.clone());
+        let storage = MemoryStorage::new(geometry, environment.faults.clone());
         Ok(Arc::new_cyclic(|vm| Self {
             key,
             guest: Guest::new(
@@ -134,7 +134,7 @@ impl SimVm {
         std::iter::successors(find_next(None), |&fault| find_next(Some(fault))).collect()
     }
 
-    /// Hashes memory and disk. Equal contents at an equal page size give an equal hash. Missing
+    /// Hashes memory and disk. Equal contents in an equal geometry give an equal hash. Missing
     /// pages are taken from the [reference](Self::set_reference), and are undefined without one.
     pub fn hash_contents(&self) -> [u8; 32] {
         let Some(reference) = self.reference.lock().clone() else {

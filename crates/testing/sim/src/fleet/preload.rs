@@ -62,7 +62,7 @@ pub(super) struct Preloader {
     index: LogIndex,
     runtime: Runtime,
     engine: SnapshotEngine,
-    /// Writes one frame for each scaled pack, which the monitor restores faster.
+    /// Writes one frame for each background read, which the monitor restores faster.
     template_engine: SnapshotEngine,
     store: SimStore,
     /// By encoded contents.
@@ -79,7 +79,8 @@ impl Preloader {
         let create_engine =
             |config| SnapshotEngine::new(runtime.clone(), store.clone(), id.clone(), config);
         let engine = create_engine(config.engine.clone());
-        let frame_bytes = EngineConfig::default().frame_bytes.min(config.engine.pack_bytes);
+        let frame_bytes =
+            EngineConfig::default().frame_bytes.min(config.engine.prefetch_read_bytes);
         let template_engine = create_engine(EngineConfig { frame_bytes, ..config.engine.clone() });
         block_on(engine.write_cluster_marker())?;
         let (state, index, host) = (Default::default(), LogIndex(0), cluster.get_host_id(1));

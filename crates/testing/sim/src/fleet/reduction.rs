@@ -3,12 +3,14 @@
 use std::num::NonZeroU32;
 
 use sandplane_throttle::{ByteSize, StoreProfile};
-use sandplane_workload::file::{Action, FaultTarget, InvalidWorkload};
+use sandplane_workload::file::{Action, FaultTarget, InvalidWorkload, SessionClass};
 
 use super::Scenario;
 use super::file::{ReducedSize, Settings};
 use super::measurements::is_proportional_to_fleet;
 use super::scale::MAX_FINE_PAGE_BYTES;
+
+const IDLE_SESSIONS_PER_RETURN: f64 = 2.0;
 
 impl Scenario {
     /// Returns the scenario at the size that its `[simulation.reduced]` table states. Counts are
@@ -24,6 +26,20 @@ impl Scenario {
         let Settings { bytes_per_page, expect, .. } = &mut scenario.settings;
         *bytes_per_page = bytes_per_page.map(|bytes| bytes.min(ByteSize(MAX_FINE_PAGE_BYTES)));
         expect.retain(|name, _| is_proportional_to_fleet(name));
+        // Each session has hundreds of objects, so most of those that never return are left out.
+        let bursts = self.workload.timeline.iter().filter_map(|entry| match &entry.action {
+            Action::ReturnBurst(burst) => Some(u64::from(burst.count.get())),
+            _ => None,
+        });
+        let return_count = bursts.sum::<u64>() as f64;
+        let classes = &mut scenario.workload.classes;
+        let count_idle = |class: &SessionClass| class.session_count.get() - class.active_count;
+        let idle_count: f64 = classes.iter().map(|class| f64::from(count_idle(class))).sum();
+        let share = (IDLE_SESSIONS_PER_RETURN * return_count / idle_count).min(1.0);
+        for class in classes {
+            let count = class.active_count + (f64::from(count_idle(class)) * share).ceil() as u32;
+            class.session_count = NonZeroU32::new(count).unwrap_or(NonZeroU32::MIN);
+        }
         scenario.divide(self.settings.detailed.clone().unwrap_or_default())
     }
 

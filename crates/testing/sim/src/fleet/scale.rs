@@ -20,23 +20,22 @@ use crate::{Cluster, ClusterConfig};
 
 /// The largest `bytes_per_page` of fine pages.
 pub(super) const MAX_FINE_PAGE_BYTES: u64 = 128 << 10;
-const SCALED_FRAME_BYTES: u32 = 64;
-/// Approximate stored length of a scaled frame, which zstd cannot shrink, with its checksum.
-const STORED_FRAME_BYTES: f64 = 89.0;
-const FRAMES_PER_COARSE_PACK: u32 = 32;
+/// Approximate length of a frame's header and checksum. zstd cannot shrink a scaled frame.
+const FRAME_OVERHEAD_BYTES: u32 = 25;
+const PAGES_PER_FINE_FRAME: u32 = 4;
+/// The workload's bytes that one coarse pack stands for.
+const COARSE_PACK_BYTES: u32 = 1 << 30;
+/// A background read of coarse pages stands for the consecutive requests of one connection.
+const PAGES_PER_COARSE_READ: u32 = 4;
 
 const FINE_SCALE: DataScale = DataScale {
-    page_bytes: SCALED_FRAME_BYTES / 4,
+    page_bytes: 16,
     bytes_per_page: MAX_FINE_PAGE_BYTES,
     max_write_run_count: 8,
     initial_version_count: 256,
 };
-const COARSE_SCALE: DataScale = DataScale {
-    page_bytes: SCALED_FRAME_BYTES,
-    max_write_run_count: 1,
-    initial_version_count: 1024,
-    ..FINE_SCALE
-};
+const COARSE_SCALE: DataScale =
+    DataScale { page_bytes: 8, max_write_run_count: 1, initial_version_count: 1024, ..FINE_SCALE };
 
 /// Converts between a scenario's sizes and the simulated ones.
 #[derive(Clone, Copy)]
@@ -143,8 +142,12 @@ impl<'a> Scale<'a> {
             return byte_count;
         }
         let plain_bytes = byte_count as f64 * Content::default().compression_ratio.get();
-        let frame_count = plain_bytes / self.factor as f64 / f64::from(SCALED_FRAME_BYTES);
-        (frame_count * STORED_FRAME_BYTES).round() as u64
+        let frame_count = plain_bytes / self.factor as f64 / f64::from(self.get_frame_bytes());
+        (frame_count * f64::from(self.get_frame_bytes() + FRAME_OVERHEAD_BYTES)).round() as u64
+    }
+
+    fn get_frame_bytes(self) -> u32 {
+        self.data.page_bytes * if self.is_coarse() { 1 } else { PAGES_PER_FINE_FRAME }
     }
 
     fn create_engine_config(self) -> EngineConfig {
@@ -155,10 +158,11 @@ impl<'a> Scale<'a> {
         }
         let scale_size = |byte_count: u32| self.to_simulated_bytes(byte_count.into()) as u32;
         let fine = EngineConfig {
-            frame_bytes: SCALED_FRAME_BYTES,
+            frame_bytes: self.get_frame_bytes(),
             pack_bytes: scale_size(defaults.pack_bytes),
             range_bytes: self.to_stored_bytes(defaults.range_bytes.into()).max(1) as u32,
             read_around_bytes: scale_size(defaults.read_around_bytes),
+            prefetch_read_bytes: scale_size(defaults.prefetch_read_bytes),
             working_set_bytes: scale_size(defaults.working_set_bytes),
             working_set_slack_bytes: scale_size(defaults.working_set_slack_bytes),
             ..defaults
@@ -167,9 +171,9 @@ impl<'a> Scale<'a> {
             return fine;
         }
         EngineConfig {
-            pack_bytes: FRAMES_PER_COARSE_PACK * SCALED_FRAME_BYTES,
+            pack_bytes: scale_size(COARSE_PACK_BYTES),
             operation_concurrency: 1,
-            prefetch_concurrency: 1,
+            prefetch_read_bytes: PAGES_PER_COARSE_READ * self.data.page_bytes,
             ..fine
         }
     }
@@ -179,7 +183,9 @@ impl<'a> Scale<'a> {
         cluster.set_store_profile(profile.clone());
         if self.is_scaled() {
             let (world, workload) = (cluster.world(), &self.scenario.workload);
-            let mut model = PackCostModel::new(world, workload, profile, self.data.bytes_per_page);
+            let read_pages = cluster.config().engine.prefetch_read_bytes / self.data.page_bytes;
+            let mut model =
+                PackCostModel::new(world, workload, profile, self.data.bytes_per_page, read_pages);
             cluster.store().set_cost_model(move |transfer| model.compute_cost(transfer));
         }
     }

@@ -20,6 +20,8 @@ pub(super) struct PackCostModel {
     workload: Workload,
     profile: StoreProfile,
     bytes_per_page: u64,
+    /// A read of up to this many pages uses one connection. Other transfers use several.
+    max_sequential_pages: u32,
     rng: ChaCha8Rng,
     world: World,
     /// When each prefix has served its reads and its writes. The additional requests that a
@@ -33,11 +35,13 @@ impl PackCostModel {
         workload: &Workload,
         profile: &StoreProfile,
         bytes_per_page: u64,
+        max_sequential_pages: u32,
     ) -> Self {
         Self {
             workload: workload.clone(),
             profile: profile.clone(),
             bytes_per_page,
+            max_sequential_pages,
             rng: world.create_rng("pack latencies"),
             world: world.clone(),
             prefix_end_times: Default::default(),
@@ -54,11 +58,15 @@ impl PackCostModel {
         let ratio = find_content(&self.workload, key).compression_ratio.get();
         let cost = TransferCost::from_bytes((full_bytes as f64 / ratio) as u64);
         let engine = EngineConfig::default();
-        let request_count = full_bytes.div_ceil(engine.pack_bytes.into()) as u32;
-        if request_count == 1 {
+        // Frames differ in length, so `page_count` is only approximate.
+        let request_count = (full_bytes as f64 / f64::from(engine.pack_bytes)).round() as u32;
+        if request_count <= 1 {
             return cost;
         }
-        let connection_count = request_count.min(engine.operation_concurrency as u32);
+        let connection_count = match kind {
+            RequestKind::Read if page_count.round() <= self.max_sequential_pages.into() => 1,
+            _ => request_count.min(engine.operation_concurrency as u32),
+        };
 
         let profile = &self.profile;
         let (latency, rate, end_times) = match (kind, &mut self.prefix_end_times) {

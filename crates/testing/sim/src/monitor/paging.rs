@@ -49,14 +49,16 @@ impl Monitor {
         pages: &RoaringBitmap,
     ) -> Result<(), Finding> {
         let Some(reference) = &vm.reference else { return Ok(()) };
-        for page in pages {
-            let offset = u64::from(page) * u64::from(self.page_bytes);
-            let read_page = |vm: &SimVm| vm.read_bytes(device, offset, self.page_bytes as usize);
+        let mut pages = pages.iter();
+        while let Some(run) = pages.next_range() {
+            let offset = u64::from(*run.start()) * u64::from(self.page_bytes);
+            let length = run.clone().count() * self.page_bytes as usize;
+            let read_run = |vm: &SimVm| vm.read_bytes(device, offset, length);
             require!(
-                read_page(process) == read_page(reference),
+                read_run(process) == read_run(reference),
                 P1,
                 "restored_contents_differ",
-                "{device:?} page {page} was installed in VM {}, but differs from its snapshot",
+                "{device:?} pages {run:?} were installed in VM {}, but differ from its snapshot",
                 vm.key.vm
             );
         }
