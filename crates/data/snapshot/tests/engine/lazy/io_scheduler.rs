@@ -236,8 +236,11 @@ fn measure_load_on_congested_store() -> Duration {
         host.load_new_vm().await;
         let bandwidth = Some(ByteSize(CONNECTION_BANDWIDTH / 3));
         fleet.configure_store(|profile| profile.connection_bandwidth = bandwidth);
-        join_all(host.start_loads(2).await).await;
-        assert!(host.engine.get_bulk_window() < 1.0);
+        let loads = host.start_loads(6).await;
+        while host.engine.get_bulk_window() > 0.25 {
+            fleet.runtime.sleep(SECOND).await;
+        }
+        drop(loads);
         fleet.measure_time(host.load_new_vm()).await
     })
 }
