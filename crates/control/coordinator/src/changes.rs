@@ -69,12 +69,7 @@ impl Changes {
                 self.completed_resumes.insert((now, session, duration));
             }
         }
-        let signals = self.session_signals.lock();
-        effect
-            .sessions
-            .iter()
-            .filter_map(|id| signals.get(id))
-            .for_each(|signal| signal.notify_waiters());
+        self.notify_sessions(&effect.sessions);
         for (session, epoch) in effect.epoch_alarms {
             tracing::error!(%session, %epoch, "epoch alarm: the epoch is newer than the coordinators' state");
         }
@@ -88,6 +83,11 @@ impl Changes {
                 self.collectable_sessions.insert(session);
             }
         }
+    }
+
+    pub(crate) fn notify_sessions(&self, ids: &[SessionId]) {
+        let signals = self.session_signals.lock();
+        ids.iter().filter_map(|id| signals.get(id)).for_each(|signal| signal.notify_waiters());
     }
 
     pub(crate) fn notify_all_sessions(&self) {

@@ -4,15 +4,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use sandplane_lifecycle::{ClusterState, Command, GrantDecision, LeaseState, LeaseTimers, Term};
-use sandplane_protocol::node::{Fenced, Heartbeat, HeartbeatReply};
+use sandplane_lifecycle::{
+    ClusterState, Command, GrantDecision, LeaseState, LeaseTimers, LogIndex, Term,
+};
+use sandplane_protocol::host_stream::{HeartbeatReply, RequestFailure};
+use sandplane_protocol::node::{Fenced, HostIdentity};
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
+use serde::{Deserialize, Serialize};
 
-use crate::host_rpc::{find_sender, get_host_timeouts};
+use crate::hosts::{find_sender, get_host_timeouts};
 use crate::node::Node;
 
 const MAX_CONCURRENT_PROPOSALS: usize = 256;
+
+/// A host's request for a lease grant.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub(crate) sender: HostIdentity,
+    pub(crate) applied_index: LogIndex,
+    /// Time since the host last received a reply.
+    pub(crate) silence: Duration,
+}
 
 /// Calls `access` with the timers of `term`, unless this replica has since led a later term.
 fn with_timers<T>(
@@ -32,11 +45,11 @@ fn with_timers<T>(
 pub(crate) async fn grant_lease(
     node: &Node,
     heartbeat: &Heartbeat,
-) -> Result<Result<HeartbeatReply, Fenced>, ApiError> {
+) -> Result<HeartbeatReply, RequestFailure> {
     loop {
         let term = match node.replica.leader_term() {
             Some(term) if is_bug_planted("r10_grant_without_quorum") => term,
-            _ => node.replica.confirm_leadership().await?,
+            _ => node.replica.confirm_leadership().await.map_err(ApiError::from)?,
         };
         let decide = |timers: &mut LeaseTimers, state: &ClusterState| {
             let host = find_sender(state, &heartbeat.sender)?;
@@ -67,7 +80,7 @@ pub(crate) async fn grant_lease(
                 // A refusal means that another renewal or a registration came first.
                 node.propose(command).await?.ok();
             }
-            result => return Ok(result.map(|(_, reply)| reply)),
+            result => return Ok(result?.1),
         }
     }
 }

@@ -2,22 +2,20 @@
 //!
 //! Every decision is a [`sandplane_lifecycle::Command`] that is checked when it is applied, so the
 //! replicas need no coordination beyond the log. Each serves the API, turns host reports into
-//! commands and collects garbage. Only the leader grants leases and pushes assignments.
+//! commands and collects garbage. Only the leader grants leases.
 
 mod api;
 mod changes;
 mod collector;
 mod dashboard;
-mod deleted_sessions;
 mod history;
-mod host_rpc;
+mod hosts;
 mod initialization;
 mod leases;
 mod metrics;
 mod node;
 mod peers;
 mod placement;
-mod push;
 mod recovery;
 mod resume_times;
 mod tombstones;
@@ -35,8 +33,8 @@ use sandplane_protocol::server::finish_router;
 use sandplane_runtime::{Disk, ObjectStore, Runtime, Task};
 
 pub use crate::api::access::{ApiTokens, SharedToken};
-pub use crate::node::AppliedCommand;
 use crate::node::Node;
+pub use crate::node::{AppliedCommand, ReturnedBinding};
 pub use crate::recovery::decode_backup;
 
 /// Default of [`CoordinatorConfig::sweep_interval`].
@@ -109,8 +107,7 @@ impl Coordinator {
             runtime.spawn(leases::expire_leases(node.clone())),
             runtime.spawn(api::wait::watch_quorum(node.clone())),
             runtime.spawn(resume_times::record_resume_times(node.clone())),
-            runtime.spawn(push::push_assignments(node.clone())),
-            runtime.spawn(push::push_after_elections(node.clone())),
+            runtime.spawn(hosts::push::push_assignments(node.clone())),
             runtime.spawn(placement::observe_hosts(node.clone())),
             runtime.spawn(run_store_tasks(node.clone(), store)),
         ];
@@ -122,8 +119,7 @@ impl Coordinator {
         let node = &self.node;
         let require_caught_up = from_fn_with_state(node.clone(), node::require_caught_up);
         let router = api::create_router(node)
-            .merge(host_rpc::create_router(node).route_layer(require_caught_up))
-            .merge(deleted_sessions::create_router(node))
+            .merge(hosts::create_router(node).route_layer(require_caught_up))
             .merge(peers::create_router(node))
             .merge(dashboard::create_router());
         finish_router(router.merge(node.replica.router()), node.runtime.clone())
@@ -153,6 +149,7 @@ impl Coordinator {
     pub async fn shut_down(&self) {
         self.tasks.lock().clear();
         self.node.replica.shut_down().await;
+        self.node.host_streams.close_all();
     }
 }
 

@@ -34,7 +34,7 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
     let ResumeTimes { histogram, failure_count, .. } = &node.resume_times;
     registry.register(
         "resume_seconds",
-        "Time from the resume of an idle session to its binding",
+        "Time from the resume of an idle session to the activation of its VM",
         histogram.clone(),
     );
     registry.register(
@@ -74,6 +74,7 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
             "API requests that wait for a host",
             node.admission.waiters.count_waiters() as u64,
         ),
+        ("host_streams", "Open streams from hosts", node.host_streams.count_streams() as u64),
         ("replica_term", "The highest Raft term that this replica has seen", status.term.0),
         (
             "replica_applied_index",

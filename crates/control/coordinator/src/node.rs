@@ -7,7 +7,8 @@ use axum::middleware::Next;
 use parking_lot::Mutex;
 use sandplane_consensus::{Replica, ReplicaConfig, StartError, StateMachine};
 use sandplane_lifecycle::{
-    ClusterId, ClusterState, Command, Effect, HostId, LeaseTimers, LogIndex, Outcome, Refusal, Term,
+    ClusterId, ClusterState, Command, Effect, Epoch, HostId, LeaseTimers, LogIndex, Outcome,
+    Refusal, SessionId, Term,
 };
 use sandplane_protocol::rpc::{RpcClient, encode_message};
 use sandplane_protocol::{ApiError, ErrorCode, Token, TokenSet};
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::CoordinatorConfig;
 use crate::api::admission::Admission;
 use crate::changes::Changes;
+use crate::hosts::HostStreams;
 use crate::recovery::mark_backup_restored;
 use crate::resume_times::ResumeTimes;
 
@@ -34,6 +36,9 @@ pub struct AppliedCommand {
     /// The command.
     pub command: Command,
 }
+
+/// The event that a replica publishes to the simulator before a resume returns a binding.
+pub struct ReturnedBinding(pub SessionId, pub Epoch);
 
 /// Connects the pure state machine to the consensus library.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -65,6 +70,7 @@ pub(crate) struct Node {
     pub(crate) changes: Arc<Changes>,
     /// Set once the cluster has an id.
     pub(crate) engine: OnceLock<SnapshotEngine>,
+    pub(crate) host_streams: HostStreams,
     pub(crate) resume_times: ResumeTimes,
     /// The timers of the latest term that this replica led. Lock order: this, then the state.
     pub(crate) lease_timers: Mutex<LeaseTimers>,
@@ -90,6 +96,7 @@ impl Node {
             runtime,
             changes,
             engine: OnceLock::new(),
+            host_streams: HostStreams::new(),
             resume_times: ResumeTimes::default(),
         })
     }
@@ -102,6 +109,11 @@ impl Node {
     /// Returns a client that authenticates with the token of `host`. No host receives a node token.
     pub(crate) fn create_host_client(&self, host: &HostId) -> RpcClient {
         RpcClient::new(self.runtime.clone(), TokenSet::from_iter(self.derive_host_token(host)))
+    }
+
+    /// Returns a client for the other replicas.
+    pub(crate) fn create_replica_client(&self) -> RpcClient {
+        RpcClient::new(self.runtime.clone(), self.config.replica.node_tokens.clone())
     }
 
     /// Reads the local state, which is committed but may be stale.

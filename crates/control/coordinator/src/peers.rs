@@ -11,7 +11,7 @@ use futures::future::join_all;
 use sandplane_lifecycle::SessionId;
 use sandplane_protocol::inspection::ReplicaStatus;
 use sandplane_protocol::require_token;
-use sandplane_protocol::rpc::{Message, Rpc, RpcClient, RpcError};
+use sandplane_protocol::rpc::{Message, Rpc, RpcError};
 use serde::{Deserialize, Serialize};
 
 use crate::history::TimedEvent;
@@ -82,7 +82,7 @@ pub(crate) async fn query_replicas<Q: PeerQuery>(
     query: &Q,
 ) -> Vec<(u64, Result<Q::Reply, RpcError>)> {
     let config = &node.config.replica;
-    let client = &RpcClient::new(node.runtime.clone(), config.node_tokens.clone());
+    let client = &node.create_replica_client();
     join_all(config.peers.iter().map(|(&id, url)| async move {
         if id == config.id {
             return (id, Ok(query.answer(node)));

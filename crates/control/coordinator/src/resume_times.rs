@@ -48,7 +48,7 @@ impl ResumeTimers {
             }
         }
         match (stage, self.timers.get_mut(id)) {
-            (ResumeStage::Served, _) => return Some(now - self.timers.remove(id)?.start_time),
+            (ResumeStage::Activated, _) => return Some(now - self.timers.remove(id)?.start_time),
             (ResumeStage::Stopped, Some(timer)) if timer.stage == ResumeStage::AwaitingDrain => {
                 timer.stage = stage;
                 self.deadlines.push_back((now + DRAIN_CONTINUATION_TIMEOUT, id.clone()));
@@ -109,7 +109,7 @@ pub(crate) async fn record_resume_times(node: Arc<Node>) {
 
 #[cfg(test)]
 mod tests {
-    use sandplane_lifecycle::ResumeStage::{AwaitingDrain, Served, Started, Stopped};
+    use sandplane_lifecycle::ResumeStage::{Activated, AwaitingDrain, Started, Stopped};
 
     use super::*;
 
@@ -124,15 +124,18 @@ mod tests {
 
     #[test]
     fn resume_is_timed_once_from_its_first_commit() {
-        assert_eq!(time_resumes(&[(0, Served), (1, Started), (3, Served), (9, Served)]), [2]);
-        assert_eq!(time_resumes(&[(1, Started), (2, Stopped), (3, Started), (4, Served)]), [1]);
+        assert_eq!(
+            time_resumes(&[(0, Activated), (1, Started), (3, Activated), (9, Activated)]),
+            [2]
+        );
+        assert_eq!(time_resumes(&[(1, Started), (2, Stopped), (3, Started), (4, Activated)]), [1]);
     }
 
     #[test]
     fn wait_for_a_drain_counts_only_if_the_resume_continues() {
         let wait = [(0, AwaitingDrain), (1, AwaitingDrain), (60, Stopped)];
         for (start, expected) in [(61, 62), (900, 1)] {
-            let stages = [&wait[..], &[(start, Started), (start + 1, Served)]].concat();
+            let stages = [&wait[..], &[(start, Started), (start + 1, Activated)]].concat();
             assert_eq!(time_resumes(&stages), [expected]);
         }
     }

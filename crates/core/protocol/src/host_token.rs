@@ -41,17 +41,35 @@ fn parse_host_id(token: &str) -> Option<HostId> {
 
 /// The request extension that names the host whose token [`require_host_token`] accepted.
 #[derive(Clone, Debug)]
-pub struct AuthenticatedHost(HostId);
+pub struct AuthenticatedHost {
+    host: HostId,
+    /// The node token from which the presented token is derived.
+    node_token: Token,
+    node_tokens: TokenSet,
+}
 
 impl AuthenticatedHost {
+    /// Returns the host.
+    pub fn host(&self) -> &HostId {
+        &self.host
+    }
+
+    /// Fails once the token is no longer valid, which a stream must check for each message.
+    pub fn check_not_revoked(&self) -> Result<(), ApiError> {
+        if self.node_tokens.contains(self.node_token.expose_secret()) {
+            return Ok(());
+        }
+        Err(ErrorCode::Unauthenticated.with_message("the host's node token was removed"))
+    }
+
     /// Refuses a message that acts for another host.
     pub fn check_host(&self, sender: &HostId) -> Result<(), ApiError> {
-        if self.0 == *sender {
+        if self.host == *sender {
             return Ok(());
         }
         Err(ErrorCode::PermissionDenied.with_message(format_args!(
             "the token of host {} cannot act for host {sender}",
-            self.0
+            self.host
         )))
     }
 }
@@ -64,11 +82,11 @@ pub async fn require_host_token(
     next: Next,
 ) -> Result<Response, ApiError> {
     let presented = get_bearer_token(request.headers())?;
-    let host = parse_host_id(presented)
-        .filter(|host| {
-            node_tokens
-                .find_map(|it| it.derive_host_token(host).matches(presented).then_some(()))
-                .is_some()
+    let (host, node_token) = parse_host_id(presented)
+        .and_then(|host| {
+            let is_issuer = |token: &Token| token.derive_host_token(&host).matches(presented);
+            let node_token = node_tokens.find_map(|it| is_issuer(it).then(|| it.clone()))?;
+            Some((host, node_token))
         })
         .ok_or_else(|| {
             ErrorCode::Unauthenticated.with_message(
@@ -76,6 +94,6 @@ pub async fn require_host_token(
                  `sandplane token host`",
             )
         })?;
-    request.extensions_mut().insert(AuthenticatedHost(host));
+    request.extensions_mut().insert(AuthenticatedHost { host, node_token, node_tokens });
     Ok(next.run(request).await)
 }

@@ -5,6 +5,7 @@ mod auth;
 mod binding_token;
 mod error;
 pub mod guest;
+pub mod host_stream;
 mod host_token;
 pub mod inspection;
 pub mod json;

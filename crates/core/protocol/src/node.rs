@@ -1,11 +1,11 @@
-//! Messages between host agents and coordinators. Each may be lost, duplicated or delayed without
-//! bound.
+//! Single calls between host agents and coordinators. Each may be lost, duplicated or delayed
+//! without bound. All frequent messages use [`crate::host_stream`].
 
 use std::time::Duration;
 
 use sandplane_lifecycle::{
-    AssignmentUpdate, Capacity, ClusterId, HostHealth, HostId, Incarnation, LogIndex, SessionId,
-    Timeouts, VmId, VmKey, VmPlatform, VmReport,
+    AssignmentUpdate, Capacity, ClusterId, HostHealth, HostId, Incarnation, SessionId, Timeouts,
+    VmId, VmKey, VmPlatform,
 };
 use serde::{Deserialize, Serialize};
 
@@ -77,68 +77,6 @@ impl Rpc for Register {
     type Reply = RegisterReply;
 }
 
-/// Host to coordinator: asks for a lease grant. Its size does not depend on the number of VMs.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Heartbeat {
-    /// The agent.
-    pub sender: HostIdentity,
-    /// The index of the latest assignment update that it has applied.
-    pub applied_index: LogIndex,
-    /// Time since it last received a reply. A host that can send but not receive gets no grant,
-    /// so that its lease expires on the coordinator as it does on the host.
-    pub silence: Duration,
-    /// Whether a replica has passed it on to the leader.
-    pub is_forwarded: bool,
-}
-
-/// Reply to [`Heartbeat`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HeartbeatReply {
-    /// Whether the host may run VMs for `timeouts.lease_duration` from when it sent the heartbeat,
-    /// once it has applied `update`.
-    pub is_granted: bool,
-    /// The cluster's timeouts.
-    pub timeouts: Timeouts,
-    /// The host's assignment changes up to the grant.
-    pub update: AssignmentUpdate,
-}
-
-impl Rpc for Heartbeat {
-    const PATH: &'static str = "/node/v2/heartbeat";
-    type Reply = Result<HeartbeatReply, Fenced>;
-}
-
-/// Host to coordinator: commits events. The reply reflects them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Report {
-    /// The agent.
-    pub sender: HostIdentity,
-    /// The index of the latest assignment update that it has applied.
-    pub applied_index: LogIndex,
-    /// The events.
-    pub reports: Vec<VmReport>,
-}
-
-impl Rpc for Report {
-    const PATH: &'static str = "/node/v2/report";
-    type Reply = Result<AssignmentUpdate, Fenced>;
-}
-
-/// Leader to host: delivers assignments before the next heartbeat would. The reply is the host's
-/// applied index.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PushAssignments {
-    /// The agent that may apply the update.
-    pub recipient: HostIdentity,
-    /// The changes.
-    pub update: AssignmentUpdate,
-}
-
-impl Rpc for PushAssignments {
-    const PATH: &'static str = "/node/v2/assignments";
-    type Reply = LogIndex;
-}
-
 /// Coordinator to host: asks what the driver lists, without regard to assignments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListVms {
@@ -190,24 +128,4 @@ pub struct UploadProgress {
 impl Rpc for ListUploads {
     const PATH: &'static str = "/node/v1/uploads";
     type Reply = Vec<UploadProgress>;
-}
-
-/// Host to coordinator: asks which of the sessions in its cache are deleted or unknown. The reply
-/// may be stale, which only delays a removal or costs a cache miss.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FindDeletedSessions {
-    /// The host.
-    pub host: HostId,
-    /// At most [`Self::MAX_SESSIONS`] sessions.
-    pub sessions: Vec<SessionId>,
-}
-
-impl FindDeletedSessions {
-    /// Maximum length of `sessions`.
-    pub const MAX_SESSIONS: usize = 4096;
-}
-
-impl Rpc for FindDeletedSessions {
-    const PATH: &'static str = "/node/v1/deleted-sessions";
-    type Reply = Vec<SessionId>;
 }

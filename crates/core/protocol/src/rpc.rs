@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use axum::extract::FromRequest;
 use axum::response::IntoResponse;
+use futures::future::BoxFuture;
 use http::{HeaderValue, header};
 use sandplane_runtime::{
     Body, MESSAGE_STREAM_CONTENT_TYPE, Request, Response, Runtime, TransportError,
@@ -23,7 +24,7 @@ pub(crate) const RELEASE_MISMATCH_HINT: &str = "; one of the two nodes runs anot
 
 /// A request from one node to another.
 pub trait Rpc: Serialize + DeserializeOwned + Send + Sync {
-    /// The request's path, such as `/node/v2/heartbeat`. The version covers the encoding of the
+    /// The request's path, such as `/node/v2/register`. The version covers the encoding of the
     /// request and of its reply.
     const PATH: &'static str;
     /// The reply to the request.
@@ -43,6 +44,9 @@ pub enum RpcError {
     #[error(transparent)]
     Remote(#[from] ApiError),
 }
+
+/// Yields the receiving half of a stream once the peer has accepted it.
+pub type Acceptance<T> = BoxFuture<'static, Result<MessageReceiver<T>, RpcError>>;
 
 /// Sends node-to-node requests.
 #[derive(Clone)]
@@ -75,13 +79,28 @@ impl RpcClient {
         base_url: &str,
     ) -> Result<(MessageSender<P::ClientMessage>, MessageReceiver<P::ServerMessage>), RpcError>
     {
+        let (sender, acceptance) = self.start_stream::<P>(base_url);
+        Ok((sender, acceptance.await?))
+    }
+
+    /// Like [`Self::open_stream`], but returns the sender at once. Its first messages follow the
+    /// request without a round trip, once the returned future is polled.
+    pub fn start_stream<P: StreamProtocol>(
+        &self,
+        base_url: &str,
+    ) -> (MessageSender<P::ClientMessage>, Acceptance<P::ServerMessage>) {
         let (sender, body) = create_sender();
-        let mut request = self.create_request(base_url, P::PATH, body)?;
-        let content_type = HeaderValue::from_static(MESSAGE_STREAM_CONTENT_TYPE);
-        request.headers_mut().insert(header::CONTENT_TYPE, content_type);
-        let response = check_status(self.runtime.send(request).await?).await?;
-        let receiver = MessageReceiver::new(response, &sender);
-        Ok((sender, receiver))
+        let (runtime, request) =
+            (self.runtime.clone(), self.create_request(base_url, P::PATH, body));
+        let mut receiver = MessageReceiver::new(Body::empty(), &sender);
+        let acceptance = async move {
+            let mut request = request?;
+            let content_type = HeaderValue::from_static(MESSAGE_STREAM_CONTENT_TYPE);
+            request.headers_mut().insert(header::CONTENT_TYPE, content_type);
+            receiver.body = check_status(runtime.send(request).await?).await?;
+            Ok(receiver)
+        };
+        (sender, Box::pin(acceptance))
     }
 
     fn create_request(

@@ -33,9 +33,9 @@ pub trait StreamProtocol {
     /// The path of the request that opens it. The version covers the encoding of all messages.
     const PATH: &'static str;
     /// A message from the node that opened the stream.
-    type ClientMessage: Serialize + DeserializeOwned + Send;
+    type ClientMessage: Serialize + DeserializeOwned + Send + 'static;
     /// A message from the node that accepted it.
-    type ServerMessage: Serialize + DeserializeOwned + Send;
+    type ServerMessage: Serialize + DeserializeOwned + Send + 'static;
 }
 
 /// A message cannot be sent or received.
@@ -201,7 +201,7 @@ impl<T: Serialize> MessageSender<T> {
 /// The receiving half of a stream. Dropping it also ends the sending direction, after the queued
 /// messages.
 pub struct MessageReceiver<T> {
-    body: Body,
+    pub(crate) body: Body,
     buffer: BytesMut,
     codec: LengthDelimitedCodec,
     _send_queue: CloseOnDrop,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use sandplane_fuzzing::fuzz_decoder;
 use sandplane_lifecycle::*;
+use sandplane_protocol::host_stream::*;
 use sandplane_protocol::node::*;
 use sandplane_protocol::rpc::{decode_message, encode_message};
 use serde::Serialize;
@@ -57,15 +58,15 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         capacity,
         platform: None,
     });
-    let sender = identity.clone();
-    fuzz_message(Heartbeat { sender, applied_index: index, silence, is_forwarded: false });
-    fuzz_message(Ok::<_, Fenced>(HeartbeatReply {
-        is_granted: true,
-        timeouts,
-        update: update.clone(),
-    }));
-    fuzz_message(Report { sender: identity.clone(), applied_index: index, reports });
-    fuzz_message(PushAssignments { recipient: identity.clone(), update: update.clone() });
+    let (sender, id, applied_index) = (identity.clone(), RequestId(9), index);
+    fuzz_message(HostMessage::Open { sender, stream_number: 10, applied_index });
+    for request in [HostRequest::Heartbeat { silence }, HostRequest::Report(reports)] {
+        fuzz_message(HostMessage::Request { id, applied_index, request });
+    }
+    fuzz_message(HostMessage::Serving(vec![(session.clone(), epoch); 2]));
+    let reply = HeartbeatReply { is_granted: true, timeouts, update: update.clone() };
+    fuzz_message(ReplicaMessage::Reply(id, Ok(HostReply::Heartbeat(reply))));
+    fuzz_message(ReplicaMessage::Assignments(update.clone()));
     fuzz_message(RegisterReply::Registered { identity, timeouts, update });
     fuzz_message(vec![VmKey { cluster, session, vm }]);
     Ok(())

@@ -72,7 +72,9 @@ impl Host {
             (false, false) => HostHealth::StoreUnreachable,
             (false, true) => HostHealth::Healthy,
         };
-        if std::mem::replace(&mut *self.health_monitor.health.lock(), health) != health {
+        let mut recorded_health = self.health_monitor.health.lock();
+        if std::mem::replace(&mut *recorded_health, health) != health {
+            self.link.set_health(health);
             tracing::warn!(%health, "host health changed");
         }
         health

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
@@ -19,7 +18,7 @@ use sandplane_vm::{Vm, VmDriver};
 use tokio::sync::Notify;
 
 use crate::HostConfig;
-use crate::coordinator::client::Coordinators;
+use crate::coordinator::link::{CoordinatorLink, Registration};
 use crate::coordinator::report_schedule::ChangedVms;
 use crate::health::HealthMonitor;
 use crate::metrics::restores::RestoreMetrics;
@@ -28,8 +27,6 @@ use crate::vm::access_sampler::AccessSampler;
 use crate::vm::paging::Paging;
 use crate::vm::task::run_vm_task;
 
-const MIN_CALL_TIMEOUT: Duration = Duration::from_millis(500);
-
 /// A registered incarnation of the agent.
 pub(crate) struct Host {
     pub(crate) config: HostConfig,
@@ -37,7 +34,7 @@ pub(crate) struct Host {
     pub(crate) driver: Arc<dyn VmDriver>,
     pub(crate) engine: SnapshotEngine,
     pub(crate) restore_metrics: RestoreMetrics,
-    pub(crate) coordinators: Coordinators,
+    pub(crate) link: Arc<CoordinatorLink>,
     pub(crate) identity: HostIdentity,
     pub(crate) request_limit: RequestLimit,
     /// Lock order: this, then one [`VmSlot::machine`].
@@ -89,18 +86,17 @@ impl Host {
         runtime: Runtime,
         driver: Arc<dyn VmDriver>,
         engine: SnapshotEngine,
-        coordinators: Coordinators,
-        (identity, timeouts): (HostIdentity, Timeouts),
+        registration: &Registration,
         health_monitor: HealthMonitor,
-    ) -> Self {
+    ) -> Arc<Self> {
         let state = HostState {
             lease: HostLease::default(),
-            timeouts,
+            timeouts: registration.timeouts,
             is_heartbeat_failing: false,
             applied_index: LogIndex::default(),
             vms: BTreeMap::new(),
         };
-        Self {
+        Arc::new_cyclic(|host: &Weak<Self>| Self {
             engine,
             restore_metrics: RestoreMetrics::default(),
             request_limit: RequestLimit::new(config.max_requests, "guest requests on this host"),
@@ -111,10 +107,10 @@ impl Host {
             config,
             runtime,
             driver,
-            coordinators,
-            identity,
+            link: CoordinatorLink::new(registration, host.clone()),
+            identity: registration.identity.clone(),
             health_monitor,
-        }
+        })
     }
 
     /// Starts a task for each listed or assigned VM. No task acts before the assignments apply.
@@ -228,11 +224,6 @@ impl HostState {
         slots.map(|(_, slot)| slot).max_by_key(|slot| {
             slot.machine.lock().assignment().map(|assignment| assignment.intent != Intent::Retire)
         })
-    }
-
-    /// Returns the timeout of a call to a coordinator.
-    pub(crate) fn call_timeout(&self) -> Duration {
-        self.timeouts.heartbeat_interval().max(MIN_CALL_TIMEOUT)
     }
 
     pub(crate) fn wake_vm_tasks(&self) {

@@ -27,8 +27,8 @@ use sandplane_runtime::{Disk, ObjectStore, Runtime, Task};
 use sandplane_snapshot::{EngineConfig, ObjectCache};
 use sandplane_vm::{VmDriver, VmError};
 
-pub use crate::coordinator::client::{Coordinators, create_backoff};
-use crate::coordinator::{heartbeat, registration, reporter};
+pub use crate::coordinator::link;
+use crate::coordinator::{handler, registration, reporter};
 use crate::host::Host;
 
 /// Default of [`HostConfig::eviction_grace_period`].
@@ -159,12 +159,9 @@ async fn run_agent(
         Ok(host) => registered.get_or_init(|| host),
         Err(error) => return error,
     };
-    // Heartbeats have a task of their own, so that no other work delays them.
-    let heartbeats = host.runtime.spawn(heartbeat::send_heartbeats(host.clone()));
-    let reports = host.runtime.spawn(reporter::send_reports(host.clone()));
-    let _lease_task = host.runtime.spawn(heartbeat::watch_lease(host.clone()));
+    let _report_task = host.runtime.spawn(reporter::examine_vms(host.clone()));
+    let _lease_task = host.runtime.spawn(handler::watch_lease(host.clone()));
     let _health_task = host.runtime.spawn(health::watch_health(host.clone()));
     let _purge_task = host.runtime.spawn(cache_purge::run_cache_purges(host.clone(), cache));
-    let (fenced, _) = futures::future::select(heartbeats, reports).await.factor_first();
-    fenced.into()
+    host.link.clone().run().await.into()
 }

@@ -6,11 +6,10 @@ use axum::Router;
 use axum::extract::{Path, State};
 use axum::middleware::from_fn_with_state;
 use axum::routing::{any, get, post};
-use sandplane_lifecycle::{HostHealth, LogIndex, VmKey};
+use sandplane_lifecycle::{HostHealth, VmKey};
 use sandplane_protocol::json::Checked;
 use sandplane_protocol::node::{
-    GUEST_PATH_PREFIX, HostIdentity, ListUploads, ListVms, ProbeHost, PushAssignments,
-    UploadProgress,
+    GUEST_PATH_PREFIX, HostIdentity, ListUploads, ListVms, ProbeHost, UploadProgress,
 };
 use sandplane_protocol::proxy::GuestPath;
 use sandplane_protocol::rpc::{Message, Rpc};
@@ -32,7 +31,6 @@ pub(crate) fn create_router(
     let metrics_tokens = [config.metrics_tokens.clone(), config.host_tokens.clone()];
     let require_metrics_token = from_fn_with_state(metrics_tokens, require_any_token);
     let router = Router::new()
-        .route(PushAssignments::PATH, post(apply_assignments))
         .route(ProbeHost::PATH, post(answer_probe))
         .route(ListVms::PATH, post(list_vms))
         .route(ListUploads::PATH, post(list_uploads))
@@ -83,16 +81,6 @@ async fn list_uploads(
     Message(request): Message<ListUploads>,
 ) -> Result<Message<Vec<UploadProgress>>, ApiError> {
     Ok(Message(metrics::uploads::list_uploads(get_recipient(&registered, &request.recipient)?)))
-}
-
-async fn apply_assignments(
-    State(registered): State<Registered>,
-    Message(push): Message<PushAssignments>,
-) -> Result<Message<LogIndex>, ApiError> {
-    let host = get_recipient(&registered, &push.recipient)?;
-    let mut state = host.state.lock();
-    host.apply_update(&mut state, push.update);
-    Ok(Message(state.applied_index))
 }
 
 async fn get_metrics(State(registered): State<Registered>) -> Result<Response, ApiError> {

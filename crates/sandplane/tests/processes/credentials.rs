@@ -1,12 +1,15 @@
 //! The roles of tokens, and their rotation on a running cluster.
 
 use std::fs;
-use std::time::Duration;
 
 use sandplane_lifecycle::{Capacity, HostId, Incarnation, LogIndex};
 use sandplane_local_cluster::read_secret_file;
-use sandplane_protocol::node::{Heartbeat, HostIdentity, ListVms, Register, Report};
+use sandplane_protocol::host_stream::{
+    HostMessage, HostReply, HostRequest, HostStream, ReplicaMessage, RequestId,
+};
+use sandplane_protocol::node::{HostIdentity, ListVms, Register};
 use sandplane_protocol::rpc::{RpcClient, RpcError};
+use sandplane_protocol::stream::{MessageReceiver, MessageSender, StreamError};
 use sandplane_protocol::{ErrorCode, Token};
 use sandplane_runtime_tokio::create_runtime;
 
@@ -15,6 +18,24 @@ use crate::support::{
 };
 
 const HOST_IDS: [&str; 2] = ["host-1", "host-2"];
+
+type OpenStream = (MessageSender<HostMessage>, MessageReceiver<ReplicaMessage>);
+
+async fn open_host_stream(client: &RpcClient, url: &str, sender: &HostIdentity) -> OpenStream {
+    let stream = client.open_stream::<HostStream>(url).await.unwrap();
+    let (sender, applied_index) = (sender.clone(), LogIndex::default());
+    stream.0.try_send(&HostMessage::Open { sender, stream_number: 0, applied_index }).unwrap();
+    stream
+}
+
+async fn ping_replica((sender, receiver): &mut OpenStream) -> Result<(), StreamError> {
+    let (id, applied_index) = (RequestId(0), LogIndex::default());
+    sender.try_send(&HostMessage::Request { id, applied_index, request: HostRequest::Ping })?;
+    while !matches!(receiver.receive().await?, ReplicaMessage::Reply(_, Ok(HostReply::Role { .. })))
+    {
+    }
+    Ok(())
+}
 
 fn read_token(cluster: &TestCluster, name: &str) -> String {
     read_secret_file(&cluster.get_directory().join("secrets").join(name)).unwrap()
@@ -89,7 +110,6 @@ async fn a_host_token_cannot_act_for_another_host() {
     let incarnation: Incarnation = hosts.iter().find(|it| it.id == host).unwrap().incarnation;
     let cluster_id = cluster.client.get_cluster().await.unwrap().id;
     let sender = HostIdentity { cluster: cluster_id, host: host.clone(), incarnation };
-    let applied_index = LogIndex::default();
 
     let (other, url) = (create_client(&other_host), cluster.get_node("1").unwrap().url);
     let register = Register {
@@ -100,17 +120,11 @@ async fn a_host_token_cannot_act_for_another_host() {
         capacity: Capacity { max_vms: 1, memory_bytes: 1 << 30, disk_bytes: 1 << 30 },
         platform: None,
     };
-    let heartbeat = Heartbeat {
-        sender: sender.clone(),
-        applied_index,
-        silence: Duration::ZERO,
-        is_forwarded: false,
-    };
-    let report = Report { sender: sender.clone(), applied_index, reports: Vec::new() };
     let denied = ErrorCode::PermissionDenied;
     assert_rpc_refused(other.call(&url, &register, WAIT_TIMEOUT).await, denied);
-    assert_rpc_refused(other.call(&url, &heartbeat, WAIT_TIMEOUT).await, denied);
-    assert_rpc_refused(other.call(&url, &report, WAIT_TIMEOUT).await, denied);
+    assert!(ping_replica(&mut open_host_stream(&other, &url, &sender).await).await.is_err());
+    let mut own_stream = open_host_stream(&create_client(&host), &url, &sender).await;
+    ping_replica(&mut own_stream).await.unwrap();
 
     let (host_url, list) =
         (cluster.get_node(host.as_str()).unwrap().url, ListVms { recipient: sender });
@@ -122,7 +136,7 @@ async fn a_host_token_cannot_act_for_another_host() {
 
     let other_token = read_token(&cluster, &format!("{other_host}-token"));
     let renamed_token = other_token.replace(other_host.as_str(), host.as_str());
-    assert_eq!(get_status(&url, "POST /node/v2/report", &renamed_token).await, 401);
+    assert_eq!(get_status(&url, "POST /node/v2/stream", &renamed_token).await, 401);
     assert_eq!(get_status(&url, "POST /raft/v1/appends", &other_token).await, 401);
     sandbox.verify().await;
 }
@@ -135,6 +149,14 @@ async fn node_tokens_rotate_without_a_restart_or_an_epoch_change() {
     let old_host_token = read_token(&cluster, "host-1-token");
     let old_token = read_token(&cluster, "node-token");
     let new_token = cluster.run_cli("token generate").expect_text();
+
+    let url = cluster.get_node("1").unwrap().url;
+    let old_client = RpcClient::new(create_runtime(), old_host_token.parse::<Token>().unwrap());
+    let (cluster_id, host) =
+        (cluster.client.get_cluster().await.unwrap().id, "host-1".parse().unwrap());
+    let sender = HostIdentity { cluster: cluster_id, host, incarnation: Incarnation::default() };
+    let mut old_stream = open_host_stream(&old_client, &url, &sender).await;
+    ping_replica(&mut old_stream).await.unwrap();
 
     let steps = [format!("{old_token}\n{new_token}"), format!("{new_token}{old_token}"), new_token];
     for node_tokens in steps {
@@ -155,8 +177,8 @@ async fn node_tokens_rotate_without_a_restart_or_an_epoch_change() {
     }
     assert_refused(old_guest.get_status().await, ErrorCode::StaleEpoch);
     assert_eq!(sandbox.fetch_session().await.epoch, epoch);
-    let url = cluster.get_node("1").unwrap().url;
-    assert_eq!(get_status(&url, "POST /node/v2/report", &old_host_token).await, 401);
+    assert!(ping_replica(&mut old_stream).await.is_err());
+    assert_eq!(get_status(&url, "POST /node/v2/stream", &old_host_token).await, 401);
     assert_eq!(get_status(&url, "POST /raft/v1/appends", &old_token).await, 401);
     let other_host = cluster.get_other_host(&sandbox.get_host());
     sandbox.evict().await;

@@ -1,193 +1,81 @@
 //! One host without VMs. It answers each assignment with the report of its success.
 
-use std::collections::BTreeMap;
-use std::pin::pin;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Weak};
 
-use futures::future;
 use parking_lot::Mutex;
-use sandplane_host::{Coordinators, create_backoff};
+use sandplane_host::link::{CoordinatorLink, LinkHandler, register_incarnation};
 use sandplane_lifecycle::{
-    Assignment, AssignmentUpdate, Capacity, Command, HostId, Incarnation, Intent, LogIndex,
-    ManifestDigest, PackLocation, SessionId, SnapshotBasis, SnapshotId, SnapshotPurpose,
-    StoredSnapshot, VmEvent, VmId, VmReport, VmSize,
+    Assignment, AssignmentUpdate, Capacity, HostId, Incarnation, Instant, Intent, LogIndex,
+    ManifestDigest, PackLocation, SnapshotBasis, SnapshotId, SnapshotPurpose, StoredSnapshot,
+    Timeouts, VmEvent, VmReport, VmSize,
 };
-use sandplane_protocol::Token;
-use sandplane_protocol::node::{Fenced, Heartbeat, HostIdentity, Register, RegisterReply, Report};
-use sandplane_protocol::rpc::RpcClient;
+use sandplane_protocol::node::Register;
 use sandplane_runtime::Runtime;
-use tokio::sync::Notify;
 
 use crate::{FleetConfig, LoadError};
 
-const CALL_TIMEOUT: Duration = Duration::from_millis(2500);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Number of working-set packs that each snapshot names. They add to the coordinators' state.
 const WORKING_SET_PACK_COUNT: usize = 2;
 
-pub(crate) struct SyntheticHost {
-    runtime: Runtime,
-    coordinators: Coordinators,
-    registration: Register,
-    pub(crate) token: Token,
-    state: Mutex<HostState>,
-    report_signal: Notify,
+struct SyntheticHost {
+    link: Arc<CoordinatorLink>,
+    incarnation: Incarnation,
+    applied_index: Mutex<LogIndex>,
 }
 
-#[derive(Default)]
-struct HostState {
-    identity: Option<HostIdentity>,
-    applied_index: LogIndex,
-    pending_reports: BTreeMap<(SessionId, VmId), VmReport>,
+/// Registers the host `id`, and runs it until it is fenced.
+pub(crate) async fn run_host(runtime: Runtime, config: Arc<FleetConfig>, id: HostId) -> LoadError {
+    let max_vms = config.max_vms;
+    let request = Register {
+        host: id.clone(),
+        previous_incarnation: Incarnation::default(),
+        start_nonce: runtime.random_u64(),
+        url: config.url.clone(),
+        capacity: Capacity {
+            max_vms,
+            memory_bytes: VmSize::DEFAULT.memory_bytes.saturating_mul(max_vms.into()),
+            disk_bytes: VmSize::DEFAULT.disk_bytes.saturating_mul(max_vms.into()),
+        },
+        platform: None,
+    };
+    let (token, urls) = (config.node_token.derive_host_token(&id), &config.client.coordinator_urls);
+    let registration = register_incarnation(&runtime, token.into(), urls.clone(), request).await;
+    let registration = registration.expect("a client has accepted the URLs");
+    let host = Arc::new_cyclic(|host: &Weak<SyntheticHost>| SyntheticHost {
+        link: CoordinatorLink::new(&registration, host.clone()),
+        incarnation: registration.identity.incarnation,
+        applied_index: Mutex::default(),
+    });
+    host.clone().apply_assignments(registration.update);
+    LoadError::Fenced(id, host.link.clone().run().await)
 }
 
-impl SyntheticHost {
-    pub(crate) fn new(runtime: &Runtime, config: &FleetConfig, id: HostId) -> Self {
-        let token = config.node_token.derive_host_token(&id);
-        let rpc = RpcClient::new(runtime.clone(), token.clone());
-        let coordinators = Coordinators::new(runtime, rpc, config.client.coordinator_urls.clone());
-        let max_vms = config.max_vms;
-        let registration = Register {
-            host: id,
-            previous_incarnation: Incarnation::default(),
-            start_nonce: runtime.random_u64(),
-            url: config.url.clone(),
-            capacity: Capacity {
-                max_vms,
-                memory_bytes: VmSize::DEFAULT.memory_bytes.saturating_mul(max_vms.into()),
-                disk_bytes: VmSize::DEFAULT.disk_bytes.saturating_mul(max_vms.into()),
-            },
-            platform: None,
-        };
-        Self {
-            runtime: runtime.clone(),
-            coordinators: coordinators.expect("a client has accepted the URLs"),
-            registration,
-            token,
-            state: Mutex::default(),
-            report_signal: Notify::new(),
-        }
-    }
-
-    pub(crate) async fn run(self: Arc<Self>) -> LoadError {
-        let identity = self.register().await;
-        let (heartbeats, reports) = (self.send_heartbeats(&identity), self.send_reports(&identity));
-        let fenced = future::select(pin!(heartbeats), pin!(reports)).await.factor_first().0;
-        LoadError::Fenced(identity.host.clone(), fenced)
-    }
-
-    /// Applies `update` unless it is outdated, and returns the applied index. Returns `None` if
-    /// `recipient` is another incarnation.
-    pub(crate) fn apply_update(
-        &self,
-        recipient: &HostIdentity,
-        update: AssignmentUpdate,
-    ) -> Option<LogIndex> {
-        let mut state = self.state.lock();
-        state.identity.as_ref().filter(|identity| *identity == recipient)?;
-        if update.follows(state.applied_index) {
-            state.applied_index = update.index;
+impl LinkHandler for SyntheticHost {
+    fn apply_assignments(self: Arc<Self>, update: AssignmentUpdate) -> LogIndex {
+        let mut applied_index = self.applied_index.lock();
+        if update.follows(*applied_index) {
+            *applied_index = update.index;
             for assignment in update.assignments {
-                let key = (assignment.session.clone(), assignment.vm);
-                match create_report(&assignment, recipient.incarnation) {
-                    Some(report) => state.pending_reports.insert(key, report),
-                    None => state.pending_reports.remove(&key),
-                };
-            }
-            self.report_signal.notify_one();
-        }
-        Some(state.applied_index)
-    }
-
-    async fn register(&self) -> HostIdentity {
-        let mut request = self.registration.clone();
-        let mut backoff = create_backoff(MAX_RETRY_DELAY);
-        loop {
-            match self.coordinators.call(&request, CALL_TIMEOUT).await {
-                Ok(RegisterReply::Registered { identity, update, .. }) => {
-                    self.state.lock().identity = Some(identity.clone());
-                    self.apply_update(&identity, update);
-                    return identity;
-                }
-                Ok(RegisterReply::WrongIncarnation(current)) => {
-                    request.previous_incarnation = current;
-                }
-                Err(error) => {
-                    tracing::info!(host = %request.host, %error, "cannot register; retrying");
-                    backoff.wait(&self.runtime).await;
-                }
+                let is_unconfirmed = assignment.incarnation == self.incarnation
+                    && assignment.intent == Intent::Serve { is_confirmed: false };
+                self.link.update_vm(
+                    &(assignment.session.clone(), assignment.vm),
+                    create_report(&assignment, self.incarnation),
+                    is_unconfirmed.then_some(assignment.epoch),
+                );
             }
         }
+        *applied_index
     }
 
-    async fn send_heartbeats(&self, identity: &HostIdentity) -> Fenced {
-        let runtime = &self.runtime;
-        let mut backoff = create_backoff(MAX_RETRY_DELAY);
-        let mut last_reply_at = None;
-        loop {
-            let sent_at = runtime.now();
-            let heartbeat = Heartbeat {
-                sender: identity.clone(),
-                applied_index: self.state.lock().applied_index,
-                silence: last_reply_at.map_or(Duration::ZERO, |time| sent_at - time),
-                is_forwarded: false,
-            };
-            let reply = match self.coordinators.call(&heartbeat, CALL_TIMEOUT).await {
-                Ok(Ok(reply)) => reply,
-                Ok(Err(fenced)) => return fenced,
-                Err(_) => {
-                    backoff.wait(runtime).await;
-                    continue;
-                }
-            };
-            backoff = create_backoff(MAX_RETRY_DELAY);
-            self.apply_update(identity, reply.update);
-            let mut interval = reply.timeouts.heartbeat_interval();
-            if last_reply_at.replace(runtime.now()).is_none() {
-                // Real agents do not start in the same instant.
-                interval = interval.mul_f64(runtime.random_u64() as f64 / u64::MAX as f64);
-            }
-            if reply.is_granted {
-                runtime.sleep_until(sent_at + interval).await;
-            }
-        }
-    }
+    fn record_heartbeat_reply(&self, _timeouts: Timeouts, _granted_at: Option<Instant>) {}
 
-    async fn send_reports(&self, identity: &HostIdentity) -> Fenced {
-        let mut backoff = create_backoff(MAX_RETRY_DELAY);
-        loop {
-            let request = {
-                let state = self.state.lock();
-                let reports = state.pending_reports.values().take(Command::MAX_REPORTS);
-                Report {
-                    sender: identity.clone(),
-                    applied_index: state.applied_index,
-                    reports: reports.cloned().collect(),
-                }
-            };
-            if request.reports.is_empty() {
-                self.report_signal.notified().await;
-                continue;
-            }
-            match self.coordinators.call_with_hedging(&request, CALL_TIMEOUT).await {
-                Ok(Ok(update)) => {
-                    backoff = create_backoff(MAX_RETRY_DELAY);
-                    self.remove_committed_reports(request.reports);
-                    self.apply_update(identity, update);
-                }
-                Ok(Err(fenced)) => return fenced,
-                Err(_) => backoff.wait(&self.runtime).await,
-            }
-        }
-    }
+    fn record_heartbeat_failure(&self) {}
 
-    fn remove_committed_reports(&self, reports: Vec<VmReport>) {
-        let pending_reports = &mut self.state.lock().pending_reports;
+    fn record_commit(&self, reports: Vec<VmReport>, _applied_index: LogIndex) {
         for report in reports {
-            let key = (report.session.clone(), report.vm);
-            if pending_reports.get(&key) == Some(&report) {
-                pending_reports.remove(&key);
+            if matches!(report.event, VmEvent::Destroyed { .. }) {
+                self.link.update_vm(&(report.session, report.vm), None, None);
             }
         }
     }
@@ -199,11 +87,10 @@ fn create_report(assignment: &Assignment, incarnation: Incarnation) -> Option<Vm
         Intent::Retire => VmEvent::Destroyed { was_found: true },
         Intent::Hold => VmEvent::Present,
         _ if assignment.incarnation != incarnation => VmEvent::Present,
-        Intent::Serve { is_confirmed: false } => VmEvent::Serving,
-        Intent::Serve { is_confirmed: true } => {
-            assignment.pending_checkpoint?;
+        Intent::Serve { .. } if assignment.pending_checkpoint.is_some() => {
             create_stored_event(assignment, SnapshotPurpose::Checkpoint)
         }
+        Intent::Serve { is_confirmed } => (!is_confirmed).then_some(VmEvent::Serving)?,
         Intent::Evict { attempt, .. } => {
             create_stored_event(assignment, SnapshotPurpose::Eviction(attempt))
         }

@@ -33,6 +33,8 @@ pub(crate) struct StreamConnection {
     /// The sender of each direction.
     sources: [Machine; 2],
     path: String,
+    /// See [`crate::Network::allow_reordering`].
+    is_reordering_allowed: bool,
     pipes: [Mutex<Pipe>; 2],
 }
 
@@ -60,7 +62,13 @@ struct Direction {
 
 impl StreamConnection {
     pub(crate) fn new(client: Machine, server: Machine, path: String) -> Arc<Self> {
-        Arc::new(Self { sources: [client, server], path, pipes: Default::default() })
+        let is_reordering_allowed = client.0.network.is_reordering_allowed(&path);
+        Arc::new(Self {
+            sources: [client, server],
+            path,
+            is_reordering_allowed,
+            pipes: Default::default(),
+        })
     }
 
     /// Reads `body` in a task of `source`, and returns the receiving end.
@@ -106,6 +114,34 @@ impl Direction {
         wakers.into_iter().flatten().for_each(Waker::wake);
     }
 
+    /// Returns `None` for the end of the body.
+    fn describe_message<'a>(&'a self, packet: &'a [u8]) -> Option<Message<'a>> {
+        let ((source, destination), body) = (self.get_route(), packet.get(LENGTH_PREFIX_BYTES..)?);
+        let (path, is_response) = (self.connection.path.as_str(), self.is_response);
+        Some(Message { source, destination, path, is_response, body })
+    }
+
+    fn apply_filter(&self, packet: &[u8]) -> Option<MessageAction> {
+        self.get_route().0.0.network.apply_filter(&self.describe_message(packet)?)
+    }
+
+    fn send_message(&self, data: Bytes) {
+        let action = self.connection.is_reordering_allowed.then(|| self.apply_filter(&data));
+        let send_after = |delay| {
+            let (direction, data) = (self.clone(), data.clone());
+            self.get_route().0.0.executor.call_after(delay, move || direction.send_packet(data));
+        };
+        match action.flatten().unwrap_or(MessageAction::Deliver) {
+            MessageAction::Deliver => self.send_packet(data),
+            MessageAction::Drop => {}
+            MessageAction::Delay(delay) => send_after(delay),
+            MessageAction::Duplicate(delay) => {
+                send_after(delay);
+                self.send_packet(data);
+            }
+        }
+    }
+
     fn send_packet(&self, data: Bytes) {
         let (source, destination) = self.get_route();
         let transmission_time = source.compute_transmission_time(destination, data.len());
@@ -132,10 +168,6 @@ struct Packet {
 }
 
 impl Packet {
-    fn get_message(&self) -> &[u8] {
-        self.data.get(LENGTH_PREFIX_BYTES..).unwrap_or_default()
-    }
-
     fn transmit(self, delay: Duration) {
         let direction = self.direction.clone();
         let (source, destination) = direction.get_route();
@@ -143,9 +175,9 @@ impl Packet {
             return;
         }
         let network = &source.0.network;
-        let (path, is_response) = (direction.connection.path.as_str(), direction.is_response);
-        let message = Message { source, destination, path, is_response, body: self.get_message() };
-        let extra_delay = match network.choose_action(&message) {
+        let is_filtered = !direction.connection.is_reordering_allowed;
+        let action = is_filtered.then(|| direction.apply_filter(&self.data)).flatten();
+        let extra_delay = match action.unwrap_or_else(|| network.draw_action()) {
             MessageAction::Drop => return self.retransmit(),
             MessageAction::Delay(delay) => delay,
             MessageAction::Deliver | MessageAction::Duplicate(_) => Duration::ZERO,
@@ -180,8 +212,10 @@ impl Packet {
         let waker = pipe.reader_waker.take_if(|_| index == 0);
         drop(pipe);
         waker.into_iter().for_each(Waker::wake);
-        if !self.direction.is_response {
-            network.notify_request_listener(&self.direction.connection.path, self.get_message());
+        if let Some(message) = self.direction.describe_message(&self.data)
+            && !message.is_response
+        {
+            network.notify_request_listener(&message);
         }
     }
 }
@@ -216,7 +250,7 @@ impl Writer {
             while !chunk.is_empty() {
                 let length = (&chunk[..]).try_get_u32().unwrap_or_default() as usize;
                 let packet = chunk.split_to(chunk.len().min(LENGTH_PREFIX_BYTES + length));
-                self.direction.send_packet(packet);
+                self.direction.send_message(packet);
             }
         }
         self.has_ended = true;

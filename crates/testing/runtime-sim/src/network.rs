@@ -83,7 +83,7 @@ pub enum MessageAction {
 }
 
 type MessageFilter = Box<dyn FnMut(&Message<'_>) -> Option<MessageAction> + Send>;
-type RequestListener = Box<dyn FnMut(&str, &[u8]) + Send>;
+type RequestListener = Box<dyn FnMut(&Message<'_>) + Send>;
 
 /// Cheaply cloned handle to the network.
 #[derive(Clone)]
@@ -104,6 +104,7 @@ struct NetworkState {
     /// Pairs of source and destination machine indexes.
     blocked: BTreeSet<(usize, usize)>,
     isolated: BTreeSet<usize>,
+    reordered_paths: BTreeSet<String>,
     /// By machine index.
     extra_latencies: BTreeMap<usize, Duration>,
 }
@@ -116,6 +117,7 @@ impl Network {
             servers: BTreeMap::new(),
             blocked: BTreeSet::new(),
             isolated: BTreeSet::new(),
+            reordered_paths: BTreeSet::new(),
             extra_latencies: BTreeMap::new(),
         });
         let (filter, request_listener) = Default::default();
@@ -135,14 +137,25 @@ impl Network {
         *self.0.filter.lock() = Some(Box::new(filter));
     }
 
-    /// Calls `listener` with the path and the body of each request when it arrives.
-    pub fn set_request_listener(&self, listener: impl FnMut(&str, &[u8]) + Send + 'static) {
+    /// Makes the filter lose, delay and duplicate single messages of the streams at `path`, without
+    /// regard to their order. TCP cannot do that, so it suits only a protocol that must tolerate
+    /// the same across its connections.
+    pub fn allow_reordering(&self, path: &str) {
+        self.0.state.lock().reordered_paths.insert(path.to_owned());
+    }
+
+    pub(crate) fn is_reordering_allowed(&self, path: &str) -> bool {
+        self.0.state.lock().reordered_paths.contains(path)
+    }
+
+    /// Calls `listener` when a request, or a message of a stream's client, arrives.
+    pub fn set_request_listener(&self, listener: impl FnMut(&Message<'_>) + Send + 'static) {
         *self.0.request_listener.lock() = Some(Box::new(listener));
     }
 
-    pub(crate) fn notify_request_listener(&self, path: &str, body: &[u8]) {
+    pub(crate) fn notify_request_listener(&self, message: &Message<'_>) {
         if let Some(listener) = self.0.request_listener.lock().as_mut() {
-            listener(path, body);
+            listener(message);
         }
     }
 
@@ -209,10 +222,15 @@ impl Network {
     }
 
     pub(crate) fn choose_action(&self, message: &Message<'_>) -> MessageAction {
+        self.apply_filter(message).unwrap_or_else(|| self.draw_action())
+    }
+
+    pub(crate) fn apply_filter(&self, message: &Message<'_>) -> Option<MessageAction> {
         self.0.executor.trace_bytes(message.body);
-        if let Some(action) = self.0.filter.lock().as_mut().and_then(|filter| filter(message)) {
-            return action;
-        }
+        self.0.filter.lock().as_mut().and_then(|filter| filter(message))
+    }
+
+    pub(crate) fn draw_action(&self) -> MessageAction {
         let NetworkState { config, rng, .. } = &mut *self.0.state.lock();
         // Cubing spreads delays over several orders of magnitude.
         let draw_delay = |rng: &mut ChaCha8Rng| {

@@ -102,9 +102,12 @@ impl Connection {
     }
 
     fn choose_action(&self, is_response: bool, payload: &Payload) -> MessageAction {
+        self.client.0.network.choose_action(&self.describe_message(is_response, payload))
+    }
+
+    fn describe_message<'a>(&'a self, is_response: bool, payload: &'a Payload) -> Message<'a> {
         let (source, destination) = self.get_route(is_response);
-        let (path, body) = (self.path.as_str(), payload.as_bytes());
-        source.0.network.choose_action(&Message { source, destination, path, is_response, body })
+        Message { source, destination, path: &self.path, is_response, body: payload.as_bytes() }
     }
 
     fn get_route(&self, is_response: bool) -> (&Machine, &Machine) {
@@ -122,11 +125,8 @@ impl Connection {
         let connection = self.clone();
         let byte_count = payload.as_bytes().len();
         self.client.0.network.transmit(self.get_route(false), byte_count, delay, move || {
-            connection
-                .server
-                .0
-                .network
-                .notify_request_listener(&connection.path, payload.as_bytes());
+            let message = connection.describe_message(false, &payload);
+            connection.server.0.network.notify_request_listener(&message);
             let request = Request::from_parts(head, payload.into_body());
             Responder { connection, reply_sender }.handle_request(request, registration);
         });

@@ -18,6 +18,7 @@ use sandplane_testpoint::record_coverage;
 use sandplane_throttle::ByteSize;
 use sandplane_vm_sim::{DiskLoss, Faults};
 
+use crate::host_messages::classify_message;
 use crate::obstacles::list_network_obstacles;
 use crate::{Cluster, DiskFault, Fault, FaultKind, MessageFault, Node, ObjectClass};
 
@@ -332,8 +333,12 @@ fn select_action(
     faults: &[(String, MessageFault)],
     message: &Message<'_>,
 ) -> Option<MessageAction> {
-    let mut matching = faults.iter().filter(|(path, _)| message.path.contains(path));
-    matching.find_map(|(_, fault)| match (*fault, message.is_response) {
+    if faults.is_empty() {
+        return None;
+    }
+    let (message_path, is_response) = classify_message(message);
+    let mut matching = faults.iter().filter(|(path, _)| message_path.contains(path));
+    matching.find_map(|(_, fault)| match (*fault, is_response) {
         (MessageFault::DropRequest, false) | (MessageFault::DropResponse, true) => {
             Some(MessageAction::Drop)
         }

@@ -13,6 +13,7 @@ mod fault;
 pub mod fleet;
 mod foreign;
 mod history;
+pub mod host_messages;
 mod html;
 mod injector;
 mod metrics;

@@ -2,9 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use sandplane_protocol::node::Heartbeat;
-use sandplane_protocol::rpc::Rpc;
-
+use crate::host_messages::HEARTBEAT_PATH;
 use crate::monitor::Obstacle;
 use crate::{Cluster, FaultKind, MessageFault, Node};
 
@@ -12,7 +10,7 @@ use crate::{Cluster, FaultKind, MessageFault, Node};
 pub(crate) fn list_network_obstacles(kind: &FaultKind) -> Vec<Obstacle> {
     match *kind {
         FaultKind::Messages(_, MessageFault::DuplicateRequest(_)) => Vec::new(),
-        FaultKind::Messages(ref path, _) if Heartbeat::PATH.contains(path) => {
+        FaultKind::Messages(ref path, _) if HEARTBEAT_PATH.contains(path) => {
             vec![Obstacle::AllHostsCutOff]
         }
         FaultKind::Messages(ref path, fault) if path.starts_with("/raft/") => match fault {

@@ -135,6 +135,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r22_verdict_ignored_while_active", P1, "damage_overlooked", 1000),
     expect_swarm("r23_only_requests_are_unsaved", P1, "unsaved_age_too_low", 500),
     expect_swarm("r23_unknown_count_is_clean", P1, "unsaved_age_too_low", 1000),
+    expect_swarm("r25_answers_before_host_applies", P3, "binding_returned_early", 100),
     expect_test("r26_unhealthy_host_is_ineligible", "core/lifecycle/tests/machines/placement.rs"),
     expect_swarm("r26_unhealthy_host_loses_lease", P4, "unexplained_expiry", 100),
     expect_test("raft_log_skips_fsync", CONSENSUS_TEST),

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use sandplane_protocol::host_stream::HostStream;
+use sandplane_protocol::stream::StreamProtocol;
 use sandplane_runtime_sim::{Failure, Simulation};
 use sandplane_testpoint::set_observer;
 use sandplane_throttle::InvalidProfile;
@@ -30,6 +32,7 @@ impl ClusterSimulation {
         options: &RunOptions,
     ) -> Result<Self, InvalidProfile> {
         let simulation = Simulation::new(seed);
+        simulation.network().allow_reordering(HostStream::PATH);
         let timeline = Timeline::new(simulation.world(), options);
         let _log_guard = timeline.capture_logs();
         let cluster = Cluster::start(simulation.world(), config, timeline)?;

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use sandplane_coordinator::AppliedCommand;
+use sandplane_coordinator::{AppliedCommand, ReturnedBinding};
+use sandplane_host::link::ServedBinding;
 use sandplane_runtime_sim::World;
 use sandplane_testpoint::Observer;
 
@@ -82,8 +83,16 @@ impl Observer for Testpoints {
     }
 
     fn receive_event(&self, event: Box<dyn Any>) {
-        if let Ok(applied) = event.downcast::<AppliedCommand>() {
-            self.monitor.observe_command(*applied);
+        let event = match event.downcast::<AppliedCommand>() {
+            Ok(applied) => return self.monitor.observe_command(*applied),
+            Err(event) => event,
+        };
+        let event = match event.downcast::<ServedBinding>() {
+            Ok(binding) => return self.monitor.observe_served_binding(*binding),
+            Err(event) => event,
+        };
+        if let Ok(binding) = event.downcast::<ReturnedBinding>() {
+            self.monitor.observe_returned_binding(*binding);
         }
     }
 }

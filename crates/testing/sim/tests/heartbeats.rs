@@ -6,9 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sandplane_protocol::node::{Heartbeat, Report};
-use sandplane_protocol::rpc::Rpc;
 use sandplane_runtime_sim::MessageAction;
+use sandplane_sim::host_messages::{HEARTBEAT_PATH, REPORT_PATH, classify_message};
 use sandplane_sim::{ClusterConfig, ClusterSimulation, RunOptions};
 
 #[test]
@@ -25,11 +24,9 @@ fn reports_do_not_lead_heartbeats_back_to_a_silent_replica() {
         cluster.world().network().set_filter(move |message| {
             let number: usize =
                 message.destination.name().strip_prefix("replica-")?.parse().ok()?;
-            match message.path {
-                Heartbeat::PATH if message.source.name() == "host-1" => {
-                    recorded.lock().push(number)
-                }
-                Report::PATH if number % 3 + 1 != *recorded.lock().last()? => {}
+            match classify_message(message).0 {
+                HEARTBEAT_PATH => recorded.lock().push(number),
+                REPORT_PATH if number % 3 + 1 != *recorded.lock().last()? => {}
                 _ => return None,
             }
             Some(MessageAction::Drop)

@@ -9,9 +9,8 @@ use sandplane_host::RestoreMode;
 use sandplane_lifecycle::{Epoch, SessionId, SessionState, VmSize};
 use sandplane_protocol::api::{CreateSession, ResumeSession};
 use sandplane_protocol::guest::{ByteRange, Device};
-use sandplane_protocol::node::Report;
-use sandplane_protocol::rpc::Rpc;
 use sandplane_runtime_sim::{MessageAction, ObjectDamage};
+use sandplane_sim::host_messages::decode_reports;
 use sandplane_sim::{
     Cluster, ClusterConfig, ClusterSimulation, Detection, Node, PLANTED_BUGS, RunOptions,
 };
@@ -132,7 +131,7 @@ fn check_bug_is_caught(name: &str, config: &ClusterConfig, steps: impl AsyncFn(&
 fn report_of_a_checkpoint_arrives_again_after_the_next_checkpoint() {
     check_bug_is_caught("r2_records_older_snapshot", &create_config(), async |script| {
         script.cluster.world().network().set_filter(|message| {
-            (message.path == Report::PATH).then_some(MessageAction::Duplicate(SECOND))
+            decode_reports(message).map(|_| MessageAction::Duplicate(SECOND))
         });
         for page in 0..2 {
             script.write_pages(page, 1).await;

@@ -13,7 +13,7 @@ use sandplane_protocol::{ApiError, ErrorCode, api};
 
 use super::conversions::to_api_error;
 use super::wait::HOST_TIMEOUT;
-use crate::host_rpc::get_identity;
+use crate::hosts::get_identity;
 use crate::node::{Node, get_cluster_id};
 use crate::recovery::read_recovered_state;
 

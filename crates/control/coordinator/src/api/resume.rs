@@ -16,13 +16,13 @@ use sandplane_protocol::proxy::{GuestPath, rewrite_request, rewrite_response};
 use sandplane_protocol::tunnel::UpgradeRequest;
 use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_runtime::{Request, Response};
-use sandplane_testpoint::{is_bug_planted, record_coverage};
+use sandplane_testpoint::{is_bug_planted, publish_event, record_coverage};
 
 use super::admission::release_permit;
 use super::conversions::{describe_death, to_api_error, to_api_session};
 use super::verification::{verify_saved_snapshot, wait_for_verification};
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
-use crate::node::Node;
+use crate::node::{Node, ReturnedBinding};
 
 /// Number of times that one request resumes a session that others keep evicting.
 const MAX_RESUME_ROUNDS: usize = 8;
@@ -115,7 +115,10 @@ async fn make_active(
     for _ in 0..MAX_RESUME_ROUNDS {
         let error = match node.propose(Command::Resume(id.clone(), options.clone())).await {
             Ok(Ok(accepted)) => match wait_for_binding(node, id, accepted).await {
-                Ok(session) if session.state == SessionState::Active => return Ok(session),
+                Ok(session) if session.state == SessionState::Active => {
+                    publish_event(|| ReturnedBinding(id.clone(), session.epoch));
+                    return Ok(session);
+                }
                 Ok(_) => {
                     // An eviction or delete came first. The epoch and the rollback have been used.
                     was_applied = true;
@@ -172,7 +175,9 @@ pub(super) async fn wait_for_binding(
         return Err(death.unwrap_or_else(|| ErrorCode::Unavailable.with_message(cause)));
     }
     wait_for_session(node, id, (HOST_TIMEOUT, "the host to apply the binding"), |state, session| {
-        let is_pending = session.state() == SessionState::Active && !session.is_binding_confirmed();
+        let is_pending = session.state() == SessionState::Active
+            && !node.host_streams.is_binding_applied(state, session)
+            && !is_bug_planted("r25_answers_before_host_applies");
         (!is_pending).then(|| Ok(to_api_session(node, state, session)))
     })
     .await

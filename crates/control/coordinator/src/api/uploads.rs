@@ -13,7 +13,7 @@ use sandplane_protocol::json::Checked;
 use sandplane_protocol::node::{ListUploads, UploadProgress};
 
 use super::conversions::to_api_error;
-use crate::host_rpc::get_identity;
+use crate::hosts::get_identity;
 use crate::node::Node;
 use crate::peers::QUERY_TIMEOUT;
 

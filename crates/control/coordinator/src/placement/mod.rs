@@ -14,7 +14,7 @@ use std::time::Duration;
 use sandplane_lifecycle::{Command, Host, HostHealth, SessionId, VmId};
 use sandplane_protocol::node::ProbeHost;
 
-use crate::host_rpc::get_identity;
+use crate::hosts::get_identity;
 use crate::node::Node;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);

@@ -49,7 +49,6 @@ impl Transaction<'_> {
                 self.record_rejection(&id, reason);
             }
         }
-        self.effect.outdated_hosts.retain(|outdated| outdated != host);
         Ok(())
     }
 

@@ -11,8 +11,8 @@ pub enum ResumeStage {
     AwaitingDrain,
     /// A resume assigned a new VM.
     Started,
-    /// The host serves the current binding.
-    Served,
+    /// The session has become active.
+    Activated,
     /// The session has no running or starting VM any more.
     Stopped,
 }
@@ -20,13 +20,11 @@ pub enum ResumeStage {
 impl ResumeStage {
     /// Returns the stage that the change from `previous` to `session` completes.
     pub(super) fn from_change(previous: &Session, session: &Session) -> Option<Self> {
-        if session.is_binding_confirmed() {
-            return (!previous.is_binding_confirmed()).then_some(Self::Served);
-        }
         match session.state() {
             state if state == previous.state() => None,
             SessionState::Resuming => session.was_activated.then_some(Self::Started),
-            SessionState::Active | SessionState::Evicting => None,
+            SessionState::Active => Some(Self::Activated),
+            SessionState::Evicting => None,
             SessionState::Idle | SessionState::Unreachable | SessionState::Dead => {
                 Some(Self::Stopped)
             }

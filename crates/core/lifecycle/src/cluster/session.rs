@@ -316,7 +316,8 @@ impl Session {
         }
     }
 
-    /// Returns whether it is active and its host has applied the current epoch.
+    /// Returns whether it is active and the log shows that its host has applied the current epoch.
+    /// The host tells the replicas earlier, outside the log.
     pub fn is_binding_confirmed(&self) -> bool {
         self.state() == SessionState::Active
             && self.activated.as_ref().is_some_and(|vm| vm.confirmed_epoch == self.epoch)

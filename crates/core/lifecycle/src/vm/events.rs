@@ -19,6 +19,13 @@ impl VmMachine {
         Some(VmReport { session: self.key.session.clone(), vm: self.key.vm, epoch, event })
     }
 
+    /// Returns the epoch under which the VM admits requests, until the assignment shows that.
+    pub fn get_unconfirmed_epoch(&self, host: &HostView) -> Option<Epoch> {
+        let assignment = self.assignment()?;
+        let is_unconfirmed = assignment.intent == Intent::Serve { is_confirmed: false };
+        (is_unconfirmed && self.is_running(host)).then_some(assignment.epoch)
+    }
+
     /// Returns when a serving VM becomes idle if no request arrives.
     pub fn get_idle_report_time(&self, host: &HostView) -> Option<Instant> {
         let is_serving = matches!(self.intent(), Some(Intent::Serve { .. }));
@@ -81,9 +88,6 @@ impl VmMachine {
 
     fn get_binding_event(&self, assignment: &Assignment, host: &HostView) -> Option<VmEvent> {
         let is_running = self.is_running(host);
-        if is_running && assignment.intent == (Intent::Serve { is_confirmed: false }) {
-            return Some(VmEvent::Serving);
-        }
         let upload = self.upload.as_ref().filter(|_| !self.is_upload_obsolete());
         if let Some(stored) = upload.and_then(|upload| self.describe_upload(upload)) {
             return Some(VmEvent::SnapshotStored(stored));
@@ -95,7 +99,8 @@ impl VmMachine {
             Intent::Serve { .. } if is_running && self.is_idle(host) => {
                 Some(VmEvent::Idle { resume_index: assignment.resume_index })
             }
-            _ => None,
+            // No request waits for this record, so it must not hide another event.
+            _ => self.get_unconfirmed_epoch(host).map(|_| VmEvent::Serving),
         }
     }
 

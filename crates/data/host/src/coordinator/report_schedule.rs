@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
-use sandplane_lifecycle::{Instant, SessionId, VmId, VmKey};
+use sandplane_lifecycle::{Instant, VmKey};
 use tokio::sync::Notify;
 
-/// A VM's key in `HostState::vms`.
-pub(crate) type SlotKey = (SessionId, VmId);
+use crate::coordinator::link::SlotKey;
 
 /// The VMs that may have a new report. Its lock is the last in any lock order.
 #[derive(Default)]

@@ -5,6 +5,7 @@
 //! replicated state, and compares what that state claims with the truth. Each check examines one
 //! session, so its cost does not depend on the size of the cluster.
 
+mod bindings;
 mod commands;
 mod hosts;
 mod integrity;
@@ -93,6 +94,7 @@ pub(crate) struct MonitorState {
     pub(crate) backup: Option<bytes::Bytes>,
     /// A preloaded session is absent until its record changes.
     pub(crate) sessions: BTreeMap<SessionId, SessionTruth>,
+    served_bindings: bindings::ServedBindings,
     preloaded: preloaded::PreloadedSnapshots,
     pub(crate) undisturbed: undisturbed::Undisturbed,
     /// The time until which a fault can explain that an intact VM becomes unreachable.

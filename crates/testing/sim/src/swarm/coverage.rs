@@ -6,6 +6,7 @@ pub const MIN_SEEDS_FOR_COVERAGE: u64 = 2000;
 /// Names passed to `record_coverage` and `buggify`. The rarest occurs in about one seed of 150.
 pub const EXPECTED_COVERAGE: &[&str] = &[
     "all_pages_requested",
+    "assignments_relayed",
     "background_checkpoint_deferred",
     "background_checkpoint_started",
     "background_load_delayed",
@@ -67,6 +68,7 @@ pub const EXPECTED_COVERAGE: &[&str] = &[
     "host_found_damage",
     "host_lease_lapsed",
     "host_left_dead",
+    "host_stream_replaced",
     "idle_eviction_refused",
     "late_delete_applied",
     "late_put_applied",

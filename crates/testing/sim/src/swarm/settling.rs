@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sandplane_lifecycle::HostId;
-use sandplane_protocol::node::Heartbeat;
-use sandplane_protocol::rpc::{Rpc, decode_message};
 use sandplane_testpoint::record_coverage;
 
 use super::{Plan, STARTUP_TIMEOUT};
+use crate::host_messages::{HEARTBEAT_PATH, classify_message};
 use crate::settling::CheckResult;
 use crate::{Cluster, Node};
 
@@ -95,13 +94,13 @@ impl Plan {
     /// Returns the current time, which each arrival of a dead host's heartbeat then replaces.
     fn watch_dead_hosts(&self, cluster: &Cluster) -> Arc<Mutex<Duration>> {
         let world = cluster.world().clone();
-        let ids: Vec<_> =
-            self.dead_hosts.iter().map(|&number| cluster.get_host_id(number)).collect();
+        let names: Vec<_> = self.dead_hosts.iter().map(|&it| Node::Host(it).to_string()).collect();
         let last_arrival = Arc::new(Mutex::new(world.now()));
         let shared_arrival = last_arrival.clone();
-        cluster.world().network().set_request_listener(move |path, body| {
-            let is_from_dead_host = |heartbeat: Heartbeat| ids.contains(&heartbeat.sender.host);
-            if path == Heartbeat::PATH && decode_message(body).is_ok_and(is_from_dead_host) {
+        cluster.world().network().set_request_listener(move |message| {
+            if names.iter().any(|name| name == message.source.name())
+                && classify_message(message).0 == HEARTBEAT_PATH
+            {
                 *shared_arrival.lock() = world.now();
             }
         });

@@ -3,12 +3,17 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use sandplane_lifecycle::{Epoch, Intent, SessionState, VmContents, VmEvent};
+use sandplane_lifecycle::{Epoch, Intent, LogIndex, SessionState, VmContents, VmEvent, VmReport};
 use sandplane_protocol::Token;
 use sandplane_protocol::api::ResumeSession;
-use sandplane_protocol::node::Report;
-use sandplane_protocol::rpc::{Rpc, RpcClient, decode_message};
+use sandplane_protocol::host_stream::{
+    HostMessage, HostReply, HostRequest, HostStream, ReplicaMessage, RequestId,
+};
+use sandplane_protocol::node::HostIdentity;
+use sandplane_protocol::rpc::RpcClient;
 use sandplane_runtime_sim::MessageAction;
+use sandplane_sim::Cluster;
+use sandplane_sim::host_messages::{REPORT_PATH, classify_message, decode_reports};
 
 use crate::script::{FIRST_HOST, LONG_DELAY, create_config, run_script};
 
@@ -136,6 +141,25 @@ fn an_abandoned_pack_of_the_saved_capture_is_collected() {
     });
 }
 
+/// Commits `report` as one that was late on an earlier stream of the first host.
+async fn commit_report(cluster: &Cluster, report: VmReport) {
+    let sender = cluster.read_committed_state(|state| {
+        let host = state.hosts().next().unwrap();
+        let (cluster, incarnation) = (state.id().unwrap().clone(), host.incarnation());
+        HostIdentity { cluster, host: host.id().clone(), incarnation }
+    });
+    let node_token: Token = "simulated-node-token".parse().unwrap();
+    let client =
+        RpcClient::new(cluster.client_runtime(), node_token.derive_host_token(&sender.host));
+    let url = &cluster.create_client_config().coordinator_urls[0];
+    let (stream, mut replies) = client.open_stream::<HostStream>(url).await.unwrap();
+    let (applied_index, request) = (LogIndex::default(), HostRequest::Report(vec![report]));
+    stream.try_send(&HostMessage::Open { sender, stream_number: 0, applied_index }).unwrap();
+    stream.try_send(&HostMessage::Request { id: RequestId(0), applied_index, request }).unwrap();
+    let committed = ReplicaMessage::Reply(RequestId(0), Ok(HostReply::Committed));
+    while replies.receive().await.unwrap() != committed {}
+}
+
 /// A late report retires a destroyed VM again, and the host applies that assignment before it gets
 /// the reply to its report of the destruction. It must report the destruction again.
 #[test]
@@ -149,27 +173,19 @@ fn a_vm_that_is_retired_again_during_its_last_report_is_reported_again() {
         let last_report = Arc::new(OnceLock::new());
         let selected_report = last_report.clone();
         cluster.world().network().set_filter(move |message| {
-            if message.path != Report::PATH {
-                return None;
-            }
-            if message.is_response {
+            if classify_message(message) == (REPORT_PATH, true) {
                 return selected_report.get().map(|_| MessageAction::Delay(REPLY_DELAY));
             }
-            let report: Report = decode_message(message.body).unwrap();
-            let is_destruction = matches!(report.reports[0].event, VmEvent::Destroyed { .. });
+            let report = decode_reports(message)?.remove(0);
+            let is_destruction = matches!(report.event, VmEvent::Destroyed { .. });
             (is_destruction && selected_report.set(report).is_err()).then_some(MessageAction::Drop)
         });
         script.start_eviction().await;
         script.wait_until("the end of the VM's record", has_no_assignment).await;
 
-        let mut late_report: Report = last_report.get().unwrap().clone();
-        late_report.reports[0].epoch = Epoch(1);
-        late_report.reports[0].event = VmEvent::Unassigned(VmContents::Unknown);
-        let node_token: Token = "simulated-node-token".parse().unwrap();
-        let host_token = node_token.derive_host_token(&late_report.sender.host);
-        let url = &cluster.create_client_config().coordinator_urls[0];
-        let client = RpcClient::new(cluster.client_runtime(), host_token);
-        client.call(url, &late_report, LONG_DELAY).await.unwrap().unwrap();
+        let event = VmEvent::Unassigned(VmContents::Unknown);
+        let late_report = VmReport { epoch: Epoch(1), event, ..last_report.get().unwrap().clone() };
+        commit_report(cluster, late_report).await;
         assert!(!has_no_assignment());
 
         script.clear_filter();

@@ -9,9 +9,9 @@ use sandplane_client::Client;
 use sandplane_lifecycle::{SessionId, SessionState, Timeouts, VmEvent, VmSize};
 use sandplane_protocol::api::{CreateSession, ResumeSession, Session};
 use sandplane_protocol::guest::{ByteRange, Device};
-use sandplane_protocol::node::Report;
-use sandplane_protocol::rpc::{Rpc, decode_message};
+use sandplane_protocol::host_stream::HostMessage;
 use sandplane_runtime_sim::MessageAction;
+use sandplane_sim::host_messages::{decode_host_message, decode_reports};
 use sandplane_sim::{Cluster, ClusterConfig, ClusterSimulation, Node, RunOptions};
 use sandplane_workload::history::GuestRequest;
 use sandplane_workload::{Entropy, Extent, Fill, RecordedSession};
@@ -199,11 +199,11 @@ impl Script {
         let was_selected = Arc::new(AtomicBool::new(false));
         let flag = was_selected.clone();
         self.cluster.world().network().set_filter(move |message| {
-            if message.is_response || message.path != Report::PATH {
-                return None;
-            }
-            let Report { reports, .. } = decode_message(message.body).unwrap();
-            let action = reports.iter().find_map(|report| select_action(&report.event));
+            let events = match decode_host_message(message)? {
+                HostMessage::Serving(_) => vec![VmEvent::Serving],
+                _ => decode_reports(message)?.into_iter().map(|report| report.event).collect(),
+            };
+            let action = events.iter().find_map(select_action);
             action.inspect(|_| flag.store(true, Relaxed))
         });
         async move {

@@ -7,11 +7,12 @@ use std::time::Duration;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use sandplane_protocol::node::{Heartbeat, PushAssignments, Register, Report};
+use sandplane_protocol::node::Register;
 use sandplane_protocol::rpc::Rpc;
 use sandplane_vm_sim::DiskLoss;
 
 use super::settings::Draw;
+use crate::host_messages::{ASSIGNMENTS_PATH, HEARTBEAT_PATH, REPORT_PATH};
 use crate::{ClusterConfig, DiskFault, Fault, FaultKind, MessageFault, Node, ObjectClass, Trigger};
 
 /// Separates the faults' random stream from that of the settings.
@@ -22,11 +23,11 @@ const IDLE_TIMEOUT_PATH: &str = "/idle-timeout";
 /// Matches drains and undrains.
 const DRAIN_PATH: &str = "drain";
 const PATHS: [&str; 14] = [
-    Heartbeat::PATH,
-    Report::PATH,
-    Report::PATH,
+    HEARTBEAT_PATH,
+    REPORT_PATH,
+    REPORT_PATH,
     Register::PATH,
-    PushAssignments::PATH,
+    ASSIGNMENTS_PATH,
     "/raft/",
     RAFT_APPEND_PATH,
     "/raft/v1/forward",

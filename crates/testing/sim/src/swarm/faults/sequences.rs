@@ -5,11 +5,12 @@ use std::time::Duration;
 use rand::RngExt;
 use sandplane_host::RestoreMode;
 use sandplane_lifecycle::LeaseState;
-use sandplane_protocol::node::{Heartbeat, PushAssignments, Register, Report};
+use sandplane_protocol::node::Register;
 use sandplane_protocol::rpc::Rpc;
 use sandplane_vm_sim::DiskLoss;
 
 use super::{DRAIN_PATH, Generator, IDLE_TIMEOUT_PATH, RAFT_APPEND_PATH, TRIGGERS};
+use crate::host_messages::{ASSIGNMENTS_PATH, HEARTBEAT_PATH, REPORT_PATH};
 use crate::swarm::settings::Draw;
 use crate::{Fault, FaultKind, MessageFault, Node, ObjectClass, Trigger};
 
@@ -118,7 +119,7 @@ impl Generator<'_> {
         let interval = timeouts.heartbeat_interval();
         let late_grants =
             MessageFault::DelayResponse(interval * self.rng.draw_one(&[0, 9, 9]) / 10);
-        let affect_heartbeats = |fault| FaultKind::Messages(Heartbeat::PATH.to_owned(), fault);
+        let affect_heartbeats = |fault| FaultKind::Messages(HEARTBEAT_PATH.to_owned(), fault);
         let silence_start = start + 3 * interval;
         let silence = timeouts.lease_duration + self.rng.draw_millis(250..=4000);
         let number = self.draw_host_number();
@@ -162,7 +163,7 @@ impl Generator<'_> {
 
     /// Reports and assignments arrive again, late enough for their session to have changed.
     fn draw_replayed_node_messages(&mut self, start: Duration) -> Vec<Fault> {
-        self.draw_replays(start, [Report::PATH, PushAssignments::PATH])
+        self.draw_replays(start, [REPORT_PATH, ASSIGNMENTS_PATH])
     }
 
     /// Idle timeouts, drains and undrains arrive again, late enough for a later one to be applied.

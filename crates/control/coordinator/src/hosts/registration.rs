@@ -1,0 +1,47 @@
+//! Committing a host's new incarnation.
+
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::State;
+use sandplane_lifecycle::{Command, Host, LogIndex, Registration};
+use sandplane_protocol::node::{Register, RegisterReply};
+use sandplane_protocol::rpc::Message;
+use sandplane_protocol::{ApiError, AuthenticatedHost};
+
+use super::{get_host_timeouts, get_identity, propose_host_command};
+use crate::node::{Node, get_cluster_id};
+
+pub(super) async fn register_host(
+    State(node): State<Arc<Node>>,
+    Extension(caller): Extension<AuthenticatedHost>,
+    Message(request): Message<Register>,
+) -> Result<Message<RegisterReply>, ApiError> {
+    caller.check_host(&request.host)?;
+    node.read(|state| get_cluster_id(state).map(drop))?;
+    let Register { host: id, previous_incarnation, start_nonce, url, capacity, platform } = request;
+    let lease_duration = node.config.timeouts.lease_duration;
+    let registration = Registration {
+        host: id.clone(),
+        previous_incarnation,
+        start_nonce,
+        url,
+        capacity,
+        platform,
+        lease_duration,
+    };
+    // The state below shows the outcome, also of an earlier copy of this request.
+    propose_host_command(&node, Command::RegisterHost(registration)).await?;
+    node.read(|state| {
+        Ok(Message(match state.get_host(&id) {
+            Some(host) if host.start_nonce() == start_nonce => RegisterReply::Registered {
+                identity: get_identity(state, host)?,
+                timeouts: get_host_timeouts(&node, host),
+                update: host.get_assignment_update(LogIndex::default()),
+            },
+            host => {
+                RegisterReply::WrongIncarnation(host.map(Host::incarnation).unwrap_or_default())
+            }
+        }))
+    })
+}

@@ -1,0 +1,135 @@
+//! Answering the requests on a host's stream.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use futures::{FutureExt, select_biased};
+use sandplane_lifecycle::{
+    ClusterState, Command, DeadReason, LogIndex, RecoveryPhase, Refusal, SessionId, VmReport,
+};
+use sandplane_protocol::host_stream::{
+    HeartbeatReply, HostReply, HostRequest, MAX_QUERIED_SESSIONS, RequestFailure,
+};
+use sandplane_protocol::node::HostIdentity;
+use sandplane_protocol::rpc::{Message, Rpc};
+use sandplane_protocol::{ApiError, ErrorCode};
+use serde::{Deserialize, Serialize};
+
+use super::stream::OpenStream;
+use super::{find_sender, propose_host_command};
+use crate::leases::{Heartbeat, grant_lease};
+use crate::node::Node;
+
+/// Replica to leader: the heartbeat of a host that does not reach the leader.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ForwardedHeartbeat(Heartbeat);
+
+impl Rpc for ForwardedHeartbeat {
+    const PATH: &'static str = "/node/v2/forwarded-heartbeat";
+    type Reply = Result<HeartbeatReply, RequestFailure>;
+}
+
+pub(super) async fn answer_forwarded_heartbeat(
+    State(node): State<Arc<Node>>,
+    Message(ForwardedHeartbeat(heartbeat)): Message<ForwardedHeartbeat>,
+) -> Message<Result<HeartbeatReply, RequestFailure>> {
+    Message(grant_lease(&node, &heartbeat).await)
+}
+
+pub(super) async fn answer_request(
+    node: &Node,
+    stream: &OpenStream,
+    applied_index: LogIndex,
+    request: HostRequest,
+) -> Result<HostReply, RequestFailure> {
+    Ok(match request {
+        HostRequest::Ping => HostReply::Role {
+            term: node.replica.get_status().term,
+            is_leader: node.replica.leader_term().is_some(),
+        },
+        HostRequest::Heartbeat { silence } => {
+            let heartbeat = Heartbeat { sender: stream.identity.clone(), applied_index, silence };
+            HostReply::Heartbeat(answer_heartbeat(node, heartbeat).await?)
+        }
+        HostRequest::Report(reports) => {
+            commit_reports(node, &stream.identity, reports).await?;
+            stream.push_assignments(node);
+            HostReply::Committed
+        }
+        HostRequest::FindDeletedSessions(sessions) => {
+            HostReply::DeletedSessions(find_deleted_sessions(node, sessions)?)
+        }
+    })
+}
+
+/// Passes the heartbeat on to the leader, and waits for as long as that leads and a grant could
+/// extend the host's lease.
+async fn answer_heartbeat(
+    node: &Node,
+    heartbeat: Heartbeat,
+) -> Result<HeartbeatReply, RequestFailure> {
+    let replica = &node.config.replica;
+    let other_leader = node.replica.leader().filter(|&leader| leader != replica.id);
+    let Some((&leader_id, url)) = other_leader.and_then(|id| replica.peers.get_key_value(&id))
+    else {
+        return grant_lease(node, &heartbeat).await;
+    };
+    let lease_duration: Option<Duration> =
+        node.read(|state| Some(state.get_host(&heartbeat.sender.host)?.lease().duration));
+    let timeout = lease_duration.unwrap_or(node.config.timeouts.lease_duration);
+    let (client, request) = (node.create_replica_client(), ForwardedHeartbeat(heartbeat));
+    let cause = select_biased! {
+        reply = client.call(url, &request, timeout).fuse() => match reply {
+            Ok(reply) => return reply,
+            Err(error) => format!("cannot reach the leader: {error}"),
+        },
+        () = node.replica.wait_for_leader_other_than(leader_id).fuse() => {
+            "the leader changed".to_owned()
+        }
+    };
+    Err(ErrorCode::Unavailable.with_message(cause).into())
+}
+
+/// Commits a host's events. An idle VM's event starts its eviction, so every replica evicts.
+async fn commit_reports(
+    node: &Node,
+    sender: &HostIdentity,
+    reports: Vec<VmReport>,
+) -> Result<(), RequestFailure> {
+    // Hosts repeat their reports, which would fill the log while none can be applied.
+    if let Some(RecoveryPhase::Reconciling { .. }) = node.read(ClusterState::recovery_phase) {
+        return Err(ErrorCode::Unavailable.with_message(Refusal::Recovering).into());
+    }
+    if node.read(|state| state.id() == Some(&sender.cluster)) {
+        let (host, incarnation) = (sender.host.clone(), sender.incarnation);
+        let unix_millis = node.runtime.wall_time().as_millisecond();
+        // The only refusal is of the sender, which the state below shows as well.
+        propose_host_command(node, Command::Report { host, incarnation, unix_millis, reports })
+            .await?;
+    } else if node.read_linearizable(|state| state.id() == Some(&sender.cluster)).await? {
+        return Err(ErrorCode::Unavailable.with_message("the replica was catching up").into());
+    }
+    Ok(node.read(|state| find_sender(state, sender).map(drop))?)
+}
+
+fn find_deleted_sessions(
+    node: &Node,
+    mut sessions: Vec<SessionId>,
+) -> Result<Vec<SessionId>, ApiError> {
+    if sessions.len() > MAX_QUERIED_SESSIONS {
+        return Err(ErrorCode::TooLarge.with_message(format_args!(
+            "sessions has {} items, and the limit is {MAX_QUERIED_SESSIONS}",
+            sessions.len(),
+        )));
+    }
+    // A replica that is cut off from the leader could hide a delete for as long as that lasts.
+    if !node.is_ready() {
+        return Err(ErrorCode::Unavailable.with_message("the replica is not ready"));
+    }
+    let state = node.read(Clone::clone);
+    sessions.retain(|id| {
+        state.get_session(id).is_none_or(|it| it.dead_reason() == Some(DeadReason::Deleted))
+    });
+    Ok(sessions)
+}

@@ -1,0 +1,210 @@
+//! Serving one stream of one host.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Extension;
+use axum::extract::State;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, select_biased};
+use parking_lot::Mutex;
+use sandplane_lifecycle::{HostHealth, Instant, LogIndex};
+use sandplane_protocol::host_stream::{
+    HostMessage, HostRequest, HostStream, MAX_OPEN_HEARTBEATS, PING_INTERVAL_FACTOR, ReplicaMessage,
+};
+use sandplane_protocol::node::HostIdentity;
+use sandplane_protocol::stream::{MessageReceiver, MessageSender, StreamError, accept_stream};
+use sandplane_protocol::{ApiError, AuthenticatedHost, ErrorCode};
+use sandplane_runtime::{Body, Response};
+
+use super::find_sender;
+use super::requests::answer_request;
+use super::table::HostContact;
+use crate::node::Node;
+
+/// Limit on a stream's open requests other than heartbeats, which have their own.
+const MAX_OPEN_REQUESTS: usize = 16;
+/// A replica pushes for this many heartbeat intervals after the host has sent it a heartbeat.
+const SUBSCRIPTION_INTERVALS: u32 = 2;
+
+#[derive(Debug, thiserror::Error)]
+enum StreamEnd {
+    #[error(transparent)]
+    Stream(#[from] StreamError),
+    #[error(transparent)]
+    Refused(#[from] ApiError),
+    #[error("the host has sent nothing for {0:?}")]
+    Idle(Duration),
+    #[error("the first message must be `Open`, and no other")]
+    UnexpectedMessage,
+}
+
+/// The sending side of a stream whose host has identified itself.
+pub(super) struct OpenStream {
+    pub(super) identity: HostIdentity,
+    number: u64,
+    caller: AuthenticatedHost,
+    sender: MessageSender<ReplicaMessage>,
+    /// Lock order: this, then the replicated state.
+    progress: Mutex<PushProgress>,
+}
+
+#[derive(Default)]
+struct PushProgress {
+    /// The host has applied this index, or will have once it has read the stream.
+    sent_index: LogIndex,
+    subscribed_until: Instant,
+}
+
+impl OpenStream {
+    pub(super) fn is_newer_than(&self, other: &Self) -> bool {
+        (self.identity.incarnation, self.number) > (other.identity.incarnation, other.number)
+    }
+
+    /// Returns whether the host has recently chosen this replica for a heartbeat.
+    pub(super) fn is_subscribed(&self, now: Instant) -> bool {
+        now < self.progress.lock().subscribed_until
+    }
+
+    /// Sends `message`, unless the host does not read the stream or its token was revoked.
+    pub(super) fn try_send(&self, message: &ReplicaMessage) -> bool {
+        self.caller.check_not_revoked().is_ok() && self.sender.try_send(message).is_ok()
+    }
+
+    /// Sends the host's changes after `sent_index`, if it has any.
+    pub(super) fn push_assignments(&self, node: &Node) {
+        let mut progress = self.progress.lock();
+        let update = node.read(|state| {
+            let host = find_sender(state, &self.identity).ok()?;
+            (progress.sent_index < host.assignment_index())
+                .then(|| host.get_assignment_update(progress.sent_index))
+        });
+        if let Some(update) = update {
+            let index = update.index;
+            if self.try_send(&ReplicaMessage::Assignments(update)) {
+                progress.sent_index = index;
+            }
+        }
+    }
+}
+
+pub(super) async fn accept_host_stream(
+    State(node): State<Arc<Node>>,
+    Extension(caller): Extension<AuthenticatedHost>,
+    body: Body,
+) -> Response {
+    let (response, sender, receiver) = accept_stream::<HostStream>(body);
+    let serving_node = node.clone();
+    node.host_streams.spawn_stream(&node.runtime, async move {
+        let Err(cause) = serve_stream(&serving_node, caller.clone(), sender, receiver).await;
+        match cause {
+            StreamEnd::Stream(StreamError::Closed | StreamError::Interrupted(_))
+            | StreamEnd::Idle(_) => tracing::debug!(host = %caller.host(), %cause, "stream ended"),
+            _ => tracing::warn!(host = %caller.host(), %cause, "closing a host's stream"),
+        }
+    });
+    response
+}
+
+async fn serve_stream(
+    node: &Node,
+    caller: AuthenticatedHost,
+    sender: MessageSender<ReplicaMessage>,
+    mut receiver: MessageReceiver<HostMessage>,
+) -> Result<Infallible, StreamEnd> {
+    let timeouts = &node.config.timeouts;
+    // A heartbeat that arrives within the lease can still extend it (rule R21).
+    let idle_timeout =
+        timeouts.lease_duration.max(timeouts.heartbeat_interval() * PING_INTERVAL_FACTOR * 3);
+    let opening = node.runtime.timeout(idle_timeout, receiver.receive()).await;
+    let HostMessage::Open { sender: identity, stream_number: number, applied_index } =
+        opening.map_err(|_| StreamEnd::Idle(idle_timeout))??
+    else {
+        return Err(StreamEnd::UnexpectedMessage);
+    };
+    caller.check_host(&identity.host)?;
+    let progress = Mutex::new(PushProgress { sent_index: applied_index, ..Default::default() });
+    let stream = Arc::new(OpenStream { identity, number, caller, sender, progress });
+    let contact = HostContact { is_connected: true, applied_index, health: HostHealth::default() };
+    node.host_streams.record_contact(&stream, contact);
+    if let Some(term) = node.replica.leader_term() {
+        stream.try_send(&ReplicaMessage::Elected(term));
+        stream.push_assignments(node);
+    }
+    let result = receive_messages(node, &stream, receiver, contact, idle_timeout).await;
+    node.host_streams.record_end(&stream);
+    result
+}
+
+/// Never waits for a request before it reads the next, so no heartbeat queues behind a report.
+async fn receive_messages(
+    node: &Node,
+    stream: &Arc<OpenStream>,
+    mut receiver: MessageReceiver<HostMessage>,
+    mut contact: HostContact,
+    idle_timeout: Duration,
+) -> Result<Infallible, StreamEnd> {
+    let answer = async |id, applied_index, request| {
+        ReplicaMessage::Reply(id, answer_request(node, stream, applied_index, request).await)
+    };
+    let (mut heartbeats, mut requests) = (FuturesUnordered::new(), FuturesUnordered::new());
+    let (mut idle_timer, mut is_idle) = (node.runtime.sleep(idle_timeout).fuse(), false);
+    loop {
+        let message = select_biased! {
+            reply = heartbeats.select_next_some() => {
+                stream.sender.try_send(&reply)?;
+                continue;
+            }
+            reply = requests.select_next_some() => {
+                stream.sender.try_send(&reply)?;
+                continue;
+            }
+            message = receiver.receive().fuse() => message?,
+            () = idle_timer => {
+                if std::mem::replace(&mut is_idle, true) {
+                    return Err(StreamEnd::Idle(idle_timeout));
+                }
+                idle_timer = node.runtime.sleep(idle_timeout).fuse();
+                continue;
+            }
+        };
+        is_idle = false;
+        stream.caller.check_not_revoked()?;
+        match &message {
+            HostMessage::Request { applied_index, .. } | HostMessage::Applied(applied_index) => {
+                contact.applied_index = contact.applied_index.max(*applied_index);
+                let mut progress = stream.progress.lock();
+                progress.sent_index = progress.sent_index.max(*applied_index);
+            }
+            HostMessage::Health(health) => contact.health = *health,
+            HostMessage::Open { .. } | HostMessage::Serving(_) => {}
+        }
+        node.host_streams.record_contact(stream, contact);
+        match message {
+            HostMessage::Request { id, applied_index, request } => {
+                let (open_requests, limit) = match request {
+                    HostRequest::Heartbeat { .. } => {
+                        let interval = node.config.timeouts.heartbeat_interval();
+                        stream.progress.lock().subscribed_until =
+                            node.runtime.now() + interval * SUBSCRIPTION_INTERVALS;
+                        (&heartbeats, MAX_OPEN_HEARTBEATS)
+                    }
+                    _ => (&requests, MAX_OPEN_REQUESTS),
+                };
+                if open_requests.len() < limit {
+                    open_requests.push(answer(id, applied_index, request));
+                } else {
+                    let error = ErrorCode::Overloaded
+                        .with_message(format_args!("the stream has {limit} open requests"));
+                    stream.sender.try_send(&ReplicaMessage::Reply(id, Err(error.into())))?;
+                }
+            }
+            HostMessage::Serving(bindings) => {
+                node.changes.notify_sessions(&node.host_streams.record_bindings(stream, bindings));
+            }
+            HostMessage::Open { .. } => return Err(StreamEnd::UnexpectedMessage),
+            HostMessage::Applied(_) | HostMessage::Health(_) => {}
+        }
+    }
+}

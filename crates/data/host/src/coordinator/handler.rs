@@ -1,0 +1,64 @@
+//! Applying what the coordinators send: assignments, lease grants and commits.
+
+use std::sync::Arc;
+
+use sandplane_lifecycle::{AssignmentUpdate, Instant, LogIndex, Timeouts, VmEvent, VmReport};
+use sandplane_testpoint::record_coverage;
+
+use crate::coordinator::link::LinkHandler;
+use crate::host::Host;
+
+impl LinkHandler for Host {
+    fn apply_assignments(self: Arc<Self>, update: AssignmentUpdate) -> LogIndex {
+        let mut state = self.state.lock();
+        self.apply_update(&mut state, update);
+        state.applied_index
+    }
+
+    fn record_heartbeat_reply(&self, timeouts: Timeouts, granted_at: Option<Instant>) {
+        let mut state = self.state.lock();
+        if std::mem::take(&mut state.is_heartbeat_failing) || state.timeouts != timeouts {
+            state.timeouts = timeouts;
+            self.changed_vms.extend(state.vms.keys().cloned());
+        }
+        if let Some(granted_at) = granted_at {
+            self.extend_lease(&mut state, granted_at);
+        }
+    }
+
+    fn record_heartbeat_failure(&self) {
+        self.state.lock().is_heartbeat_failing = true;
+    }
+
+    fn record_commit(&self, reports: Vec<VmReport>, applied_index: LogIndex) {
+        let mut state = self.state.lock();
+        for VmReport { session, vm, event, .. } in reports {
+            let key = (session, vm);
+            // A late `Unassigned` report can retire the VM again after its destruction is recorded.
+            let is_reassigned =
+                state.vms.get(&key).is_some_and(|slot| *slot.assigned_index.lock() > applied_index);
+            if matches!(event, VmEvent::Destroyed { .. }) && !is_reassigned {
+                state.vms.remove(&key);
+                self.link.update_vm(&key, None, None);
+            }
+        }
+    }
+}
+
+/// Wakes the VMs' tasks when the lease ends, so that they abort open requests. The VMs stop by
+/// themselves, also when this task does not run.
+pub(crate) async fn watch_lease(host: Arc<Host>) {
+    loop {
+        host.lease_signal.notified().await;
+        loop {
+            let lease = host.state.lock().lease;
+            if lease.valid_period(host.runtime.now()).is_none() {
+                break;
+            }
+            host.runtime.sleep_until(lease.deadline()).await;
+        }
+        record_coverage("host_lease_lapsed");
+        tracing::warn!("lease expired; VMs are frozen until a coordinator answers");
+        host.state.lock().wake_vm_tasks();
+    }
+}

@@ -1,0 +1,151 @@
+//! Keeping the lease.
+
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{self, BoxFuture};
+use sandplane_lifecycle::{Instant, LeaseState};
+use sandplane_protocol::host_stream::{
+    HeartbeatReply, HostReply, HostRequest, MAX_OPEN_HEARTBEATS, RequestFailure,
+};
+use sandplane_protocol::node::Fenced;
+use sandplane_runtime::Backoff;
+use sandplane_testpoint::is_bug_planted;
+
+use super::{CoordinatorLink, reject_reply};
+
+const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MIN_FIRST_SHARE: f64 = 0.1;
+
+/// Sends heartbeats until the coordinators fence this incarnation.
+///
+/// One is sent in every interval, whether or not earlier ones were answered, and each stays open
+/// for as long as its grant could extend the lease (rule R21).
+pub(super) async fn send_heartbeats(link: Arc<CoordinatorLink>) -> Fenced {
+    let (link, runtime) = (&link, &link.runtime);
+    let mut calls = OpenHeartbeats::default();
+    let mut last_reply_at = runtime.now();
+    let (mut backoff, mut is_failing) = (None, false);
+    // The coordinator of the newest heartbeat, until that has a reply.
+    let mut unanswered_index = None;
+    // Shortens the first interval, which spreads the heartbeats of hosts that started together.
+    let mut first_share = Some(runtime.random_u64() as f64 / u64::MAX as f64);
+    loop {
+        let (timeouts, retry_interval) = {
+            let state = link.state.lock();
+            (state.timeouts, state.get_stall_timeout())
+        };
+        let is_cancelled_early = is_bug_planted("r21_discards_late_grant");
+        let timeout = if is_cancelled_early { retry_interval } else { timeouts.lease_duration };
+        let last_sent_at = runtime.now();
+        let silence = last_sent_at - last_reply_at;
+        let index = *unanswered_index.insert(select_replica(link, unanswered_index));
+        calls.push(last_sent_at, async move {
+            match link.call_or_leave(index, HostRequest::Heartbeat { silence }, timeout).await? {
+                HostReply::Heartbeat(reply) => Ok(reply),
+                reply => Err(reject_reply(&reply)),
+            }
+        });
+        let share = first_share.take().map_or(1.0, |share| share.max(MIN_FIRST_SHARE));
+        let next_send_at = last_sent_at + timeouts.heartbeat_interval().mul_f64(share);
+        // Handles results until the next heartbeat is due.
+        loop {
+            let wait = runtime.timeout(next_send_at - runtime.now(), calls.wait_for_result());
+            match wait.await {
+                Ok((sent_at, Ok(reply))) => {
+                    (backoff, is_failing, last_reply_at) = (None, false, runtime.now());
+                    unanswered_index.take_if(|_| sent_at == last_sent_at);
+                    if apply_reply(link, reply, sent_at) {
+                        calls.cancel_before(sent_at);
+                    } else if sent_at == last_sent_at {
+                        break;
+                    }
+                    // The newest heartbeat will get no grant, but one that is sent now can.
+                    if silence >= timeouts.silence_before(LeaseState::Suspect) {
+                        break;
+                    }
+                }
+                Ok((_, Err(RequestFailure::Fenced(fenced)))) => return fenced,
+                // A later heartbeat has already repeated this one.
+                Ok((sent_at, Err(_))) if sent_at < last_sent_at => {}
+                Ok((_, Err(error))) => {
+                    link.notify_handler(|handler| handler.record_heartbeat_failure());
+                    if !std::mem::replace(&mut is_failing, true) {
+                        tracing::warn!(%error, "heartbeat failed; retrying");
+                    }
+                    let max_delay = timeouts.heartbeat_interval() / 2;
+                    backoff
+                        .get_or_insert_with(|| Backoff::new(INITIAL_RETRY_DELAY, max_delay))
+                        .wait(runtime)
+                        .await;
+                    break;
+                }
+                Err(_) => {
+                    if !calls.0.is_empty()
+                        && last_reply_at <= last_sent_at
+                        && !std::mem::replace(&mut is_failing, true)
+                    {
+                        link.notify_handler(|handler| handler.record_heartbeat_failure());
+                        tracing::warn!("heartbeat has no reply yet; sending another");
+                    }
+                    break;
+                }
+            }
+        }
+    }
+}
+
+/// Returns the index of the replica for a heartbeat, which is the one after `unanswered_index` if
+/// that is set. Reports could otherwise lead every heartbeat back to a failed one.
+fn select_replica(link: &CoordinatorLink, unanswered_index: Option<usize>) -> usize {
+    let Some(index) = unanswered_index else { return link.state.lock().current_index };
+    link.leave_replica(index, index + 1);
+    (index + 1) % link.urls.len()
+}
+
+/// Applies the reply to a heartbeat that was sent at `sent_at`, and returns whether it is a grant.
+fn apply_reply(link: &CoordinatorLink, reply: HeartbeatReply, sent_at: Instant) -> bool {
+    let HeartbeatReply { is_granted, timeouts, update } = reply;
+    link.state.lock().timeouts = timeouts;
+    let grant_index = update.index;
+    let is_granted = link.apply_update(update) >= grant_index && is_granted;
+    let counts_from_reply = is_bug_planted("r10_lease_counts_from_reply");
+    let granted_at =
+        is_granted.then(|| if counts_from_reply { link.runtime.now() } else { sent_at });
+    link.notify_handler(|handler| handler.record_heartbeat_reply(timeouts, granted_at));
+    is_granted
+}
+
+type HeartbeatResult = Result<HeartbeatReply, RequestFailure>;
+
+/// The heartbeats that still wait for their replies, oldest first, with the times of their sending.
+#[derive(Default)]
+struct OpenHeartbeats<'a>(Vec<(Instant, BoxFuture<'a, HeartbeatResult>)>);
+
+impl<'a> OpenHeartbeats<'a> {
+    /// Adds `call`. At the limit it replaces the newest call, whose reply would come last.
+    fn push(&mut self, sent_at: Instant, call: impl Future<Output = HeartbeatResult> + Send + 'a) {
+        self.0.truncate(MAX_OPEN_HEARTBEATS - 1);
+        self.0.push((sent_at, call.boxed()));
+    }
+
+    /// Cancels the calls that were sent before `time`.
+    fn cancel_before(&mut self, time: Instant) {
+        self.0.retain(|(sent_at, _)| *sent_at >= time);
+    }
+
+    /// Waits until a call completes, and returns when it was sent and its result.
+    async fn wait_for_result(&mut self) -> (Instant, HeartbeatResult) {
+        future::poll_fn(|context| {
+            for index in 0..self.0.len() {
+                if let Poll::Ready(result) = self.0[index].1.poll_unpin(context) {
+                    return Poll::Ready((self.0.remove(index).0, result));
+                }
+            }
+            Poll::Pending
+        })
+        .await
+    }
+}

@@ -1,0 +1,306 @@
+//! A host's streams to the coordinators, without any knowledge of VMs. Synthetic hosts use it too.
+//!
+//! One stream is kept open to each replica. Heartbeats and reports go to the leader, and to another
+//! replica only while the leader does not answer. So the failure of a replica opens no connection
+//! to the others.
+
+mod heartbeat;
+mod registration;
+mod reports;
+mod stream;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::{FutureExt, select_biased};
+use parking_lot::Mutex;
+use sandplane_lifecycle::{
+    AssignmentUpdate, Epoch, HostHealth, Instant, LogIndex, SessionId, Term, Timeouts, VmId,
+    VmReport,
+};
+use sandplane_protocol::ErrorCode;
+use sandplane_protocol::host_stream::{
+    HostMessage, HostReply, HostRequest, PING_INTERVAL_FACTOR, RequestFailure,
+};
+use sandplane_protocol::node::{Fenced, HostIdentity};
+use sandplane_protocol::rpc::RpcClient;
+use sandplane_runtime::{Backoff, Runtime};
+use sandplane_testpoint::{buggify, publish_event, record_coverage};
+use tokio::sync::Notify;
+
+pub use self::registration::{Registration, register_incarnation};
+use self::reports::ReportQueue;
+use self::stream::ReplicaStream;
+
+/// Lower bound of the time without a reply after which a stream is replaced.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(500);
+const INITIAL_RECONNECT_DELAY: Duration = Duration::from_millis(200);
+
+/// A VM's session and id.
+pub type SlotKey = (SessionId, VmId);
+
+/// The event that a host publishes to the simulator once a VM admits requests under an epoch.
+pub struct ServedBinding(pub SessionId, pub Epoch);
+
+/// The host behind a [`CoordinatorLink`]. The link holds no lock while it calls these methods.
+pub trait LinkHandler: Send + Sync {
+    /// Applies `update` unless it is outdated, and returns the applied index.
+    fn apply_assignments(self: Arc<Self>, update: AssignmentUpdate) -> LogIndex;
+    /// A heartbeat was answered with the cluster's `timeouts`. With `granted_at`, the lease extends
+    /// from that time, and the assignments up to the grant have been applied.
+    fn record_heartbeat_reply(&self, timeouts: Timeouts, granted_at: Option<Instant>);
+    /// The latest heartbeat got no reply.
+    fn record_heartbeat_failure(&self);
+    /// `reports` were committed after the host had applied `applied_index`.
+    fn record_commit(&self, reports: Vec<VmReport>, applied_index: LogIndex);
+}
+
+/// The streams of one registered incarnation.
+pub struct CoordinatorLink {
+    runtime: Runtime,
+    rpc: RpcClient,
+    urls: Vec<String>,
+    identity: HostIdentity,
+    handler: Weak<dyn LinkHandler>,
+    /// Lock order: any lock of the handler, then this.
+    state: Mutex<LinkState>,
+    reports: ReportQueue,
+    /// For each replica, signals that the host has left it and wants to know if it still answers.
+    ping_signals: Vec<Notify>,
+}
+
+struct LinkState {
+    /// The newest stream to each replica. An older one lives for as long as it has open calls.
+    streams: Vec<Option<Arc<ReplicaStream>>>,
+    stream_count: u64,
+    /// The replica that gets the next request.
+    current_index: usize,
+    /// The highest term heard of, and its leader if that is known.
+    leader: (Term, Option<usize>),
+    timeouts: Timeouts,
+    applied_index: LogIndex,
+    health: HostHealth,
+    /// The bindings that the host serves and the log does not show yet.
+    unconfirmed_bindings: BTreeMap<SlotKey, Epoch>,
+}
+
+impl LinkState {
+    fn broadcast(&self, message: &HostMessage) {
+        self.streams.iter().flatten().for_each(|stream| stream.send(message));
+    }
+
+    fn list_bindings(&self) -> HostMessage {
+        let bindings = self.unconfirmed_bindings.iter();
+        HostMessage::Serving(bindings.map(|((id, _), epoch)| (id.clone(), *epoch)).collect())
+    }
+
+    fn get_stall_timeout(&self) -> Duration {
+        self.timeouts.heartbeat_interval().max(MIN_STALL_TIMEOUT)
+    }
+}
+
+impl CoordinatorLink {
+    /// Creates the link of `handler`, which must apply `registration.update` before [`Self::run`].
+    pub fn new(registration: &Registration, handler: Weak<dyn LinkHandler>) -> Arc<Self> {
+        let Registration { runtime, rpc, urls, identity, timeouts, .. } = registration.clone();
+        let state = LinkState {
+            streams: vec![None; urls.len()],
+            stream_count: 0,
+            current_index: registration.replica_index,
+            leader: (Term::default(), None),
+            timeouts,
+            applied_index: registration.update.index,
+            health: HostHealth::default(),
+            unconfirmed_bindings: BTreeMap::new(),
+        };
+        let ping_signals = urls.iter().map(|_| Notify::new()).collect();
+        let (state, reports) = (Mutex::new(state), ReportQueue::default());
+        Arc::new(Self { runtime, rpc, urls, identity, handler, state, reports, ping_signals })
+    }
+
+    /// Keeps the streams and the lease, and sends reports, until the coordinators fence this
+    /// incarnation.
+    pub async fn run(self: Arc<Self>) -> Fenced {
+        let runtime = &self.runtime;
+        let _stream_tasks: Vec<_> = (0..self.urls.len())
+            .map(|index| runtime.spawn(self.clone().keep_stream(index)))
+            .collect();
+        // Heartbeats have a task of their own, so that no other work delays them.
+        let heartbeats = runtime.spawn(heartbeat::send_heartbeats(self.clone()));
+        let reports = runtime.spawn(reports::send_reports(self.clone()));
+        futures::future::select(heartbeats, reports).await.factor_first().0
+    }
+
+    /// Sets what the coordinators have yet to learn about the VM `key`. Every replica hears of an
+    /// `unconfirmed_epoch` at once. `report` is sent until a later call replaces it.
+    pub fn update_vm(
+        &self,
+        key: &SlotKey,
+        report: Option<VmReport>,
+        unconfirmed_epoch: Option<Epoch>,
+    ) {
+        let mut state = self.state.lock();
+        match unconfirmed_epoch {
+            Some(epoch) if state.unconfirmed_bindings.get(key) == Some(&epoch) => {}
+            Some(epoch) => {
+                state.unconfirmed_bindings.insert(key.clone(), epoch);
+                publish_event(|| ServedBinding(key.0.clone(), epoch));
+                state.broadcast(&state.list_bindings());
+            }
+            None => _ = state.unconfirmed_bindings.remove(key),
+        }
+        // A replica that the host does not reach learns of a binding only from the log.
+        let may_defer = state.leader.1 == Some(state.current_index);
+        self.reports.set_report(key, report, may_defer, self.runtime.now());
+    }
+
+    /// Tells every replica of `health` if it has changed.
+    pub fn set_health(&self, health: HostHealth) {
+        let mut state = self.state.lock();
+        if std::mem::replace(&mut state.health, health) != health {
+            state.broadcast(&HostMessage::Health(health));
+        }
+    }
+
+    /// Asks a random replica which of `sessions` are deleted or unknown.
+    pub(crate) async fn find_deleted_sessions(
+        self: &Arc<Self>,
+        sessions: Vec<SessionId>,
+        timeout: Duration,
+    ) -> Result<Vec<SessionId>, RequestFailure> {
+        let index = (self.runtime.random_u64() % self.urls.len() as u64) as usize;
+        match self.call_replica(index, HostRequest::FindDeletedSessions(sessions), timeout).await? {
+            HostReply::DeletedSessions(sessions) => Ok(sessions),
+            reply => Err(reject_reply(&reply)),
+        }
+    }
+
+    /// Keeps a stream open to the replica at `index`, and tests it whenever it has been silent.
+    async fn keep_stream(self: Arc<Self>, index: usize) {
+        let mut backoff = None;
+        loop {
+            let (stall_timeout, interval) = {
+                let state = self.state.lock();
+                (state.get_stall_timeout(), state.timeouts.heartbeat_interval())
+            };
+            if let Ok(HostReply::Role { term, is_leader }) =
+                self.call_replica(index, HostRequest::Ping, stall_timeout).await
+            {
+                backoff = None;
+                self.record_role(index, term, is_leader);
+                if self.wait_until_ping_is_due(index, interval * PING_INTERVAL_FACTOR).await {
+                    continue;
+                }
+            }
+            let backoff =
+                backoff.get_or_insert_with(|| Backoff::new(INITIAL_RECONNECT_DELAY, interval / 2));
+            backoff.wait(&self.runtime).await;
+        }
+    }
+
+    /// Returns `false` if the stream to the replica at `index` ends first.
+    async fn wait_until_ping_is_due(&self, index: usize, ping_interval: Duration) -> bool {
+        loop {
+            let Some(stream) = self.state.lock().streams[index].clone() else { return false };
+            let ping_at = stream.get_last_reply_time() + ping_interval;
+            if ping_at <= self.runtime.now() {
+                return true;
+            }
+            select_biased! {
+                () = stream.wait_for_end().fuse() => return false,
+                () = self.ping_signals[index].notified().fuse() => return true,
+                () = self.runtime.sleep_until(ping_at).fuse() => {}
+            }
+        }
+    }
+
+    /// Sends `request` once to the replica at `index`.
+    async fn call_replica(
+        self: &Arc<Self>,
+        index: usize,
+        request: HostRequest,
+        timeout: Duration,
+    ) -> Result<HostReply, RequestFailure> {
+        let (stream, applied_index) = self.select_stream(index);
+        let call = stream.call(applied_index, request, self.runtime.now());
+        let result = self.runtime.timeout(timeout, call).await;
+        result.unwrap_or_else(|elapsed| Err(ErrorCode::Unavailable.with_message(elapsed).into()))
+    }
+
+    /// Like [`Self::call_replica`], and leaves the replica if it fails.
+    async fn call_or_leave(
+        self: &Arc<Self>,
+        index: usize,
+        request: HostRequest,
+        timeout: Duration,
+    ) -> Result<HostReply, RequestFailure> {
+        let result = self.call_replica(index, request, timeout).await;
+        if result.is_err() || buggify("host_changes_coordinator") {
+            self.leave_replica(index, index + 1);
+        }
+        result
+    }
+
+    /// Returns the stream to the replica at `index`, and the applied index. It replaces a stream
+    /// that has ended or stalled: after a partition, TCP retransmits only after up to as long again.
+    fn select_stream(self: &Arc<Self>, index: usize) -> (Arc<ReplicaStream>, LogIndex) {
+        let mut state = self.state.lock();
+        let (now, applied_index) = (self.runtime.now(), state.applied_index);
+        if let Some(stream) = &state.streams[index] {
+            if stream.is_usable(now, state.get_stall_timeout()) {
+                return (stream.clone(), applied_index);
+            }
+            record_coverage("host_stream_replaced");
+        }
+        state.stream_count += 1;
+        let stream = Arc::new(ReplicaStream::open(self, index));
+        let (sender, stream_number) = (self.identity.clone(), state.stream_count);
+        stream.send(&HostMessage::Open { sender, stream_number, applied_index });
+        if state.health != HostHealth::default() {
+            stream.send(&HostMessage::Health(state.health));
+        }
+        if !state.unconfirmed_bindings.is_empty() {
+            stream.send(&state.list_bindings());
+        }
+        state.streams[index] = Some(stream.clone());
+        (stream, applied_index)
+    }
+
+    /// Moves from the replica at `index` to that at `next_index`, unless a concurrent call has
+    /// already moved on. The host returns if it has left a leader that still answers a ping.
+    fn leave_replica(&self, index: usize, next_index: usize) {
+        let mut state = self.state.lock();
+        if state.current_index == index {
+            state.current_index = next_index % self.urls.len();
+            self.ping_signals[index].notify_one();
+        }
+    }
+
+    fn record_role(&self, index: usize, term: Term, is_leader: bool) {
+        let mut state = self.state.lock();
+        if is_leader && term >= state.leader.0 {
+            (state.leader, state.current_index) = ((term, Some(index)), index);
+        } else if term > state.leader.0 {
+            state.leader = (term, None);
+        }
+    }
+
+    /// Returns the applied index.
+    fn apply_update(&self, update: AssignmentUpdate) -> LogIndex {
+        let applied_index = self.handler.upgrade().map(|handler| handler.apply_assignments(update));
+        let mut state = self.state.lock();
+        state.applied_index = state.applied_index.max(applied_index.unwrap_or_default());
+        state.applied_index
+    }
+
+    fn notify_handler(&self, notify: impl FnOnce(&dyn LinkHandler)) {
+        if let Some(handler) = self.handler.upgrade() {
+            notify(&*handler);
+        }
+    }
+}
+
+fn reject_reply(reply: &HostReply) -> RequestFailure {
+    ErrorCode::Unavailable.with_message(format_args!("unexpected reply {reply:?}")).into()
+}

@@ -1,0 +1,92 @@
+//! Committing a new incarnation.
+
+use std::time::Duration;
+
+use sandplane_lifecycle::{AssignmentUpdate, Timeouts};
+use sandplane_protocol::TokenSet;
+use sandplane_protocol::node::{HostIdentity, Register, RegisterReply};
+use sandplane_protocol::rpc::RpcClient;
+use sandplane_runtime::{HedgeConfig, HedgePolicy, HedgedCall, Runtime};
+
+use crate::AgentError;
+
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Only every this many failed attempts is logged.
+const LOGGED_FAILURE_INTERVAL: u64 = 60;
+
+/// A committed incarnation, and the means to reach its coordinators.
+#[derive(Clone)]
+pub struct Registration {
+    /// The agent's identity.
+    pub identity: HostIdentity,
+    /// The cluster's timeouts.
+    pub timeouts: Timeouts,
+    /// All of the host's assignments.
+    pub update: AssignmentUpdate,
+    pub(super) runtime: Runtime,
+    pub(super) rpc: RpcClient,
+    pub(super) urls: Vec<String>,
+    /// The replica that answered.
+    pub(super) replica_index: usize,
+}
+
+/// Sends `request` to the coordinators at `urls` until it is committed.
+pub async fn register_incarnation(
+    runtime: &Runtime,
+    tokens: TokenSet,
+    urls: Vec<String>,
+    mut request: Register,
+) -> Result<Registration, AgentError> {
+    let mut replica_index = (runtime.random_u64().checked_rem(urls.len() as u64))
+        .ok_or(AgentError::NoCoordinators)? as usize;
+    let rpc = RpcClient::new(runtime.clone(), tokens);
+    loop {
+        let reply;
+        (replica_index, reply) =
+            call_until_answered(runtime, &rpc, &urls, replica_index, &request).await;
+        match reply {
+            RegisterReply::Registered { identity, timeouts, update } => {
+                let runtime = runtime.clone();
+                return Ok(Registration {
+                    identity,
+                    timeouts,
+                    update,
+                    runtime,
+                    rpc,
+                    urls,
+                    replica_index,
+                });
+            }
+            RegisterReply::WrongIncarnation(current) => request.previous_incarnation = current,
+        }
+    }
+}
+
+/// Returns the index of the replica that answers first, and its reply.
+async fn call_until_answered(
+    runtime: &Runtime,
+    rpc: &RpcClient,
+    urls: &[String],
+    first_index: usize,
+    request: &Register,
+) -> (usize, RegisterReply) {
+    // Only the reply has the cluster's own value.
+    let timeout = Timeouts::default().lease_duration;
+    let policy =
+        HedgePolicy::new(HedgeConfig { max_backoff: MAX_RETRY_DELAY, ..HedgeConfig::default() });
+    let get_index = |target: usize| (first_index + target) % urls.len();
+    let start_attempt = |target| rpc.call(&urls[get_index(target)], request, timeout);
+    let mut call = HedgedCall::new(runtime, &policy, urls.len());
+    let mut failure_count = 0_u64;
+    loop {
+        match call.wait_for_result(start_attempt).await {
+            (target, Ok(reply)) => return (get_index(target), reply),
+            (_, Err(error)) => {
+                failure_count += 1;
+                if failure_count.is_multiple_of(LOGGED_FAILURE_INTERVAL) {
+                    tracing::warn!(%error, failure_count, "cannot register with a coordinator");
+                }
+            }
+        }
+    }
+}
