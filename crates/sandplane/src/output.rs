@@ -3,7 +3,7 @@
 use std::fmt::{self, Display};
 use std::io::{self, Write};
 
-use comfy_table::{Table, presets};
+use comfy_table::{Row, Table, presets};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 
@@ -42,6 +42,14 @@ impl OutputFormat {
 pub(crate) fn format_table<const N: usize>(
     header: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    format_rows(header, rows)
+}
+
+/// Like [`format_table`], for a number of columns that is not constant.
+pub(crate) fn format_rows(
+    header: impl Into<Row>,
+    rows: impl IntoIterator<Item: Into<Row>>,
 ) -> String {
     let mut table = Table::new();
     table.load_style(presets::NOTHING).set_header(header).add_rows(rows);

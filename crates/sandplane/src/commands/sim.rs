@@ -11,11 +11,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use sandplane_lifecycle::SessionId;
+use sandplane_sim::fleet::ResultTable;
 use sandplane_sim::swarm::{EXPECTED_COVERAGE, MIN_SEEDS_FOR_COVERAGE, Plan};
 use sandplane_sim::{PLANTED_BUGS, RunOptions, RunReport, render_report, run_sweep};
 
 use super::sim_scenario::SimScenario;
-use crate::output::{print_diagnostic, print_line};
+use crate::output::{format_rows, print_diagnostic, print_line};
 
 /// Number of timeline entries that are printed before a violation, without `--timeline`.
 const TIMELINE_TAIL_LENGTH: usize = 200;
@@ -211,6 +212,9 @@ fn print_report(arguments: &SimArguments, report: &RunReport) -> anyhow::Result<
     for (name, value) in &report.measurements {
         let precision = if value.fract() == 0.0 { 0 } else { 3 };
         print_line(format_args!("  {name:<48}{value:>12.precision$}"))?;
+    }
+    for ResultTable { title, header, rows } in report.list_tables() {
+        print_line(format_args!("\n{title}\n{}", format_rows(header, rows)))?;
     }
     report.violations.iter().try_for_each(|violation| print_line(format_args!("  {violation}")))
 }

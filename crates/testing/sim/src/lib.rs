@@ -37,7 +37,7 @@ pub use config::{ClusterConfig, RunOptions};
 pub use fault::{DiskFault, Fault, FaultKind, MessageFault, Node, ObjectClass, Trigger};
 pub use html::render_report;
 pub use injector::inject_faults;
-pub use metrics::{Annotation, Metrics, Sample, Span};
+pub use metrics::{Annotation, Metrics, Restore, Sample, Span};
 pub use planted_bugs::{Detection, PLANTED_BUGS, PlantedBug};
 pub use report::{Coverage, Invariant, RunReport, Violation};
 pub use settling::compute_settling_bound;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sandplane_lifecycle::{
-    ClusterState, HostState, Session, SessionId, SessionState, SnapshotId, Term, VmKey,
+    ClusterState, Epoch, HostState, Session, SessionId, SessionState, SnapshotId, Term, VmKey,
 };
 use sandplane_throttle::StoreModel;
 
@@ -34,6 +34,17 @@ pub struct Span {
     pub duration: Duration,
 }
 
+/// The start of a VM.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Restore {
+    /// Its session.
+    pub session: SessionId,
+    /// From the commit of the resume or create to that of the activation.
+    pub span: Span,
+    /// When it was assigned to the host that completed it.
+    pub placed_at: Duration,
+}
+
 /// A fault or another scheduled event.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Annotation {
@@ -56,8 +67,8 @@ pub struct Metrics {
     pub uploads: Vec<Span>,
     /// Each eviction, from its commit until the session left `evicting`.
     pub evictions: Vec<Span>,
-    /// Each start of a VM, from the commit of the resume or create to that of the activation.
-    pub restores: Vec<Span>,
+    /// Each start of a VM that ended in its activation.
+    pub restores: Vec<Restore>,
     /// Each return of a user to an evicted session, until its first verified answer. Only a
     /// scenario file's load records them.
     pub returns: Vec<Span>,
@@ -65,6 +76,12 @@ pub struct Metrics {
     pub annotations: Vec<Annotation>,
     /// Number of times that a command was committed in a later term than the one before it.
     pub leader_change_count: u64,
+}
+
+impl Metrics {
+    pub(crate) fn list_restore_spans(&self) -> Vec<Span> {
+        self.restores.iter().map(|restore| restore.span).collect()
+    }
 }
 
 /// Returns the `quantile`, from 0 to 1, of the durations of `spans` by the nearest-rank method.
@@ -84,6 +101,8 @@ pub(crate) struct MetricsRecorder {
     capture_times: BTreeMap<(VmKey, SnapshotId), Duration>,
     /// The state of each resuming or evicting session, and when it entered that state.
     transitions: BTreeMap<SessionId, (SessionState, Duration)>,
+    /// The epoch of each resuming session, and when it got that epoch.
+    placements: BTreeMap<SessionId, (Epoch, Duration)>,
     term: Option<Term>,
     peak_upload_count: usize,
 }
@@ -109,11 +128,18 @@ impl MetricsRecorder {
 
     pub(crate) fn observe_session(&mut self, now: Duration, record: &Session) {
         let (id, state) = (record.id(), record.state());
+        let placement = self.placements.remove(id).filter(|(epoch, _)| *epoch == record.epoch());
+        let placed_at = placement.map_or(now, |(_, time)| time);
+        if state == SessionState::Resuming {
+            self.placements.insert(id.clone(), (record.epoch(), placed_at));
+        }
         if let Some(&(previous, start)) = self.transitions.get(id) {
             let span = Span { start, duration: now - start };
             match (previous, state) {
                 _ if previous == state => return,
-                (SessionState::Resuming, SessionState::Active) => self.metrics.restores.push(span),
+                (SessionState::Resuming, SessionState::Active) => {
+                    self.metrics.restores.push(Restore { session: id.clone(), span, placed_at });
+                }
                 (SessionState::Evicting, _) => self.metrics.evictions.push(span),
                 _ => {}
             }

@@ -6,6 +6,7 @@ use std::fmt;
 use sandplane_lifecycle::SessionId;
 use serde::Serialize;
 
+use crate::fleet::{FaultInterval, TailCause};
 use crate::{Metrics, TimelineEntry};
 
 /// How often each rare state, fault kind and `buggify` site was reached.
@@ -80,6 +81,12 @@ pub struct RunReport {
     /// The figures that a scenario file's `[expect]` table can name. Empty for `swarm`.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub measurements: BTreeMap<String, f64>,
+    /// The cold resumes in each interval of a scenario file's faults.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub fault_intervals: Vec<FaultInterval>,
+    /// Where the slowest returns of a scenario file's load spent their time.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub tail_causes: Vec<TailCause>,
     /// What the run reached.
     pub coverage: Coverage,
     /// Empty unless `RunOptions::records_timeline` is set.

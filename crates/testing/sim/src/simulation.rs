@@ -69,6 +69,8 @@ impl ClusterSimulation {
             Err(failure) => monitor.report_violation(Invariant::Process, "stuck", None, failure),
         }
         RunReport {
+            fault_intervals: Vec::new(),
+            tail_causes: Vec::new(),
             seed: simulation.seed(),
             trace_hash: format!("{:016x}", simulation.trace_hash()),
             violations: monitor.take_violations(),

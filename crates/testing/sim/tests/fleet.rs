@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sandplane_protocol::guest::ByteRange;
-use sandplane_sim::fleet::{BUILT_IN_SCENARIOS, Scenario};
+use sandplane_sim::fleet::{BUILT_IN_SCENARIOS, ReturnPhase, Scenario};
 use sandplane_sim::{RunOptions, RunReport, render_report};
 use sandplane_workload::history::{GuestRequest, Operation, Step};
 use toml::{Table, Value};
@@ -278,4 +278,37 @@ fn invalid_setting_is_refused_with_its_name() {
         let error = text.parse::<Scenario>().unwrap_err().to_string();
         assert!(error.contains(expected), "{new}: {error}");
     }
+}
+
+#[test]
+fn report_has_the_intervals_of_faults_and_the_phases_of_the_slowest_resumes() {
+    let text = r#"
+        version = 1
+        duration = "40s"
+        cluster = { host_count = 8, idle_timeout = "1m" }
+        class = [{ name = "a", session_count = 400, active_count = 40, sandbox.snapshot_history = 1, activity = { work_duration = "1h", wait_duration = "1h" } }]
+        timeline = [
+            { at = "0s", action.return_burst = { count = 200, spread = "40s" } },
+            { at = "30s", action.fault = { kind = "kill", target = "coordinator", count = 3, duration = "3s" } },
+        ]
+
+        [simulation]
+        bytes_per_page = "32MiB"
+        host_fault = [{ at = "2s", duration = "15s", count = 3, effect.latency = "2s" }]"#;
+    let report = text.parse::<Scenario>().unwrap().run(1, &RunOptions::default(), None);
+    assert_eq!(report.violations, []);
+    let intervals = &report.fault_intervals;
+    let names: Vec<_> = intervals.iter().map(|interval| interval.name.as_str()).collect();
+    let slow_names = ["3 hosts slow: start", "3 hosts slow: rest", "3 hosts slow: afterwards"];
+    assert_eq!(names, [&slow_names[..], &["3 replicas killed"]].concat());
+    assert!(report.measurements["moved_restores"] >= 1.0);
+    let [start, .., outage] = &intervals[..] else { unreachable!() };
+    assert_eq!(report.measurements["host_fault_p99_seconds"], start.latency_seconds[1]);
+    assert!((0.15..0.6).contains(&start.latency_seconds[2]), "{start:?}");
+    assert!(outage.latency_seconds[2] > 3.0 && outage.recovery_seconds < Some(2.0), "{outage:?}");
+
+    let cause = report.tail_causes.iter().find(|cause| cause.class == "cold_resume").unwrap();
+    assert_eq!((cause.phase, cause.max_seconds), (ReturnPhase::Request, outage.latency_seconds[2]));
+    let total_seconds: f64 = cause.mean_phase_seconds.iter().sum();
+    assert!((3.0..=cause.max_seconds + 1e-6).contains(&total_seconds), "{cause:?}");
 }

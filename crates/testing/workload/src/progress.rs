@@ -8,7 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 use sandplane_client::{Cause, ClientError};
 use sandplane_runtime::Instant;
 
-use crate::report::{LatencyKind, Report, Sample, Samples, summarize_samples};
+use crate::report::{LatencyKind, Report, Return, Sample, Samples, summarize_samples};
 
 const REPORT_VERSION: u32 = 2;
 
@@ -34,6 +34,7 @@ impl RunProgress {
             errors: state.errors.clone(),
             written_bytes: state.written_bytes,
             samples: state.samples.clone(),
+            returns: state.returns.clone(),
             ..Report::default()
         }
     }
@@ -52,6 +53,7 @@ pub(crate) struct Measurements {
     load_start: Option<Instant>,
     load_end: Option<Instant>,
     samples: Samples,
+    pub(crate) returns: Vec<Return>,
     errors: BTreeMap<String, u64>,
     pub(crate) written_bytes: u64,
     /// By timeline index: when the wave's last eviction ended, or `None` if one did not.

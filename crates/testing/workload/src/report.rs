@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use sandplane_lifecycle::SessionId;
 use serde::Serialize;
 
 use crate::checker::CheckReport;
@@ -132,6 +133,21 @@ impl Sample {
     }
 }
 
+/// One return to a session without a serving VM.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Return {
+    /// The session.
+    pub session: SessionId,
+    /// One of [`LatencyKind::RETURNS`].
+    pub kind: LatencyKind,
+    /// When it was scheduled, since the measurement began.
+    pub start: Duration,
+    /// Time until the response of the first resume, if there was one.
+    pub bind_latency: Option<Duration>,
+    /// Time until the first correct answer, or `None` for a miss.
+    pub latency: Option<Duration>,
+}
+
 /// All samples of a run.
 pub type Samples = BTreeMap<LatencyKind, Vec<Sample>>;
 
@@ -222,6 +238,9 @@ pub struct Report {
     /// Every measurement, for plots.
     #[serde(skip)]
     pub samples: Samples,
+    /// Every return, for finding the causes of the slowest.
+    #[serde(skip)]
+    pub returns: Vec<Return>,
 }
 
 fn write_latencies(formatter: &mut fmt::Formatter<'_>, latencies: &Latencies) -> fmt::Result {

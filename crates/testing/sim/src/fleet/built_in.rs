@@ -9,6 +9,7 @@ macro_rules! embed_scenarios {
 /// The name and the text of each built-in scenario file.
 pub const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "combined",
+    "coordinator-faults",
     "fleet-roll",
     "fleet-roll-congested",
     "fleet-roll-full",
@@ -19,6 +20,8 @@ pub const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "heartbeat-partition-past-lost-timeout",
     "heartbeat-partition-store",
     "heartbeat-partition-store-eager",
+    "host-faults",
+    "hosts-return-empty",
     "idle-wave",
     "idle-wave-full",
     "replica-race",

@@ -4,10 +4,10 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use sandplane_vm_sim::DiskLoss;
-use sandplane_workload::file::{self, Action, FaultTarget};
+use sandplane_workload::file::{self, Action, FaultTarget, Time};
 
 use super::Scenario;
-use super::file::MessageEffect;
+use super::file::{HostEffect, HostFault, MessageEffect};
 use crate::{Cluster, DiskFault, Fault, FaultKind, MessageFault, Node, inject_faults};
 
 /// Returns what `action` must be, if the simulator cannot perform it.
@@ -47,6 +47,9 @@ pub(super) async fn inject_scenario_faults(scenario: &Scenario, cluster: &Cluste
         let kinds = translate_fault(cluster, fault).into_iter();
         faults.extend(kinds.map(|kind| Fault { start, trigger: None, duration, kind }));
     }
+    faults.extend(
+        scenario.settings.host_faults.iter().flat_map(|it| translate_host_fault(cluster, it)),
+    );
     for fault in &scenario.settings.message_faults {
         let kind = match &fault.effect {
             MessageEffect::Loss(share) => FaultKind::MessageLoss(share.get()),
@@ -62,6 +65,28 @@ pub(super) async fn inject_scenario_faults(scenario: &Scenario, cluster: &Cluste
         inject_faults(cluster, &faults, end).await;
     }
     futures::future::pending().await
+}
+
+fn translate_host_fault(cluster: &Cluster, fault: &HostFault) -> Vec<Fault> {
+    let hosts = select_hosts(cluster, fault.first_index, fault.count.get());
+    let hosts: Vec<_> = hosts.into_iter().map(Node::Host).collect();
+    let (start, end) = (fault.at.0, fault.at.0 + fault.duration.0);
+    let create_fault = |start, duration, kind| Fault { start, trigger: None, duration, kind };
+    match fault.effect {
+        HostEffect::Latency(Time(latency)) => {
+            let kinds = hosts.into_iter().map(|host| FaultKind::Latency(host, latency));
+            kinds.map(|kind| create_fault(start, end - start, kind)).collect()
+        }
+        HostEffect::Flapping(Time(period)) => {
+            let destinations = cluster.list_replicas().collect();
+            let kind = FaultKind::Partition { sources: hosts, destinations, is_one_way: false };
+            let starts = std::iter::successors(Some(start), |time| Some(*time + period));
+            let starts = starts.take_while(|time| *time < end);
+            starts
+                .map(|time| create_fault(time, (period / 2).min(end - time), kind.clone()))
+                .collect()
+        }
+    }
 }
 
 fn translate_fault(cluster: &Cluster, fault: &file::Fault) -> Vec<FaultKind> {

@@ -22,6 +22,7 @@ const MAX_PHASE_DURATION: Duration = Duration::from_secs(2 * 3600);
 const MAX_BYTES_PER_PAGE: u64 = 64 << 20;
 const MAX_HOST_COUNT: u32 = 10_000;
 const DEFAULT_DIVISOR: NonZeroU32 = NonZeroU32::new(25).unwrap();
+const MIN_FLAPPING_PERIOD: Duration = Duration::from_millis(100);
 const MAX_RACE_SESSION_COUNT: u32 = 100_000;
 
 /// A validated scenario file.
@@ -47,6 +48,8 @@ pub(super) struct Settings {
     pub(super) max_late_delay: Time,
     #[serde(rename = "message_fault")]
     pub(super) message_faults: Vec<MessageFault>,
+    #[serde(rename = "host_fault")]
+    pub(super) host_faults: Vec<HostFault>,
     #[serde(rename = "race")]
     pub(super) races: Vec<Race>,
     pub(super) undisturbed_hosts: Option<UndisturbedHosts>,
@@ -66,6 +69,7 @@ impl Default for Settings {
             sweep_interval: Time(Duration::from_secs(3600)),
             max_late_delay: Time(Duration::from_secs(10)),
             message_faults: Vec::new(),
+            host_faults: Vec::new(),
             races: Vec::new(),
             undisturbed_hosts: None,
             expect: BTreeMap::new(),
@@ -110,6 +114,27 @@ pub(super) enum MessageEffect {
     Delay(Share),
     /// Every response to a request whose path contains this text is lost.
     LostResponses(String),
+}
+
+/// A fault of consecutive hosts, in ascending order of id, that only the simulator can inject.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct HostFault {
+    pub(super) at: Time,
+    pub(super) duration: Time,
+    pub(super) count: NonZeroU32,
+    #[serde(default)]
+    pub(super) first_index: u32,
+    pub(super) effect: HostEffect,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum HostEffect {
+    /// Every message from or to a host takes this much longer.
+    Latency(Time),
+    /// The hosts are cut off from the coordinators in the first half of each period of this length.
+    Flapping(Time),
 }
 
 /// Additional sessions on which stale evictions, resumes and collections race.
@@ -207,12 +232,26 @@ impl Scenario {
                 format_args!("be at most {MAX_RACE_SESSION_COUNT}"),
             )?;
         }
-        if let Some(hosts) = &settings.undisturbed_hosts {
-            require_within_run(&"simulation.undisturbed_hosts", hosts.at, hosts.duration)?;
+        let require_within_fleet = |table: &dyn Display, first_index: u32, count: NonZeroU32| {
             require(
-                hosts.first_index.saturating_add(hosts.count.get()) <= host_count,
-                "simulation.undisturbed_hosts.count",
+                first_index.saturating_add(count.get()) <= host_count,
+                format_args!("{table}.count"),
                 format_args!("not exceed the {host_count} hosts, with `first_index` added"),
+            )
+        };
+        if let Some(hosts) = &settings.undisturbed_hosts {
+            let table = "simulation.undisturbed_hosts";
+            require_within_run(&table, hosts.at, hosts.duration)?;
+            require_within_fleet(&table, hosts.first_index, hosts.count)?;
+        }
+        for (index, fault) in settings.host_faults.iter().enumerate() {
+            let table = format_args!("simulation.host_fault[{index}]");
+            require_within_run(&table, fault.at, fault.duration)?;
+            require_within_fleet(&table, fault.first_index, fault.count)?;
+            require(
+                !matches!(fault.effect, HostEffect::Flapping(it) if it.0 < MIN_FLAPPING_PERIOD),
+                format_args!("{table}.effect.flapping"),
+                format_args!("be at least {MIN_FLAPPING_PERIOD:?}"),
             )?;
         }
         validate_expectations("simulation.expect", &settings.expect)?;

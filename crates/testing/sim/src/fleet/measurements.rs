@@ -10,6 +10,7 @@ use sandplane_workload::report::{LatencyKind, Report};
 
 use super::file::Bounds;
 use super::scale::Scale;
+use super::tail::{TimedReturn, find_tail_causes};
 use super::{Scenario, undisturbed};
 use crate::metrics::compute_quantile;
 use crate::{Invariant, RunReport, Sample, Span, Violation};
@@ -71,8 +72,21 @@ const MEASUREMENTS: &[(&str, Measure)] = &[
     ("resumes", |run| Some(run.report.metrics.returns.len() as f64)),
     ("resume_p50_seconds", |run| compute_seconds(&run.report.metrics.returns, 0.5)),
     ("resume_p99_seconds", |run| compute_seconds(&run.report.metrics.returns, 0.99)),
-    ("activation_p50_seconds", |run| compute_seconds(&run.report.metrics.restores, 0.5)),
-    ("activation_p99_seconds", |run| compute_seconds(&run.report.metrics.restores, 0.99)),
+    ("activation_p50_seconds", |run| {
+        compute_seconds(&run.report.metrics.list_restore_spans(), 0.5)
+    }),
+    ("activation_p99_seconds", |run| {
+        compute_seconds(&run.report.metrics.list_restore_spans(), 0.99)
+    }),
+    ("host_fault_p99_seconds", |run| {
+        let intervals =
+            run.report.fault_intervals.iter().filter(|it| it.recovery_seconds.is_none());
+        intervals.map(|it| it.latency_seconds[1]).reduce(f64::max)
+    }),
+    ("outage_recovery_seconds", |run| {
+        run.report.fault_intervals.iter().filter_map(|it| it.recovery_seconds).reduce(f64::max)
+    }),
+    ("moved_restores", |run| run.read_coverage("restore_moved")),
     ("missed_resumes", |run| run.count_misses(&LatencyKind::RETURNS)),
     ("missed_requests", |run| run.count_misses(&[LatencyKind::Request, LatencyKind::RunningVm])),
     ("returns_during_upload", |run| run.read_coverage("return_during_upload")),
@@ -221,6 +235,14 @@ impl Scenario {
     /// completed.
     pub(super) fn evaluate_run(&self, observations: Observations, report: &mut RunReport) {
         report.metrics.returns = self.list_latencies(&observations, &LatencyKind::RETURNS);
+        let to_timed = |measured| TimedReturn {
+            measured,
+            start: observations.start + measured.start,
+            latency: measured.latency.unwrap_or(self.workload.client.request_timeout.0),
+        };
+        let returns: Vec<_> = observations.load.returns.iter().map(to_timed).collect();
+        report.fault_intervals = self.summarize_intervals(&returns, observations.start);
+        report.tail_causes = find_tail_causes(&returns, &report.metrics.restores);
         let run = Run { scenario: self, observations: &observations, report };
         let figures = MEASUREMENTS.iter().map(|(name, measure)| (name.to_string(), measure(&run)));
         let latencies = list_latency_measurements()

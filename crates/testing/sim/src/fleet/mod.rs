@@ -9,6 +9,7 @@ mod built_in;
 mod environment;
 mod faults;
 mod file;
+mod intervals;
 mod measurements;
 mod preload;
 mod race;
@@ -16,6 +17,8 @@ mod reduction;
 mod scale;
 mod settling;
 mod store_costs;
+mod tables;
+mod tail;
 mod undisturbed;
 
 use std::cell::RefCell;
@@ -33,8 +36,11 @@ use sandplane_workload::{Recorder, RunContext, RunProgress, run_workload};
 pub use self::built_in::BUILT_IN_SCENARIOS;
 use self::environment::SimulatedEnvironment;
 pub use self::file::Scenario;
+pub use self::intervals::FaultInterval;
 use self::measurements::Observations;
 use self::scale::Scale;
+pub use self::tables::ResultTable;
+pub use self::tail::{ReturnPhase, TailCause};
 use crate::{Cluster, ClusterSimulation, Invariant, RunOptions, RunReport};
 
 /// Start of the id of each of the workload's sessions.

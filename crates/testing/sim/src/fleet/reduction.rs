@@ -84,6 +84,9 @@ impl Scenario {
             }
         }
         settings.races.iter_mut().for_each(|race| reduce_count(&mut race.session_count));
+        for fault in &mut settings.host_faults {
+            reduce_hosts(&mut fault.first_index, &mut fault.count);
+        }
         if let Some(hosts) = &mut settings.undisturbed_hosts {
             reduce_hosts(&mut hosts.first_index, &mut hosts.count);
         }

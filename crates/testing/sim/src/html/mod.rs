@@ -11,6 +11,7 @@ use plotters::style::RGBColor;
 use sandplane_lifecycle::{HostState, SessionState};
 
 use self::chart::{Axis, COLORS, Series, draw_bars, draw_lines, format_number};
+use crate::fleet::ResultTable;
 use crate::metrics::compute_quantile;
 use crate::{Annotation, RunReport, Sample, Span};
 
@@ -60,7 +61,7 @@ pub fn render_report(
                         session to the first verified answer", &metrics.returns)?)
                 }
                 (page.render_percentiles("Resume latency in the coordinator", "From the commit of \
-                    a resume or create to that of the VM's activation", &metrics.restores)?)
+                    a resume or create to that of the VM's activation", &metrics.list_restore_spans())?)
                 (page.render_percentiles("Upload duration", "From the capture until the snapshot \
                     is stored or the upload is stopped", &metrics.uploads)?)
                 (page.render_tables())
@@ -163,6 +164,13 @@ impl Page<'_> {
                     @for (name, &value) in measurements {
                         tr { td { (name) } td.number { (format_number(value)) } }
                     }
+                }
+            }
+            @for ResultTable { title, header, rows } in self.report.list_tables() {
+                h2 { (title) }
+                table {
+                    tr { @for name in header { th { (name) } } }
+                    @for row in rows { tr { @for cell in row { td { (cell) } } } }
                 }
             }
             @if !metrics.annotations.is_empty() {

@@ -10,7 +10,7 @@ use sandplane_lifecycle::{Epoch, EventCause, SessionState};
 use sandplane_protocol::inspection::HistoryEvent;
 
 use super::Generator;
-use crate::report::{LatencyKind, Sample};
+use crate::report::{LatencyKind, Return, Sample};
 
 /// Assumed limit on the difference between the wall clocks of the load and a replica.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(1);
@@ -82,6 +82,11 @@ impl Generator {
         };
         let mut measurements = self.context.progress.lock();
         measurements.add_sample(kind, Sample::new(answer.start, answer.latency));
+        if LatencyKind::RETURNS.contains(&kind) {
+            let FirstAnswer { start, bind_latency, latency, .. } = answer;
+            let session = self.population.get_session_id(index);
+            measurements.returns.push(Return { session, kind, start, bind_latency, latency });
+        }
         if let (Some(phases), Some(total), Some(bind)) =
             (kind.get_phases(), answer.latency, answer.bind_latency)
         {
