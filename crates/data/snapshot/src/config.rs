@@ -48,10 +48,10 @@ pub struct EngineConfig {
     pub max_requests: u32,
     /// Maximum number of packs or ranges that one upload or restore processes at a time.
     pub operation_concurrency: usize,
-    /// Size of the parallel range reads that fetch a working set. Reads of up to twice this size
-    /// are hedged.
+    /// Size of the parallel range reads that fetch a working set.
     pub range_bytes: u32,
-    /// Hedged reads as a percentage of the reads for which a VM waits, at most. 0 disables them.
+    /// Hedged reads as a percentage of the reads for which a VM waits, at most. 0 disables them,
+    /// and 100 sends each such read twice at once.
     pub hedge_percent: u32,
     /// Uncompressed size of the pages that one page fault loads, unless faults are sequential.
     pub read_around_bytes: u32,
@@ -86,7 +86,7 @@ impl Default for EngineConfig {
             max_requests: 128,
             operation_concurrency: 16,
             range_bytes: 1 << 20,
-            hedge_percent: 30,
+            hedge_percent: 60,
             read_around_bytes: 512 << 10,
             prefetch_buffer_bytes: 256 << 20,
             prefetch_concurrency: 64,

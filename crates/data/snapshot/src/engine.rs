@@ -10,7 +10,7 @@ use sandplane_runtime::{Backoff, ObjectStore, Runtime};
 use crate::format::keys::KeySpace;
 use crate::io::IoScheduler;
 use crate::restore::TemplateTable;
-use crate::store::hedging::HedgePolicy;
+use crate::store::hedging::ReadHedging;
 use crate::upload::UploadScheduler;
 use crate::{EngineConfig, EngineStats, ObjectCache};
 
@@ -33,7 +33,7 @@ pub(crate) struct Shared {
     /// A holder of its permits may wait for `io`, but never the reverse.
     pub(crate) upload_scheduler: Arc<UploadScheduler>,
     pub(crate) io: IoScheduler,
-    pub(crate) hedge_policy: Mutex<HedgePolicy>,
+    pub(crate) hedging: ReadHedging,
     pub(crate) cache: Option<Arc<ObjectCache>>,
     pub(crate) templates: Mutex<TemplateTable>,
 }
@@ -65,7 +65,7 @@ impl SnapshotEngine {
             stats: Mutex::default(),
             is_marker_present: AtomicBool::new(false),
             upload_scheduler: UploadScheduler::new(&config),
-            hedge_policy: Mutex::default(),
+            hedging: ReadHedging::new(config.hedge_percent),
             cache,
             templates: Mutex::default(),
             config,

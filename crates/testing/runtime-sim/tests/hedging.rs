@@ -76,7 +76,7 @@ fn oldest_attempt_is_never_replaced() {
 #[test]
 fn slow_targets_get_no_more_hedges_than_the_budget() {
     let fixture = Fixture::new();
-    assert!((1190..=1264).contains(&fixture.repeat_call(1000, 900)));
+    assert!((1190..=1232).contains(&fixture.repeat_call(1000, 900)));
     let (starts, _) = fixture.run_call(|_| 600_000);
     assert!(starts.len() < 20, "{starts:?}");
 }
@@ -93,8 +93,8 @@ fn overload_postpones_hedges_and_the_retries_on_every_target() {
         fixture.simulation.block_on(call.wait_for_result(|_| async { Ok(()) })).1.unwrap();
         runtime.now() - started_at
     }));
-    let (with_budget, without_budget) = retry_delays.split_at(6);
-    assert_eq!(with_budget, [Duration::ZERO; 6]);
+    let (with_budget, without_budget) = retry_delays.split_at(3);
+    assert_eq!(with_budget, [Duration::ZERO; 3]);
     assert!(without_budget.iter().all(|delay| (second..second * 3 / 2).contains(delay)));
     assert_ne!(without_budget[0], without_budget[1]);
     assert_eq!(fixture.measure_hedge_delay(), 1000);

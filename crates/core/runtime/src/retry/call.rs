@@ -22,8 +22,8 @@ const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
 /// The caller decides which result is final, and gives each attempt its timeout. Dropping the call
 /// cancels its open attempts.
 pub struct HedgedCall<'a, T, E> {
-    runtime: &'a Runtime,
-    policy: &'a HedgePolicy,
+    runtime: Runtime,
+    policy: HedgePolicy,
     started_at: Instant,
     hedge_delay: Duration,
     targets: Vec<Target>,
@@ -52,12 +52,12 @@ struct Attempt<'a, T> {
 
 impl<'a, T, E> HedgedCall<'a, T, E> {
     /// Creates a call to at least one target. It has no attempt yet.
-    pub fn new(runtime: &'a Runtime, policy: &'a HedgePolicy, target_count: usize) -> Self {
+    pub fn new(runtime: &Runtime, policy: &HedgePolicy, target_count: usize) -> Self {
         let started_at = runtime.now();
         let backoff = Backoff::new(INITIAL_BACKOFF, policy.config.max_backoff);
         Self {
-            runtime,
-            policy,
+            runtime: runtime.clone(),
+            policy: policy.clone(),
             started_at,
             hedge_delay: policy.start_call(),
             targets: vec![Target { available_at: started_at, backoff }; target_count],
@@ -217,7 +217,7 @@ impl<'a, T, E> HedgedCall<'a, T, E> {
         if result.is_err() {
             (self.is_retry_due, self.has_failed) = (true, true);
             let Target { available_at, backoff } = &mut self.targets[target];
-            *available_at = (*available_at).max(now + backoff.draw_delay(self.runtime));
+            *available_at = (*available_at).max(now + backoff.draw_delay(&self.runtime));
         } else if !self.has_failed {
             // From the call's start: the winner's own latency would hide the slow attempts.
             self.policy.record_latency(now - self.started_at);

@@ -1,6 +1,7 @@
 //! When a request is sent again: the measured delay, and the budget.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,10 +15,10 @@ const HEDGE_CREDITS: i64 = 100;
 /// `budget_percent` of the calls get one.
 const OVERLOAD_CREDITS: i64 = 10 * HEDGE_CREDITS;
 /// Limit on the saved credits, and on the debt.
-const MAX_CREDITS: i64 = 64 * HEDGE_CREDITS;
+const MAX_CREDITS: i64 = 32 * HEDGE_CREDITS;
 
 /// Settings of a [`HedgePolicy`]. The default suits a message that takes about one consensus round.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HedgeConfig {
     /// The hedge delay is `latency_factor` times this percentile of the recent calls' latencies.
     pub latency_percentile: u32,
@@ -27,7 +28,7 @@ pub struct HedgeConfig {
     pub min_delay: Duration,
     /// Upper bound of the hedge delay, so that the slow replies of an outage do not disable hedging.
     pub max_delay: Duration,
-    /// Hedges as a percentage of calls, at most, beyond a burst of 64.
+    /// Hedges as a percentage of calls, at most, beyond a burst of 32.
     pub budget_percent: u32,
     /// Limit on the open attempts of one call.
     pub max_open_attempts: usize,
@@ -57,10 +58,12 @@ impl Default for HedgeConfig {
     }
 }
 
-/// The recent latencies and the hedging budget of one kind of call. See [`crate::HedgedCall`].
+/// Cheaply cloned handle to the recent latencies and the hedging budget of one kind of call. See
+/// [`crate::HedgedCall`].
+#[derive(Clone)]
 pub struct HedgePolicy {
     pub(super) config: HedgeConfig,
-    state: Mutex<State>,
+    state: Arc<Mutex<State>>,
 }
 
 struct State {
@@ -72,7 +75,7 @@ impl HedgePolicy {
     /// Creates a policy with a full budget, unless `budget_percent` is 0.
     pub fn new(config: HedgeConfig) -> Self {
         let credits = if config.budget_percent == 0 { 0 } else { MAX_CREDITS };
-        Self { config, state: Mutex::new(State { latencies: VecDeque::new(), credits }) }
+        Self { config, state: Arc::new(Mutex::new(State { latencies: VecDeque::new(), credits })) }
     }
 
     /// Credits a new call, and returns its hedge delay.
@@ -104,7 +107,8 @@ impl HedgePolicy {
         state.credits > 0
     }
 
-    pub(super) fn record_latency(&self, latency: Duration) {
+    /// Adds the latency of a call. A [`crate::HedgedCall`] does so itself.
+    pub fn record_latency(&self, latency: Duration) {
         let latencies = &mut self.state.lock().latencies;
         if latencies.len() == MAX_SAMPLE_COUNT {
             latencies.pop_front();

@@ -1,94 +1,125 @@
-//! Hedged reads: a read that is slower than most is sent again, and the first answer is used.
+//! Hedged reads: an urgent read whose first byte is late is sent again, and only the body of the
+//! first response is transferred.
 
-use std::collections::VecDeque;
 use std::ops::Range;
-use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{Either, select};
-use sandplane_runtime::StoreError;
+use futures::FutureExt;
+use sandplane_runtime::{HedgeConfig, HedgePolicy, HedgedCall, ObjectBody, StoreError};
 use sandplane_testpoint::record_coverage;
 
+use crate::engine::Shared;
+use crate::io::IoClass;
 use crate::store::requests::Operation;
 
-const MAX_SAMPLE_COUNT: usize = 256;
-/// With fewer samples than this the delay is [`INITIAL_DELAY`].
-const MIN_SAMPLE_COUNT: usize = 32;
-const INITIAL_DELAY: Duration = Duration::from_millis(60);
-/// The cost of one hedged request. Each read earns `hedge_percent` credits.
-const REQUEST_CREDITS: u32 = 100;
-const MAX_CREDITS: u32 = 32 * REQUEST_CREDITS;
+/// The slower request of a read below this fraction of `range_bytes` completes, which keeps its
+/// connection open. A longer body costs more than the handshake of a new connection.
+const DRAINED_RANGE_DIVISOR: u64 = 16;
 
-/// The recent latencies and the remaining hedging budget of one engine.
-#[derive(Default)]
-pub(crate) struct HedgePolicy {
-    latencies: VecDeque<Duration>,
-    spent_credits: u32,
+/// The hedging state of one engine.
+pub(crate) struct ReadHedging {
+    pub(super) first_byte: HedgePolicy,
+    /// For a connection that fails silently after the first byte.
+    body: HedgePolicy,
 }
 
-impl HedgePolicy {
-    /// Credits a new read and returns its hedging delay. In a steady state half of the budget is
-    /// used, which leaves the other half for bursts of slow reads.
-    fn start_read(&mut self, hedge_percent: u32) -> Duration {
-        self.spent_credits = self.spent_credits.saturating_sub(hedge_percent);
-        if self.latencies.len() < MIN_SAMPLE_COUNT {
-            return INITIAL_DELAY;
-        }
-        let mut latencies = Vec::from(self.latencies.clone());
-        let slower_count = latencies.len() * hedge_percent.min(100) as usize / 200;
-        let index = latencies.len() - 1 - slower_count;
-        *latencies.select_nth_unstable(index).1
-    }
-
-    fn take_credits(&mut self) -> bool {
-        let is_affordable = self.spent_credits + REQUEST_CREDITS <= MAX_CREDITS;
-        self.spent_credits += if is_affordable { REQUEST_CREDITS } else { 0 };
-        is_affordable
-    }
-
-    fn record_latency(&mut self, latency: Duration) {
-        if self.latencies.len() == MAX_SAMPLE_COUNT {
-            self.latencies.pop_front();
-        }
-        self.latencies.push_back(latency);
+impl ReadHedging {
+    pub(crate) fn new(hedge_percent: u32) -> Self {
+        let defaults = HedgeConfig {
+            max_open_attempts: 2,
+            replaces_attempts: false,
+            repeat_delay: Duration::MAX,
+            ..HedgeConfig::default()
+        };
+        let first_byte = HedgeConfig {
+            // A fifth of the budget remains for bursts of slow reads.
+            latency_percentile: 100 - hedge_percent.min(100) * 4 / 5,
+            latency_factor: 1,
+            min_delay: Duration::from_millis(5),
+            max_delay: Duration::from_millis(if hedge_percent < 100 { 200 } else { 0 }),
+            budget_percent: hedge_percent,
+            ..defaults
+        };
+        let body = HedgeConfig {
+            latency_factor: 4,
+            min_delay: Duration::from_millis(250),
+            max_delay: Duration::from_secs(5),
+            budget_percent: hedge_percent.min(2),
+            ..defaults
+        };
+        Self { first_byte: HedgePolicy::new(first_byte), body: HedgePolicy::new(body) }
     }
 }
 
 impl Operation<'_> {
-    /// Reads `range` with one request, or with two if the read is urgent, small and slow.
+    /// Reads `range` with one request, or with more if the read is urgent and slow.
     pub(crate) async fn get_range(
         &self,
         key: &str,
         range: Range<u64>,
     ) -> Result<Bytes, StoreError> {
-        let (engine, config) = (self.engine, &self.engine.config);
-        let send_request = || async {
-            let data = self.send(self.send_get(key, range.clone())).await?;
-            engine.stats.lock().downloaded_bytes += data.len() as u64;
-            Ok(data)
+        let data = if self.class.is_urgent() {
+            self.send(self.send_hedged_get(key, range).boxed()).await?
+        } else {
+            self.send(self.send_get(key, range)).await?
         };
-        let is_small = range.end - range.start <= 2 * u64::from(config.range_bytes);
-        if !self.class.is_urgent() || !is_small || config.hedge_percent == 0 {
-            return send_request().await;
-        }
-        let started_at = engine.runtime.now();
-        let delay = engine.hedge_policy.lock().start_read(config.hedge_percent);
-        let result = match select(pin!(send_request()), engine.runtime.sleep(delay)).await {
-            Either::Left((result, _)) => result,
-            Either::Right((_, first)) if !engine.hedge_policy.lock().take_credits() => first.await,
-            Either::Right((_, first)) => {
-                record_coverage("snapshot_read_hedged");
-                engine.stats.lock().hedged_reads += 1;
-                match select(first, pin!(send_request())).await.factor_first() {
-                    (Err(_), other) => other.await,
-                    (result, _) => result,
-                }
+        self.engine.stats.lock().downloaded_bytes += data.len() as u64;
+        Ok(data)
+    }
+
+    async fn send_hedged_get(&self, key: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
+        let Shared { runtime, store, io, hedging, .. } = self.engine;
+        let _guard =
+            (self.class == IoClass::WorkingSet).then(|| io.window.start_working_set_read());
+        let mut body = Some(self.wait_for_first_byte(key, &range).await?);
+        let mut call = HedgedCall::new(runtime, &hedging.body, 1);
+        let start_attempt = |_| match body.take() {
+            Some(body) => body,
+            None => {
+                self.count_hedge();
+                store.get(key, Some(range.clone()))
             }
         };
-        if result.is_ok() {
-            engine.hedge_policy.lock().record_latency(engine.runtime.now() - started_at);
+        match call.wait_for_result(start_attempt).await.1 {
+            Err(error) => call.wait_for_open_attempt().await.map_or(Err(error), |(_, it)| it),
+            data => data,
+        }
+    }
+
+    async fn wait_for_first_byte(
+        &self,
+        key: &str,
+        range: &Range<u64>,
+    ) -> Result<ObjectBody, StoreError> {
+        let Shared { runtime, store, config, hedging, .. } = self.engine;
+        let (started_at, mut is_hedge) = (runtime.now(), false);
+        let mut call = HedgedCall::new(runtime, &hedging.first_byte, 1);
+        let start_attempt = |_| {
+            if std::mem::replace(&mut is_hedge, true) {
+                self.count_hedge();
+            }
+            let (store, key, range) = (store.clone(), key.to_owned(), range.clone());
+            async move { store.start_get(&key, Some(range)).await }
+        };
+        let mut result = call.wait_for_result(start_attempt).await.1;
+        while let Err(error) = &result {
+            self.record_read_error(error, started_at);
+            let Some((_, other_result)) = call.wait_for_open_attempt().await else { break };
+            result = other_result;
+        }
+        if range.end - range.start <= u64::from(config.range_bytes) / DRAINED_RANGE_DIVISOR {
+            for request in call.into_open_attempts() {
+                runtime.spawn_detached(async { request.await?.await }.map(drop));
+            }
         }
         result
+    }
+
+    fn count_hedge(&self) {
+        record_coverage("snapshot_read_hedged");
+        let mut stats = self.engine.stats.lock();
+        stats.requests += 1;
+        stats.hedged_reads += 1;
     }
 }

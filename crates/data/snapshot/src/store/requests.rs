@@ -120,20 +120,25 @@ impl<'a> Operation<'a> {
 
     /// Sends one GET request for `range`, and reports its timing or its 503 to the bulk window.
     pub(crate) async fn send_get(&self, key: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
-        let Shared { runtime, store, io, .. } = self.engine;
-        let _guard =
-            (self.class == IoClass::WorkingSet).then(|| io.window.start_working_set_read());
+        let Shared { runtime, store, io, hedging, .. } = self.engine;
         let started_at = runtime.now();
         let body = store.start_get(key, Some(range)).await;
-        if matches!(body, Err(StoreError::Throttled)) {
-            io.window.record_throttling(started_at);
-        }
+        let body = body.inspect_err(|error| self.record_read_error(error, started_at))?;
         let first_byte_at = runtime.now();
-        let data = body?.await?;
+        hedging.first_byte.record_latency(first_byte_at - started_at);
+        let data = body.await?;
         let (length, ended_at) = (data.len() as u64, runtime.now());
         io.window
             .record_read(self.class, ReadSample { length, started_at, first_byte_at, ended_at });
         Ok(data)
+    }
+
+    /// After a 503 for a GET that was sent at `started_at`, reduces bulk reads and hedges.
+    pub(super) fn record_read_error(&self, error: &StoreError, started_at: Instant) {
+        if *error == StoreError::Throttled {
+            self.engine.io.window.record_throttling(started_at);
+            self.engine.hedging.first_byte.record_overload();
+        }
     }
 
     /// Runs `jobs` within the caller's task, `operation_concurrency` at a time, until one fails.
