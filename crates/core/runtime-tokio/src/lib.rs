@@ -16,6 +16,7 @@ mod s3_response;
 mod scheduler;
 mod server;
 mod socket;
+mod spare_connections;
 mod tls;
 mod transport;
 

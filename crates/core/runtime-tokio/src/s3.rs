@@ -67,10 +67,12 @@ pub struct S3Config {
     pub ca_file: Option<PathBuf>,
     /// A request fails after its connection has moved no data for this long.
     pub stall_timeout: Duration,
+    /// Limit on the unused connections that are kept established for bursts of requests.
+    pub spare_connections: usize,
 }
 
 impl S3Config {
-    /// Uses the region `us-east-1` and a stall timeout of 20 seconds.
+    /// Uses the region `us-east-1`, a stall timeout of 20 seconds and no spare connection.
     pub fn new(
         endpoint: Option<String>,
         bucket: impl Into<String>,
@@ -83,6 +85,7 @@ impl S3Config {
             credentials,
             ca_file: None,
             stall_timeout: Duration::from_secs(20),
+            spare_connections: 0,
         }
     }
 
@@ -138,7 +141,7 @@ impl S3Store {
             None if uses_tls => TrustRoots::System,
             None => TrustRoots::Empty,
         };
-        let http_client = S3HttpClient::new(roots, config.stall_timeout)
+        let http_client = S3HttpClient::new(roots, &config)
             .map_err(|error| InvalidS3Config(format!("cannot set up TLS: {error}")))?;
         let mut builder = AmazonS3Builder::new()
             .with_bucket_name(config.bucket)

@@ -19,7 +19,6 @@ use futures::{FutureExt, TryFutureExt};
 use http::{HeaderValue, Method, Response, Uri};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame, Incoming};
-use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::{CaptureConnection, capture_connection};
 use object_store::ClientOptions;
@@ -30,13 +29,18 @@ use object_store::client::{
 use parking_lot::Mutex;
 use sandplane_runtime::StoreError;
 
+use crate::S3Config;
 use crate::s3_response::{check_response, classify_error_response};
 use crate::server::PROGRESS_HEADER;
+use crate::spare_connections::SpareConnector;
 use crate::tls::{TlsError, TrustRoots, create_client_config, find_tls_error};
 use crate::transport::{
-    Connector, await_response, create_client_builder, create_connector, format_causes, get_socket,
+    await_response, create_client_builder, create_tls_connector, format_causes, get_socket,
 };
 
+/// Shorter than the idle timeout of Amazon S3 (about 20 s), so that it does not close a connection
+/// just as a request is sent on it.
+pub(crate) const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Progress is sampled this many times per `stall_timeout`. Stalls are counted in samples, so a
 /// pause of this process does not fail its requests.
 const SAMPLES_PER_TIMEOUT: u32 = 8;
@@ -52,22 +56,19 @@ struct Exchange<T> {
 
 #[derive(Clone, Debug)]
 pub(crate) struct S3HttpClient {
-    client: Client<HttpsConnector<Connector>, HttpRequestBody>,
+    client: Client<SpareConnector, HttpRequestBody>,
     sample_interval: Duration,
     /// Consecutive samples without progress after which an upload fails.
     upload_stall_samples: Arc<Mutex<u32>>,
 }
 
 impl S3HttpClient {
-    pub(crate) fn new(roots: TrustRoots<'_>, stall_timeout: Duration) -> Result<Self, TlsError> {
-        let connector = HttpsConnectorBuilder::new()
-            .with_tls_config(create_client_config(roots)?)
-            .https_or_http()
-            .enable_http1()
-            .wrap_connector(create_connector());
+    pub(crate) fn new(roots: TrustRoots<'_>, config: &S3Config) -> Result<Self, TlsError> {
+        let connector = create_tls_connector(create_client_config(roots)?);
+        let connector = SpareConnector::new(connector, config.spare_connections);
         Ok(Self {
-            client: create_client_builder().build(connector),
-            sample_interval: stall_timeout / SAMPLES_PER_TIMEOUT,
+            client: create_client_builder().pool_idle_timeout(POOL_IDLE_TIMEOUT).build(connector),
+            sample_interval: config.stall_timeout / SAMPLES_PER_TIMEOUT,
             upload_stall_samples: Arc::new(Mutex::new(SAMPLES_PER_TIMEOUT)),
         })
     }

@@ -8,18 +8,19 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use http::{Extensions, Uri};
 use hyper::body::Incoming;
-use hyper_rustls::HttpsConnector;
+use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
 use hyper_util::client::legacy::connect::{
     CaptureConnection, Connect, Connected, HttpConnector, capture_connection,
 };
 use hyper_util::client::legacy::{self, Builder, Client, ResponseFuture};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
-use rustls::CertificateError;
+use rustls::{CertificateError, ClientConfig};
 use sandplane_runtime::{Body, Request, Response, Transport, TransportError};
 use tokio::net::TcpStream;
-use tower::ServiceExt;
-use tower::util::MapResponse;
+use tower::timeout::Timeout;
+use tower::util::{BoxCloneSyncService, MapResponse};
+use tower::{BoxError, ServiceExt};
 
 use crate::server::is_node_path;
 use crate::socket::{SharedStream, SocketHandle};
@@ -27,13 +28,26 @@ use crate::tls::{
     HTTP_PROTOCOL, NODE_PROTOCOL, TlsError, TrustRoots, create_client_config, find_tls_error,
 };
 
-/// Shorter than the idle timeouts of our servers and of Amazon S3 (about 20 s), so that a server
-/// does not close a connection just as a request is sent on it.
-const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Shorter than the idle timeouts of our servers and of common load balancers (60 s), so that a
+/// server does not close a connection just as a request is sent on it.
+const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(50);
+/// Limit on the TCP handshake, which permits one retransmission. hyper divides it among the addresses
+/// of a name, and tries them in sequence.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
+/// Limit on name resolution and the TCP and TLS handshakes together.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A silent connection is probed at this interval, and closed after `KEEPALIVE_PROBE_COUNT` probes
+/// without a reply. A request on a connection to a dead machine would have an unknown outcome.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+const KEEPALIVE_PROBE_COUNT: u32 = 3;
 const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) type Connector =
     MapResponse<HttpConnector, fn(TokioIo<TcpStream>) -> TokioIo<SharedStream>>;
+
+/// Uses TLS for `https` URLs.
+pub(crate) type TlsConnector = BoxCloneSyncService<Uri, ClientStream, BoxError>;
+pub(crate) type ClientStream = MaybeHttpsStream<TokioIo<SharedStream>>;
 
 /// How an [`HttpTransport`] secures its connections.
 #[derive(Clone, Debug, Default)]
@@ -69,7 +83,7 @@ pub struct HttpTransport {
     config: TransportConfig,
     plaintext_pools: Pools<Connector>,
     /// `None` until the system's CA certificates are needed.
-    tls_pools: Mutex<Option<Pools<HttpsConnector<Connector>>>>,
+    tls_pools: Mutex<Option<Pools<TlsConnector>>>,
     last_logged_failure: Mutex<Option<Instant>>,
 }
 
@@ -173,16 +187,16 @@ fn describe_handshake_error(error: &rustls::Error) -> String {
     format!("the TLS handshake failed: {error}{hint}")
 }
 
-fn create_tls_pools(roots: TrustRoots<'_>) -> Result<Pools<HttpsConnector<Connector>>, TlsError> {
+fn create_tls_pools(roots: TrustRoots<'_>) -> Result<Pools<TlsConnector>, TlsError> {
     let config = create_client_config(roots)?;
-    let create_tls_connector = |protocols: &[&[u8]]| {
+    let create_connector = |protocols: &[&[u8]]| {
         let mut config = config.clone();
         config.alpn_protocols = protocols.iter().map(|name| name.to_vec()).collect();
-        HttpsConnector::from((create_connector(), config))
+        create_tls_connector(config)
     };
     Ok(Pools::new(
-        create_tls_connector(&[HTTP_PROTOCOL, NODE_PROTOCOL]),
-        create_tls_connector(&[HTTP_PROTOCOL]),
+        create_connector(&[HTTP_PROTOCOL, NODE_PROTOCOL]),
+        create_connector(&[HTTP_PROTOCOL]),
     ))
 }
 
@@ -193,11 +207,24 @@ pub(crate) fn create_client_builder() -> Builder {
     builder
 }
 
-pub(crate) fn create_connector() -> Connector {
-    let mut connector = HttpConnector::new();
+pub(crate) fn create_tls_connector(config: ClientConfig) -> TlsConnector {
+    let connector = HttpsConnector::from((create_connector(), config));
+    BoxCloneSyncService::new(Timeout::new(connector, HANDSHAKE_TIMEOUT))
+}
+
+fn create_connector() -> Connector {
+    configure_connector(HttpConnector::new())
+        .map_response(|stream| TokioIo::new(SharedStream::new(stream.into_inner())))
+}
+
+fn configure_connector<R>(mut connector: HttpConnector<R>) -> HttpConnector<R> {
     connector.set_nodelay(true);
+    connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    connector.set_keepalive(Some(KEEPALIVE_INTERVAL));
+    connector.set_keepalive_interval(Some(KEEPALIVE_INTERVAL));
+    connector.set_keepalive_retries(Some(KEEPALIVE_PROBE_COUNT));
     connector.enforce_http(false);
-    connector.map_response(|stream| TokioIo::new(SharedStream::new(stream.into_inner())))
+    connector
 }
 
 /// Returns `None` while the request has no connection.
@@ -241,4 +268,32 @@ pub(crate) fn list_causes<'a>(
 
 pub(crate) fn format_causes(error: &(dyn Error + 'static)) -> String {
     list_causes(error).map(ToString::to_string).collect::<Vec<_>>().join(": ")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+    use std::net::SocketAddr;
+
+    use tokio::net::{TcpListener, TcpSocket};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn next_address_is_tried_when_the_first_drops_connection_attempts() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
+        let silent = socket.listen(0).unwrap();
+        // One connection fills the accept queue, so the kernel drops each further SYN.
+        let _queued = TcpStream::connect(silent.local_addr().unwrap()).await.unwrap();
+        let healthy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let addresses = [&silent, &healthy].map(|listener| listener.local_addr().unwrap());
+        let resolver = tower::service_fn(move |_| {
+            std::future::ready(Ok::<_, Infallible>(addresses.into_iter()))
+        });
+        let connector = configure_connector(HttpConnector::new_with_resolver(resolver));
+        let connect = connector.oneshot(Uri::from_static("http://store.invalid"));
+        let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, connect).await.unwrap().unwrap();
+        assert_eq!(stream.inner().peer_addr().unwrap(), addresses[1]);
+    }
 }

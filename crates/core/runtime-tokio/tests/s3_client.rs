@@ -14,7 +14,7 @@ use futures::{StreamExt, stream};
 use http::{StatusCode, header};
 use sandplane_runtime::{ObjectStore, StoreError};
 use sandplane_runtime_tokio::{S3Config, S3Credentials, S3Store, bind_listener, serve};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 
 fn create_config(endpoint: String) -> S3Config {
     S3Config::new(Some(endpoint), "bucket", S3Credentials::new("key", "secret"))
@@ -190,4 +190,32 @@ fn invalid_configuration_names_the_field() {
         assert!(S3Store::new(config).err().unwrap().to_string().contains(field));
     }
     assert!(!format!("{valid:?}").contains("secret"));
+}
+
+#[tokio::test]
+async fn request_takes_a_spare_connection_and_spares_are_replaced() {
+    let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    let config = create_config(format!("http://{}", listener.local_addr().unwrap()));
+    let client = S3Store::new(S3Config { spare_connections: 1, ..config }).unwrap();
+    let start_get = || {
+        let client = client.clone();
+        tokio::spawn(async move { client.get("key", None).await })
+    };
+    let accept = async || listener.accept().await.unwrap().0;
+    let has_request = async |stream: &TcpStream| stream.peek(&mut [0]).await.unwrap() > 0;
+    let test = async {
+        start_get();
+        let (first, spare) = (accept().await, accept().await);
+        assert!(has_request(&first).await);
+        // The client replaces a spare connection that the server closes.
+        drop(spare);
+        let spare = accept().await;
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        start_get();
+        assert!(has_request(&spare).await);
+        accept().await
+    };
+    let replacement = tokio::time::timeout(Duration::from_secs(60), test).await.unwrap();
+    drop(client);
+    assert!(!has_request(&replacement).await, "a dropped client closes its spare connections");
 }

@@ -11,7 +11,9 @@ mod scheduler;
 mod transport;
 
 pub use disk::{Disk, DiskSpace, File};
-pub use object_store::{ObjectBody, ObjectInfo, ObjectPage, ObjectStore, StoreError};
+pub use object_store::{
+    DEFAULT_SPARE_CONNECTIONS, ObjectBody, ObjectInfo, ObjectPage, ObjectStore, StoreError,
+};
 pub use retry::{Backoff, HedgeConfig, HedgePolicy, HedgedCall};
 pub use sandplane_lifecycle::Instant;
 pub use scheduler::{CpuWork, Elapsed, Runtime, Scheduler, Task};

@@ -6,6 +6,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
+/// The unused connections to the store that a host keeps established by default: about one round of
+/// a restore's parallel reads.
+pub const DEFAULT_SPARE_CONNECTIONS: usize = 32;
+
 /// A request to the object store failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {

@@ -13,7 +13,10 @@ use sandplane_host::{
     HostConfig, RestoreMode,
 };
 use sandplane_lifecycle::{Capacity, CheckpointPolicy, HostId, VmSize};
-use sandplane_runtime_tokio::{DirectoryDisk, S3Store, get_connection_limit, lock_directory};
+use sandplane_runtime::DEFAULT_SPARE_CONNECTIONS;
+use sandplane_runtime_tokio::{
+    DirectoryDisk, S3Config, S3Store, get_connection_limit, lock_directory,
+};
 use sandplane_snapshot::EngineConfig;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -91,6 +94,14 @@ pub(crate) struct HostArguments {
     /// Load every page of a VM before it runs, so that it never waits for the object store
     #[arg(long, env = "SANDPLANE_EAGER_RESTORE")]
     eager_restore: bool,
+    /// Limit on second requests, as a percentage of the object store reads for which a VM waits; 0
+    /// disables them, and 100 sends each such read twice at once
+    #[arg(long, env = "SANDPLANE_HEDGE_PERCENT", value_name = "N", default_value_t = EngineConfig::default().hedge_percent,
+        value_parser = RangedU64ValueParser::<u32>::new().range(..=100))]
+    hedge_percent: u32,
+    /// Limit on the unused object store connections that are kept established for the next resume
+    #[arg(long, env = "SANDPLANE_STORE_SPARE_CONNECTIONS", value_name = "N", default_value_t = DEFAULT_SPARE_CONNECTIONS)]
+    store_spare_connections: usize,
     #[command(flatten)]
     s3: S3Arguments,
     #[command(flatten)]
@@ -130,7 +141,10 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
     transport.check_urls("--advertise-url", &arguments.advertise_url)?;
     let capacity = arguments.get_capacity()?;
     let (host_tokens, metrics_tokens) = arguments.tokens.read_tokens(&arguments.id)?;
-    let store = Arc::new(S3Store::new(arguments.s3.read_config()?)?);
+    let store = Arc::new(S3Store::new(S3Config {
+        spare_connections: arguments.store_spare_connections,
+        ..arguments.s3.read_config()?
+    })?);
     let _lock = lock_directory(&arguments.data_dir)?;
     // A cache write past the file size limit must fail without ending the agent.
     let _file_size_signal = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
@@ -161,7 +175,10 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
             precopy_rounds: arguments.precopy_rounds,
             precopy_min_bytes: arguments.precopy_min_size,
         },
-        snapshot: EngineConfig::default(),
+        snapshot: EngineConfig {
+            hedge_percent: arguments.hedge_percent,
+            ..EngineConfig::default()
+        },
         restore_mode: if arguments.eager_restore { RestoreMode::Eager } else { RestoreMode::Lazy },
         cache_bytes: arguments.cache_size,
         cache_purge_interval: DEFAULT_CACHE_PURGE_INTERVAL,

@@ -10,7 +10,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rand_chacha::ChaCha8Rng;
-use sandplane_runtime::{ObjectBody, ObjectInfo, ObjectPage, ObjectStore, Runtime, StoreError};
+use sandplane_runtime::{
+    DEFAULT_SPARE_CONNECTIONS, ObjectBody, ObjectInfo, ObjectPage, ObjectStore, Runtime, StoreError,
+};
 use sandplane_throttle::{InvalidProfile, Link, LinkLimits, RequestKind, StoreModel, StoreProfile};
 
 use crate::executor::Executor;
@@ -38,7 +40,7 @@ impl Default for StoreConfig {
             profile: StoreProfile::default(),
             list_page_size: 1000,
             stall_timeout: Duration::from_secs(10),
-            spare_connections: 0,
+            spare_connections: DEFAULT_SPARE_CONNECTIONS,
         }
     }
 }
