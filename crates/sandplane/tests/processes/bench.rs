@@ -1,6 +1,7 @@
 //! `sandplane bench` and `sandplane check`.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use crate::support::{CommandResult, TestCluster, create_command, run_command};
@@ -66,6 +67,40 @@ async fn random_operations_use_a_running_cluster_and_delete_their_sessions() {
         .run_cli(&arguments)
         .expect_failure(1, &["timeline[0]", "a cluster that `bench` starts"]);
     cluster.assert_nodes_running();
+}
+
+#[test]
+fn other_program_runs_the_nodes_and_builds_the_templates() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    fs::write(directory.join("smoke.toml"), SMOKE_WORKLOAD).unwrap();
+    let (program, log) = (env!("CARGO_BIN_EXE_sandplane"), directory.join("commands"));
+    let script = format!("#!/bin/sh\necho $1 >> {}\nexec {program} \"$@\"\n", log.display());
+    fs::write(directory.join("other"), script).unwrap();
+    fs::set_permissions(directory.join("other"), fs::Permissions::from_mode(0o755)).unwrap();
+
+    let arguments = "bench --workload smoke.toml --duration 1500ms --program ./other --json";
+    let report = run_in(directory, arguments).expect_json();
+    assert_eq!(report["timeline"].as_array().unwrap().len(), 1, "only the burst ends in time");
+    assert_eq!(report["check"]["audited_session_count"], 12);
+    let commands = fs::read_to_string(log).unwrap();
+    let counts =
+        ["coordinator", "host", "template", "store"].map(|it| commands.matches(it).count());
+    assert_eq!(counts, [3, 3, 2, 0]);
+}
+
+#[test]
+fn exported_session_omits_the_template_and_changes_by_the_writes_of_one_period() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    fs::write(directory.join("smoke.toml"), SMOKE_WORKLOAD).unwrap();
+
+    assert_eq!(run_in(directory, "bench --workload smoke.toml --export-session out").code, Some(0));
+    let [before, after] =
+        ["out/before/disk", "out/after/disk"].map(|path| fs::read(directory.join(path)).unwrap());
+    assert!(before.chunks(4096).all(|page| page != [0; 4096]));
+    let pages = before.chunks(4096).zip(after.chunks(4096));
+    assert_eq!(pages.filter(|(before, after)| before != after).count(), 16);
 }
 
 #[test]

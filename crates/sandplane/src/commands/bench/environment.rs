@@ -18,7 +18,7 @@ use sandplane_workload::{
 
 use super::BenchArguments;
 use super::counters::{CounterSample, CounterSources, Counters};
-use super::foreign_template::build_template_with;
+use super::images::build_template_with;
 use super::machine::choose_temporary_directory;
 use crate::commands::template::upload_template;
 

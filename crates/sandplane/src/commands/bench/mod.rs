@@ -2,7 +2,7 @@
 
 mod counters;
 mod environment;
-mod foreign_template;
+mod images;
 mod machine;
 
 use std::collections::BTreeMap;
@@ -63,6 +63,10 @@ pub(crate) struct BenchArguments {
     /// Only validate the workload file, and print its parsed values
     #[arg(long, conflicts_with_all = ["history", "json"])]
     dry_run: bool,
+    /// Only write the first session's own memory and disk as raw files, to DIR/before and, after
+    /// the writes of one work period, to DIR/after
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["history", "json", "dry_run"])]
+    export_session: Option<PathBuf>,
     #[command(flatten)]
     format: OutputFormat,
     #[command(flatten)]
@@ -115,6 +119,9 @@ pub(crate) async fn run_bench(arguments: BenchArguments) -> anyhow::Result<()> {
     }
     if arguments.dry_run {
         return print_line(format_args!("{workload:#?}"));
+    }
+    if let Some(directory) = &arguments.export_session {
+        return images::export_session(workload, directory);
     }
     let mut signals = StopSignals::install()?;
     let mut own_cluster = None;

@@ -191,6 +191,12 @@ impl Population {
         runs
     }
 
+    /// Returns writes like those of one work period of the session with `index`.
+    pub fn draw_sample_writes(&self, index: u32) -> Vec<Extent> {
+        let mut rng = self.create_rng(index, Stream::History, 0);
+        self.draw_writes(index, self.describe_session(index).layouts, &mut rng)
+    }
+
     /// Draws the writes of one work period, in the order in which they are sent.
     pub(super) fn draw_writes(
         &self,
