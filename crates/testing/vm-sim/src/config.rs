@@ -9,7 +9,7 @@ use sandplane_vm::PAGE_BYTES;
 /// What the restored and captured pages of a machine's VMs cost.
 #[derive(Clone)]
 pub struct PageCosts {
-    /// The disk, which all of those pages pass.
+    /// The machine's disk, which the pages of the VMs' disks pass.
     pub disk: Link,
     /// Bytes per second that one VM accepts. Its concurrent installs share this equally.
     pub install_rate: u64,

@@ -122,7 +122,7 @@ impl PageWriter for VmHandle {
             it.vm.guest.lock_control(it.instance)?.write_pages(device, &pages, &data)
         })
         .await?;
-        self.vm.charge_install(byte_count).await;
+        self.vm.charge_install(device, byte_count).await;
         Ok(())
     }
 }
@@ -151,7 +151,7 @@ impl Pager for VmHandle {
         // applied after its caller was cancelled.
         platform.runtime.spawn_detached(async move {
             vm.guest.platform().runtime.sleep(plan.latency).await;
-            vm.charge_install(data.len()).await;
+            vm.charge_install(device, data.len()).await;
             let result = plan.apply(|| {
                 let pages =
                     vm.guest.lock_control(instance)?.install_pages(device, &pages, &data)?;
@@ -283,7 +283,7 @@ impl Capture for SimCapture {
             return Err(VmError::Exited);
         }
         let data = plan.apply(|| vm.guest.read_capture(self.number, device, pages))?;
-        environment.charge_disk(data.len()).await;
+        environment.charge_disk(device, data.len()).await;
         Ok(data)
     }
 }

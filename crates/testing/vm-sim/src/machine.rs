@@ -10,7 +10,7 @@ use rand::RngExt;
 use sandplane_lifecycle::VmKey;
 use sandplane_runtime::Runtime;
 use sandplane_testpoint::record_coverage;
-use sandplane_vm::{VmDriver, VmError};
+use sandplane_vm::{Device, VmDriver, VmError};
 use sandplane_vm_stand_in::DriverInstance;
 
 use crate::driver::SimDriver;
@@ -205,8 +205,8 @@ impl Environment {
         }
     }
 
-    pub(crate) async fn charge_disk(&self, byte_count: usize) {
-        if let Some(costs) = self.page_costs.get() {
+    pub(crate) async fn charge_disk(&self, device: Device, byte_count: usize) {
+        if let Some(costs) = self.page_costs.get().filter(|_| device == Device::Disk) {
             costs.disk.transfer(byte_count as u64 * costs.scale_factor).await;
         }
     }

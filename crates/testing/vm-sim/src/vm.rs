@@ -169,14 +169,14 @@ impl SimVm {
         (self.guest.platform().environment.observer)(self, event);
     }
 
-    /// Completes once the VM has accepted `byte_count` bytes of pages, and the disk has too.
-    pub(crate) async fn charge_install(&self, byte_count: usize) {
+    /// Completes once the VM has accepted `byte_count` bytes of pages, and the disk has its part.
+    pub(crate) async fn charge_install(&self, device: Device, byte_count: usize) {
         let SimPlatform { runtime, environment, .. } = self.guest.platform();
         let Some(costs) = environment.page_costs.get() else { return };
         let limits = LinkLimits { bandwidth: Some(costs.install_rate), transfer_bandwidth: None };
         let link = self.install_link.get_or_init(|| Link::new(runtime.clone(), limits));
         let install = link.transfer(byte_count as u64 * costs.scale_factor);
-        future::join(install, environment.charge_disk(byte_count)).await;
+        future::join(install, environment.charge_disk(device, byte_count)).await;
     }
 
     pub(crate) fn get_change_count(&self) -> u64 {

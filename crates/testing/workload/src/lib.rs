@@ -23,7 +23,7 @@ pub use capture::GeneratedCapture;
 pub use checker::{CheckReport, Promise, Rule, Violation, check_history};
 pub use content::{Entropy, Extent, Fill, Image};
 pub use environment::{Environment, EnvironmentError, StoreUsage};
-pub use generator::{DataScale, InitialSession, Population, TemplateImage};
+pub use generator::{DataScale, InitialPeriod, InitialSession, Population, TemplateImage};
 pub use progress::RunProgress;
 pub use random::{RandomLoad, RandomLoadConfig};
 pub use recorded_session::{GuestRoute, RecordedSession};

@@ -74,13 +74,8 @@ impl Environment for SimulatedEnvironment<'_> {
         let mut preloader = Preloader::new(cluster)?;
         self.templates.lock().iter().try_for_each(|template| preloader.add_template(template))?;
         for index in 0..population.session_count() {
-            let session = population.describe_session(index);
-            // An active session reads its working set in the warm-up, and its host records it.
-            let working_set = match session.resume_count > 0 && !session.is_active {
-                true => population.get_initial_working_set(index),
-                false => Vec::new(),
-            };
-            preloader.add_session(session, &working_set)?;
+            let class = self.scenario.workload.find_class(index).ok_or("a session has no class")?;
+            preloader.add_session(population, index, &class.name)?;
         }
         preloader.write_disks(cluster).await?;
         cluster.list_servers().for_each(|node| cluster.start_node(node));

@@ -17,15 +17,16 @@ use sandplane_lifecycle::{
     SnapshotRef, StoredSnapshot, Template, Term, VmEvent, VmId, VmReport,
 };
 use sandplane_protocol::guest::ByteRange;
-use sandplane_protocol::rpc::encode_message;
 use sandplane_runtime::Runtime;
 use sandplane_runtime_sim::SimStore;
 use sandplane_snapshot::{
-    EngineConfig, SnapshotEngine, UploadOptions, UploadRequest, WorkingSetHint,
+    AccessLog, EngineConfig, SnapshotEngine, UploadOptions, UploadRequest, VmStart, WorkingSetHint,
     format_session_prefix,
 };
-use sandplane_vm::PageSets;
-use sandplane_workload::{EnvironmentError, GeneratedCapture, InitialSession, TemplateImage};
+use sandplane_vm::{AccessedPages, PageSets};
+use sandplane_workload::{
+    EnvironmentError, GeneratedCapture, InitialPeriod, InitialSession, Population, TemplateImage,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::monitor::create_inline_runtime;
@@ -53,8 +54,12 @@ impl StateMachine for InitialState {
     }
 }
 
-/// A manifest, and the objects of its snapshot by their keys without the session's prefix.
-type SharedSnapshot = (ManifestDigest, Vec<(String, Bytes)>);
+struct SharedSnapshot {
+    id: SnapshotId,
+    manifest: ManifestDigest,
+    /// By their keys without the session's prefix.
+    objects: Vec<(String, Bytes)>,
+}
 
 /// Adds templates and idle sessions to a cluster whose nodes have not started.
 pub(super) struct Preloader {
@@ -65,8 +70,9 @@ pub(super) struct Preloader {
     /// Writes one frame for each background read, which the monitor restores faster.
     template_engine: SnapshotEngine,
     store: SimStore,
-    /// By encoded contents.
-    snapshots: BTreeMap<Vec<u8>, SharedSnapshot>,
+    engine_config: EngineConfig,
+    /// By the sessions' class and version.
+    snapshots: BTreeMap<(String, u64), SharedSnapshot>,
     /// The only registered host, on which every session is created.
     host: HostId,
 }
@@ -91,6 +97,7 @@ impl Preloader {
             engine,
             template_engine,
             store: cluster.store().clone(),
+            engine_config: config.engine.clone(),
             snapshots: BTreeMap::new(),
             host: host.clone(),
         };
@@ -117,19 +124,18 @@ impl Preloader {
         &self,
         origin: SnapshotOrigin,
         capture: GeneratedCapture,
-        template: Option<&Template>,
+        (template, parent): (Option<&SnapshotRef>, Option<SnapshotRef>),
         working_set: WorkingSetHint,
     ) -> Result<SnapshotRef, EnvironmentError> {
         let engine = match origin {
             SnapshotOrigin::Template { .. } => &self.template_engine,
             SnapshotOrigin::Session { .. } => &self.engine,
         };
-        let template = template.map(|template| template.snapshot.clone());
         let request = UploadRequest {
             origin,
             capture: Arc::new(capture),
-            parent: template.clone(),
-            template,
+            parent: parent.or(template.cloned()),
+            template: template.cloned(),
             reuse_stored_packs: false,
         };
         let options = UploadOptions { working_set, ..UploadOptions::default() };
@@ -140,7 +146,7 @@ impl Preloader {
         let TemplateImage { name, geometry, extents } = image;
         let origin = SnapshotOrigin::Template { name: name.clone(), upload_id: 0, platform: None };
         let capture = GeneratedCapture::new(self.runtime.clone(), *geometry, extents);
-        let snapshot = self.upload(origin, capture, None, WorkingSetHint::default())?;
+        let snapshot = self.upload(origin, capture, (None, None), WorkingSetHint::default())?;
         self.apply(Command::AddTemplate(Template {
             name: name.clone(),
             size: geometry.size,
@@ -150,9 +156,11 @@ impl Preloader {
 
     pub(super) fn add_session(
         &mut self,
-        session: InitialSession,
-        working_set: &[ByteRange],
+        population: &Population,
+        index: u32,
+        class_name: &str,
     ) -> Result<(), EnvironmentError> {
+        let session = population.describe_session(index);
         let (id, size) = (&session.id, session.geometry.size);
         self.apply(Command::CreateSession(NewSession {
             id: id.clone(),
@@ -161,9 +169,20 @@ impl Preloader {
             disk_bytes: Some(size.disk_bytes),
             metadata: Default::default(),
         }))?;
+        let prefix = format_session_prefix(self.state.id().ok_or("the cluster has no id")?, id);
+        // No object names its session, so sessions with equal contents get copies of one upload.
+        let key = (class_name.to_owned(), session.version);
+        if !self.snapshots.contains_key(&key) {
+            let snapshot = self.upload_periods(population, index, &prefix)?;
+            self.snapshots.insert(key.clone(), snapshot);
+        }
+        let SharedSnapshot { id: snapshot_id, manifest, objects } = &self.snapshots[&key];
+        for (name, data) in objects {
+            self.store.insert_object(&[prefix.as_str(), name].concat(), data.clone());
+        }
         let stored = StoredSnapshot {
-            id: FIRST_SNAPSHOT,
-            manifest: self.store_snapshot(&session, working_set)?,
+            id: *snapshot_id,
+            manifest: manifest.clone(),
             parent: None,
             basis: SnapshotBasis::Incremental,
             checkpoint: None,
@@ -183,39 +202,47 @@ impl Preloader {
         })
     }
 
-    /// No object names its session, so sessions with equal contents get copies of one upload.
-    fn store_snapshot(
-        &mut self,
-        session: &InitialSession,
-        working_set: &[ByteRange],
-    ) -> Result<ManifestDigest, EnvironmentError> {
-        let InitialSession { id, geometry, template, extents, .. } = session;
-        let prefix = format_session_prefix(self.state.id().ok_or("the cluster has no id")?, id);
-        let contents =
-            encode_message(&(geometry, template.as_ref().map(|it| &it.name), extents, working_set));
-        if let Some((manifest, objects)) = self.snapshots.get(&contents[..]) {
-            for (name, data) in objects {
-                self.store.insert_object(&[prefix.as_str(), name].concat(), data.clone());
-            }
-            return Ok(manifest.clone());
+    /// Uploads the snapshot of each VM that the session has had, and takes the objects of the last
+    /// one out of the store.
+    fn upload_periods(
+        &self,
+        population: &Population,
+        index: u32,
+        prefix: &str,
+    ) -> Result<SharedSnapshot, EnvironmentError> {
+        let InitialSession { id: session, geometry, mut extents, .. } =
+            population.describe_session(index);
+        let template = self.state.require_session(&session)?.spec().template.clone();
+        let template = template.as_ref().map(|template| &template.snapshot);
+        let working_set = population.get_initial_working_set(index);
+        let create_hint = |period: &InitialPeriod| {
+            create_hint(&self.engine_config, geometry.page_bytes, &working_set, period)
+        };
+        let mut periods = population.list_initial_periods(index).into_iter().peekable();
+        let initial_work = periods.next_if(|period| !period.is_resume);
+        extents.extend(initial_work.iter().flat_map(|period| &period.writes));
+
+        let upload_extents = |id, extents: &[_], parent, hint| {
+            let origin = SnapshotOrigin::Session { session: session.clone(), id };
+            let capture = GeneratedCapture::new(self.runtime.clone(), geometry, extents);
+            self.upload(origin, capture.into_incremental(), (template, parent), hint)
+        };
+        let (mut id, hint) = (FIRST_SNAPSHOT, initial_work.as_ref().map(create_hint));
+        let mut snapshot = upload_extents(id, &extents, None, hint.unwrap_or_default())?;
+        for period in periods {
+            id.sequence += 1;
+            snapshot = upload_extents(id, &period.writes, Some(snapshot), create_hint(&period))?;
         }
-        let template = self.state.require_session(id)?.spec().template.clone();
-        let origin = SnapshotOrigin::Session { session: id.clone(), id: FIRST_SNAPSHOT };
-        let capture = GeneratedCapture::new(self.runtime.clone(), *geometry, extents);
-        let (mut pages, page_bytes) = (PageSets::default(), u64::from(geometry.page_bytes));
-        for &ByteRange { device, offset, length } in working_set {
-            let [start, end] = [offset, offset + length].map(|it| (it / page_bytes) as u32);
-            pages[device as usize].insert_range(start..end);
+
+        let references = block_on(self.engine.read_references(&snapshot))?;
+        let objects = references.iter().filter_map(|key| {
+            Some((key.strip_prefix(prefix)?.to_owned(), self.store.get_object(key)?))
+        });
+        let objects = objects.collect();
+        for object in block_on(self.engine.list_session_objects(&session))? {
+            self.store.remove_object(&object.key);
         }
-        let hint = WorkingSetHint { expected_pages: pages, ..WorkingSetHint::default() };
-        let manifest =
-            self.upload(origin, capture.into_incremental(), template.as_deref(), hint)?.manifest;
-        let objects =
-            block_on(self.engine.list_session_objects(id))?.into_iter().filter_map(|it| {
-                Some((it.key.strip_prefix(&prefix)?.to_owned(), self.store.get_object(&it.key)?))
-            });
-        self.snapshots.insert(contents.to_vec(), (manifest.clone(), objects.collect()));
-        Ok(manifest)
+        Ok(SharedSnapshot { id, manifest: snapshot.manifest, objects })
     }
 
     /// Writes the state to the disk of every replica, and gives it to the monitor.
@@ -244,4 +271,40 @@ impl Preloader {
         replicas.iter().for_each(|(process, _)| process.kill());
         Ok(())
     }
+}
+
+/// Returns the hint that a host would have made from the accesses of `period`.
+fn create_hint(
+    config: &EngineConfig,
+    page_bytes: u32,
+    working_set: &[ByteRange],
+    period: &InitialPeriod,
+) -> WorkingSetHint {
+    let to_pages = |ranges: &[ByteRange]| {
+        let mut pages = PageSets::default();
+        for &ByteRange { device, offset, length } in ranges {
+            let [start, end] = [offset, offset + length].map(|it| it / u64::from(page_bytes));
+            pages[device as usize].insert_range(start as u32..end as u32);
+        }
+        pages
+    };
+    let create_sample = |reads: &[ByteRange], writes: &[ByteRange]| AccessedPages {
+        read: to_pages(reads),
+        written: to_pages(writes),
+        ..AccessedPages::default()
+    };
+    let mut log =
+        AccessLog::new(if period.is_resume { VmStart::Resumed } else { VmStart::Created });
+    log.add_sample(create_sample(working_set, &[]), config, page_bytes);
+    log.complete_first_answer();
+    log.add_sample(create_sample(&period.later_reads, &[]), config, page_bytes);
+    for extent in &period.writes {
+        log.add_sample(create_sample(&[], &[extent.range]), config, page_bytes);
+    }
+    let mut hint = log.create_hint();
+    if config.working_set_slack_bytes < page_bytes {
+        // One coarse page would stand for many times the last writes.
+        hint.last_writes = PageSets::default();
+    }
+    hint
 }

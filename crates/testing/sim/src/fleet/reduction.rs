@@ -10,6 +10,7 @@ use super::file::{ReducedSize, Settings};
 use super::measurements::is_proportional_to_fleet;
 use super::scale::MAX_FINE_PAGE_BYTES;
 
+const DEFAULT_DETAILED_HOST_COUNT: NonZeroU32 = NonZeroU32::new(32).unwrap();
 const IDLE_SESSIONS_PER_RETURN: f64 = 2.0;
 
 impl Scenario {
@@ -20,11 +21,12 @@ impl Scenario {
     }
 
     /// Returns the scenario with fine pages, at the size that its `[simulation.detailed]` table
-    /// states. Only that table bounds its times.
+    /// states, or with at most 32 hosts. Only that table bounds its times.
     pub fn to_detailed(&self) -> Result<Self, InvalidWorkload> {
         let mut scenario = self.clone();
         let Settings { bytes_per_page, expect, .. } = &mut scenario.settings;
-        *bytes_per_page = bytes_per_page.map(|bytes| bytes.min(ByteSize(MAX_FINE_PAGE_BYTES)));
+        let fine_bytes = ByteSize(MAX_FINE_PAGE_BYTES);
+        *bytes_per_page = Some(bytes_per_page.unwrap_or(fine_bytes).min(fine_bytes));
         expect.retain(|name, _| is_proportional_to_fleet(name));
         // Each session has hundreds of objects, so most of those that never return are left out.
         let bursts = self.workload.timeline.iter().filter_map(|entry| match &entry.action {
@@ -40,7 +42,9 @@ impl Scenario {
             let count = class.active_count + (f64::from(count_idle(class)) * share).ceil() as u32;
             class.session_count = NonZeroU32::new(count).unwrap_or(NonZeroU32::MIN);
         }
-        scenario.divide(self.settings.detailed.clone().unwrap_or_default())
+        let divisor = self.workload.cluster.host_count.div_ceil(DEFAULT_DETAILED_HOST_COUNT);
+        let default_size = ReducedSize { divisor, ..ReducedSize::default() };
+        scenario.divide(self.settings.detailed.clone().unwrap_or(default_size))
     }
 
     fn divide(&self, mut size: ReducedSize) -> Result<Self, InvalidWorkload> {

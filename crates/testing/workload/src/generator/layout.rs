@@ -57,6 +57,10 @@ impl DataScale {
             .next_multiple_of(VmSize::ALIGNMENT_BYTES)
     }
 
+    pub(super) fn count_pages(self, runs: &[ByteRange]) -> u64 {
+        runs.iter().map(|run| run.length).sum::<u64>() / u64::from(self.page_bytes)
+    }
+
     pub(super) fn to_range(self, device: Device, pages: Range<u64>) -> ByteRange {
         let page_bytes = u64::from(self.page_bytes);
         let length = (pages.end - pages.start) * page_bytes;

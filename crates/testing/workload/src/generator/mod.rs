@@ -3,6 +3,7 @@
 
 mod batch;
 mod classification;
+mod initial_periods;
 mod layout;
 mod period;
 mod population;
@@ -18,6 +19,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+pub use initial_periods::InitialPeriod;
 pub use layout::DataScale;
 use parking_lot::Mutex;
 pub(crate) use population::draw_zipf_rank;
@@ -175,10 +177,16 @@ impl Generator {
     /// Waits until the session's earlier periods have ended. Creates its state on the first use.
     async fn lock_session(&self, index: u32) -> SessionDriver<'_> {
         let session = self.open_session(index);
+        let mut periods = Vec::new();
         let create_state = || {
             let initial = self.population.describe_session(index);
-            session.declare_contents(match self.is_preloaded.load(Ordering::Relaxed) {
-                true => initial.list_all_extents(),
+            let is_preloaded = self.is_preloaded.load(Ordering::Relaxed);
+            if is_preloaded {
+                periods = self.population.list_initial_periods(index);
+            }
+            let writes = periods.iter().flat_map(|period| period.writes.iter().copied());
+            session.declare_contents(match is_preloaded {
+                true => initial.list_all_extents().into_iter().chain(writes).collect(),
                 false => initial.template.iter().flat_map(|it| it.extents.clone()).collect(),
             });
             if initial.resume_count == 0 {
@@ -188,7 +196,11 @@ impl Generator {
             Arc::new(tokio::sync::Mutex::new(SessionState::new(&initial, working_set)))
         };
         let state = self.sessions.lock().entry(index).or_insert_with(create_state).clone();
-        SessionDriver { generator: self, index, session, state: state.lock_owned().await }
+        let last_period = periods.pop();
+        let mut driver =
+            SessionDriver { generator: self, index, session, state: state.lock_owned().await };
+        last_period.inspect(|period| driver.remember_recent_runs(&period.writes));
+        driver
     }
 
     /// A resume that is pinned to a draining host would wait for the undrain.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::join;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 use sandplane_client::{Cause, ClientError};
 use sandplane_lifecycle::{Epoch, SessionState};
@@ -13,7 +13,6 @@ use sandplane_protocol::guest::ByteRange;
 use sandplane_runtime::Instant;
 
 use super::classification::{FirstAnswer, FoundState};
-use super::layout::round_randomly;
 use super::population::Stream;
 use super::schedule::Period;
 use super::session::{Attempt, SessionDriver};
@@ -94,11 +93,8 @@ impl SessionDriver<'_> {
         let mut reads = Vec::new();
         if period.is_return {
             self.change_working_set(&mut rng);
-            let factor = class.working_set.first_minute_factor.0 - 1.0;
-            let page_count =
-                round_randomly(self.count_working_set_pages() as f64 * factor, &mut rng);
-            reads = population.draw_reads(self.index, self.state.layouts, page_count, &mut rng);
-            reads.shuffle(&mut rng);
+            let (layouts, working_set) = (self.state.layouts, &self.state.working_set);
+            reads = population.draw_first_minute_reads(self.index, layouts, working_set, &mut rng);
         }
         let answer = Box::pin(self.measure_first_answer(period, origin, &mut rng)).await;
         answer_sender.send(answer).ok();
@@ -171,18 +167,13 @@ impl SessionDriver<'_> {
         Ok(read_duration)
     }
 
-    fn count_working_set_pages(&self) -> u64 {
-        let byte_count: u64 = self.state.working_set.iter().map(|run| run.length).sum();
-        byte_count / u64::from(self.generator.population.scale.page_bytes)
-    }
-
     fn change_working_set(&mut self, rng: &mut impl Rng) {
         let population = &self.generator.population;
         let parameters = &population.get_class(self.index).working_set;
         if parameters.change_share.0 == 0.0 {
             return;
         }
-        let page_count = self.count_working_set_pages();
+        let page_count = population.scale.count_pages(&self.state.working_set);
         let other_runs = population.draw_reads(self.index, self.state.layouts, page_count, rng);
         let (state, page_bytes) = (&mut *self.state, u64::from(population.scale.page_bytes));
         for run in &mut state.working_set {

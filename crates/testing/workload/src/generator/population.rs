@@ -22,10 +22,12 @@ pub(super) enum Stream {
     Schedule,
     /// One per work period.
     Requests,
-    /// One per cycle of the snapshot history.
+    /// One per initial period.
     History,
     /// One per timeline entry, independent of the sessions.
     Timeline,
+    /// The requests of the setup or the warm-up.
+    Setup,
 }
 
 /// A base image that an environment uploads.
@@ -56,12 +58,12 @@ pub struct InitialSession {
     pub resume_count: u64,
     pub(super) layouts: [DeviceLayout; 2],
     /// Selects its template, data and working set; below [`DataScale::initial_version_count`].
-    version: u64,
+    pub version: u64,
 }
 
 impl InitialSession {
-    /// Returns the template's extents and its own. A preloaded session holds these at
-    /// `write_sequence` 0.
+    /// Returns the template's extents and its own. A preloaded session holds these, and then the
+    /// writes of its initial periods, at `write_sequence` 0.
     pub fn list_all_extents(&self) -> Vec<Extent> {
         let template_extents = self.template.iter().flat_map(|template| &template.extents);
         template_extents.chain(&self.extents).copied().collect()

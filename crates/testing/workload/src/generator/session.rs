@@ -123,19 +123,19 @@ impl SessionDriver<'_> {
                 self.write(Extent { range, fill }, &mut start_attempt()).await?;
             }
         }
-        let has_initial_work = population.get_class(self.index).sandbox.has_initial_work;
-        // `None` is the work period on the created VM.
-        let cycles = has_initial_work.then_some(None).into_iter();
-        for cycle in cycles.chain((0..initial.resume_count).map(Some)) {
-            if cycle.is_some() {
+        let mut rng = population.create_rng(self.index, Stream::Setup, 0);
+        for period in population.list_initial_periods(self.index) {
+            if period.is_resume {
                 self.evict_during_setup().await?;
             }
-            let mut rng =
-                population.create_rng(self.index, Stream::History, cycle.unwrap_or(u64::MAX));
             self.read_working_set(&mut rng, &mut start_attempt()).await?;
-            let writes = population.draw_writes(self.index, initial.layouts, &mut rng);
-            self.write_all(&writes, &mut start_attempt()).await?;
-            self.remember_recent_runs(&writes);
+            if !period.later_reads.is_empty() {
+                let activity = &population.get_class(self.index).activity;
+                runtime.sleep(activity.request_interval.draw_duration(&mut rng)).await;
+                self.read(rng.random(), &period.later_reads, &mut start_attempt()).await?;
+            }
+            self.write_all(&period.writes, &mut start_attempt()).await?;
+            self.remember_recent_runs(&period.writes);
         }
         if !initial.is_active {
             self.evict_during_setup().await?;
@@ -149,7 +149,7 @@ impl SessionDriver<'_> {
     pub(super) async fn warm_up(&mut self) -> Result<(), ClientError> {
         let (population, runtime) = (&self.generator.population, &self.generator.context.runtime);
         let mut attempt = Attempt::new(runtime.now(), population.workload.client.settle_timeout.0);
-        let mut rng = population.create_rng(self.index, Stream::History, 0);
+        let mut rng = population.create_rng(self.index, Stream::Setup, 0);
         self.resume(&mut attempt).await?;
         self.generator.never_resumed_indexes.lock().remove(&self.index);
         // The host records these pages as the working set of the session's next snapshot.

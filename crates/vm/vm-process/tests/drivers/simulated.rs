@@ -100,7 +100,10 @@ async fn tiny_pages_are_tracked_hashed_and_charged() {
     let data: Bytes = read_captured(&*captured, Device::Memory).await.unwrap();
     copy.write_pages(Device::Memory, &RoaringBitmap::from([15, 16]), data).await.unwrap();
     assert_eq!(hash_vm(1), hash_vm(2));
-    assert_eq!(disk.measure_total_bytes(), (32 + 32) * 10);
+    assert_eq!(disk.measure_total_bytes(), 0);
+    let data = read_captured(&*captured, Device::Disk).await.unwrap();
+    copy.write_pages(Device::Disk, &RoaringBitmap::from([0]), data).await.unwrap();
+    assert_eq!(disk.measure_total_bytes(), (16 + 16) * 10);
 }
 
 #[tokio::test]
