@@ -177,7 +177,7 @@ fn partition_that_outlasts_the_lease_fails_the_check_for_undisturbed_vms() {
 /// Users return just before the partition, so that their VMs are still loading when it begins.
 fn get_store_partition_with_loading_vms() -> String {
     let returns =
-        "[[timeline]]\nat = \"4s\"\naction.return_burst = { count = 2000, spread = \"500ms\" }";
+        "[[timeline]]\nat = \"1s\"\naction.return_burst = { count = 2000, spread = \"3s\" }";
     format!("{}\n{returns}\n", get_text("heartbeat-partition-store"))
 }
 
