@@ -13,6 +13,9 @@ use crate::changes::WorkSet;
 use crate::node::Node;
 
 const MAX_CONCURRENT_COLLECTIONS: usize = 16;
+/// Limits a queue to 640 collections a second however fast the store is, so that those of a wave
+/// follow it and do not compete with its resumes.
+const MIN_COLLECTION_DURATION: Duration = Duration::from_millis(25);
 /// Delay between rounds. It merges the changes of one eviction, and limits the rate of retries.
 const ROUND_DELAY: Duration = Duration::from_millis(500);
 const MIN_SWEEP_STEP: Duration = Duration::from_millis(1);
@@ -58,9 +61,12 @@ async fn collect_queued_sessions(node: &Node, engine: &SnapshotEngine, queue: &W
             queue.insert(id);
         }
     };
+    let collect_slowly = async |id| {
+        futures::join!(collect(id), node.runtime.sleep(MIN_COLLECTION_DURATION));
+    };
     loop {
         stream::iter(queue.take_all().await)
-            .for_each_concurrent(MAX_CONCURRENT_COLLECTIONS, collect)
+            .for_each_concurrent(MAX_CONCURRENT_COLLECTIONS, collect_slowly)
             .await;
         node.runtime.sleep(ROUND_DELAY).await;
     }
