@@ -8,7 +8,6 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::{EntryPayload, Membership, RaftSnapshotBuilder, StoredMembership};
-use parking_lot::RwLockWriteGuard;
 use sandplane_lifecycle::{LogIndex, Term};
 use sandplane_testpoint::record_coverage;
 
@@ -101,21 +100,22 @@ impl<M: StateMachine> Node<M> {
                 self.log.adopt_group_id(Some(id)).await?;
             }
         }
-        let mut state = self.state.write();
-        for (entry, _) in &entries {
-            let position @ Position { term, index } = entry.log_id.into();
-            if let EntryPayload::Normal(Operation::Apply { id, command }) = &entry.payload {
-                let command = postcard::from_bytes_exact(command).map_err(|error| {
+        {
+            let mut state = self.state.write();
+            for (entry, _) in &entries {
+                let position @ Position { term, index } = entry.log_id.into();
+                if let EntryPayload::Normal(Operation::Apply { id, command }) = &entry.payload {
+                    let command = postcard::from_bytes_exact(command).map_err(|error| {
                     io::Error::other(format!(
                         "cannot decode the command at index {index}: {error}; a newer release may \
                          have written it"
                     ))
                 })?;
-                results.push((*id, state.machine.apply(Term(term), LogIndex(index), command)));
+                    results.push((*id, state.machine.apply(Term(term), LogIndex(index), command)));
+                }
+                state.position = Some(position);
             }
-            state.position = Some(position);
         }
-        RwLockWriteGuard::unlock_fair(state);
         for (id, (output, effect)) in results {
             (self.on_apply)(Applied::Entry(effect));
             self.proposals.complete(id, output);

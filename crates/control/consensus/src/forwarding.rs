@@ -76,6 +76,11 @@ impl<M: StateMachine> Node<M> {
             let mut backoff = self.create_backoff();
             loop {
                 match self.call(id, request.clone(), self.config.tuning.rpc_timeout).await {
+                    // A proposer then wakes only once, for its output.
+                    Ok(outcome @ ForwardOutcome::Committed(index)) => {
+                        self.wait_until_applied(index).await;
+                        return outcome;
+                    }
                     Ok(outcome) => return outcome,
                     Err(_) => backoff.wait(&self.runtime).await,
                 }
@@ -83,7 +88,7 @@ impl<M: StateMachine> Node<M> {
         };
         // Once every proposer has its output or has timed out, the reply is of no use.
         let abandoned = async {
-            for reply in &mut replies {
+            for reply in replies.iter_mut().rev() {
                 reply.closed().await;
             }
         };

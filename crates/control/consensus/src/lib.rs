@@ -29,6 +29,7 @@ mod seen;
 mod server;
 mod slowdown;
 mod snapshots;
+mod state_lock;
 mod supervisor;
 mod transfer;
 mod types;

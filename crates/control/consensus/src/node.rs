@@ -22,6 +22,7 @@ use crate::reads::Reads;
 use crate::seen::SeenMessages;
 use crate::slowdown::Slowdown;
 use crate::snapshots::SnapshotStore;
+use crate::state_lock::StateLock;
 use crate::transfer::Transfers;
 use crate::types::{Leader, Position, Types};
 use crate::{OnApply, ReplicaConfig, ReplicaError, StateMachine};
@@ -44,7 +45,7 @@ pub(crate) struct Node<M: StateMachine> {
     pub(crate) rpc: RpcClient,
     pub(crate) log: Arc<Log>,
     pub(crate) snapshots: SnapshotStore,
-    pub(crate) state: RwLock<AppliedState<M>>,
+    pub(crate) state: StateLock<AppliedState<M>>,
     /// Follows `state`, after `on_apply` has been called.
     pub(crate) applied_position: Watched<Option<Position>>,
     pub(crate) on_apply: OnApply<M::Effect>,

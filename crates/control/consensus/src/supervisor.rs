@@ -21,6 +21,7 @@ use crate::proposals::Proposals;
 use crate::reads::Reads;
 use crate::slowdown::Slowdown;
 use crate::snapshots::{self, SnapshotStore};
+use crate::state_lock::StateLock;
 use crate::types::Position;
 use crate::{Backup, FormatError, OnApply, ReplicaConfig, StartError, StateMachine};
 
@@ -35,9 +36,12 @@ pub(crate) async fn start_node<M: StateMachine>(
     let slowdown = Slowdown::new(runtime, config.tuning.election_timeout);
     let runtime = slowdown.create_runtime();
     let (initial_state, backup_hash) = load_initial_state(&mut config, &runtime).await?;
-    let (log, writer) =
-        Log::open(runtime.clone(), disk.clone(), config.id, config.tuning.segment_bytes).await?;
-    let (snapshots, snapshot) = SnapshotStore::open(runtime.clone(), disk).await?;
+    // The log is decoded while a compute thread decodes the snapshot.
+    let (store_result, log_result) = futures::join!(
+        SnapshotStore::open(runtime.clone(), disk.clone()),
+        Log::open(runtime.clone(), disk, config.id, config.tuning.segment_bytes),
+    );
+    let ((log, writer), (snapshots, snapshot)) = (log_result?, store_result?);
     check_snapshot(&config, &log, snapshot.as_ref())?;
 
     let stored_ids = snapshot.as_ref().map(|snapshot| (snapshot.position, snapshot.group_id));
@@ -57,7 +61,7 @@ pub(crate) async fn start_node<M: StateMachine>(
         log,
         snapshots,
         applied_position: Watched::new(state.position),
-        state: state.into(),
+        state: StateLock::new(state),
         on_apply,
         raft: Default::default(),
         log_floor: Default::default(),

@@ -138,25 +138,31 @@ impl Node {
         }
     }
 
+    /// Fails while the replica is catching up after its start. A request would wait for seconds,
+    /// and another replica can serve it.
+    pub(crate) fn check_caught_up(&self) -> Result<(), ApiError> {
+        if self.replica.has_caught_up() {
+            return Ok(());
+        }
+        Err(ErrorCode::Unavailable.with_message(format_args!(
+            "replica {} has not caught up since its start, or has no quorum",
+            self.config.replica.id
+        )))
+    }
+
     pub(crate) fn is_ready(&self) -> bool {
         self.replica.is_ready()
             && self.read(|state| state.id().is_some() && state.recovery_phase().is_none())
     }
 }
 
-/// Middleware that refuses a request while the replica is catching up after its start. The request
-/// would wait for seconds, and another replica can serve it.
+/// Middleware for [`Node::check_caught_up`].
 pub(crate) async fn require_caught_up(
     State(node): State<Arc<Node>>,
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    if !node.replica.has_caught_up() {
-        return Err(ErrorCode::Unavailable.with_message(format_args!(
-            "replica {} has not caught up since its start, or has no quorum",
-            node.config.replica.id
-        )));
-    }
+    node.check_caught_up()?;
     Ok(next.run(request).await)
 }
 

@@ -6,7 +6,7 @@ use std::hash::{Hash, Hasher};
 use std::str::FromStr;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::VmId;
 
@@ -91,11 +91,25 @@ impl Serialize for Text {
     }
 }
 
+/// Decodes a name of the given kind without an intermediate `String`.
+struct NameVisitor(&'static str);
+
+impl de::Visitor<'_> for NameVisitor {
+    type Value = Text;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a string")
+    }
+
+    fn visit_str<E: de::Error>(self, value: &str) -> Result<Text, E> {
+        validate_name(self.0, value).map(|()| Text::new(value)).map_err(E::custom)
+    }
+}
+
 macro_rules! define_names {
     ($($(#[$doc:meta])* $name:ident, $kind:literal;)*) => {$(
         $(#[$doc])*
-        #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-        #[serde(try_from = "String")]
+        #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
         pub struct $name(Text);
 
         impl $name {
@@ -118,6 +132,12 @@ macro_rules! define_names {
 
             fn try_from(value: String) -> Result<Self, InvalidName> {
                 value.parse()
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                deserializer.deserialize_str(NameVisitor($kind)).map(Self)
             }
         }
 

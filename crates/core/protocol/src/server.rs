@@ -5,6 +5,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use axum::Router;
+use axum::middleware::{Next, from_fn};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use bytes::Bytes;
@@ -35,23 +36,29 @@ pub fn finish_router(router: Router, runtime: Runtime) -> Router {
             ErrorCode::MethodNotAllowed
                 .with_message(format_args!("{} does not support {method}", uri.path()))
         });
-    let random_source = runtime.clone();
-    let add_jitter = axum::middleware::map_response(move |mut response: Response| {
-        // A guest's own 429 has no `ErrorCode`, and passes unchanged.
-        if response.extensions().get() == Some(&ErrorCode::Overloaded) {
-            let seconds = 1 + random_source.random_u64() % MAX_RETRY_AFTER_SECONDS;
-            response.headers_mut().insert(header::RETRY_AFTER, seconds.into());
+    // One layer does both, because each layer clones those below it for every request.
+    router.layer(from_fn(move |request: Request, next: Next| {
+        let runtime = runtime.clone();
+        async move {
+            let mut response = next.run(discard_on_drop(request, runtime.clone())).await;
+            // A guest's own 429 has no `ErrorCode`, and passes unchanged.
+            if response.extensions().get() == Some(&ErrorCode::Overloaded) {
+                let seconds = 1 + runtime.random_u64() % MAX_RETRY_AFTER_SECONDS;
+                response.headers_mut().insert(header::RETRY_AFTER, seconds.into());
+            }
+            response
         }
-        std::future::ready(response)
-    });
-    discard_unread_bodies(router.layer(add_jitter), runtime)
+    }))
+}
+
+fn discard_on_drop(request: Request, runtime: Runtime) -> Request {
+    request.map(|body| Body::new(DiscardOnDrop { body, runtime }))
 }
 
 /// Makes every request body a [`DiscardOnDrop`].
 pub fn discard_unread_bodies(router: Router, runtime: Runtime) -> Router {
     router.layer(axum::middleware::map_request(move |request: Request| {
-        let runtime = runtime.clone();
-        async { request.map(|body| Body::new(DiscardOnDrop { body, runtime })) }
+        std::future::ready(discard_on_drop(request, runtime.clone()))
     }))
 }
 

@@ -83,13 +83,13 @@ impl Timers {
 /// Completes at a deadline on the boot clock.
 pub(crate) struct Sleep {
     deadline: Instant,
-    /// Set by the first poll that has to wait.
-    id: Option<u64>,
+    /// The id and the waker of its entry in the queue. Set by the first poll that has to wait.
+    entry: Option<(u64, Waker)>,
 }
 
 impl Sleep {
     pub(crate) fn new(deadline: Instant) -> Self {
-        Self { deadline, id: None }
+        Self { deadline, entry: None }
     }
 }
 
@@ -100,7 +100,13 @@ impl Future for Sleep {
         if read_boot_clock() >= self.deadline {
             return Poll::Ready(());
         }
-        let id = *self.id.get_or_insert_with(|| TIMERS.next_id.fetch_add(1, Ordering::Relaxed));
+        let id = match &self.entry {
+            // An entry is removed only after its deadline.
+            Some((_, waker)) if waker.will_wake(context.waker()) => return Poll::Pending,
+            Some((id, _)) => *id,
+            None => TIMERS.next_id.fetch_add(1, Ordering::Relaxed),
+        };
+        self.entry = Some((id, context.waker().clone()));
         let mut queue = TIMERS.queue.lock();
         let replaced_waker = queue.wakers.insert((self.deadline, id), context.waker().clone());
         TIMERS.arm_earliest(&mut queue);
@@ -114,6 +120,7 @@ impl Future for Sleep {
 impl Drop for Sleep {
     fn drop(&mut self) {
         // The waker is dropped after the closure has released the lock.
-        drop(self.id.and_then(|id| TIMERS.queue.lock().wakers.remove(&(self.deadline, id))));
+        let id = self.entry.as_ref().map(|(id, _)| *id);
+        drop(id.and_then(|id| TIMERS.queue.lock().wakers.remove(&(self.deadline, id))));
     }
 }

@@ -76,6 +76,16 @@ pub(super) async fn require_role(
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
+    check_role(&tokens, required_role, &request)?;
+    Ok(next.run(request).await)
+}
+
+/// Fails unless `request` has a token of `required_role` or of an operator.
+pub(super) fn check_role(
+    tokens: &ApiTokens,
+    required_role: Role,
+    request: &Request,
+) -> Result<(), ApiError> {
     let presented = get_bearer_token(request.headers())?;
     let (role, _) = (tokens.list_roles().into_iter())
         .find(|(_, tokens)| tokens.contains(presented))
@@ -89,5 +99,5 @@ pub(super) async fn require_role(
             role.get_name(),
         )));
     }
-    Ok(next.run(request).await)
+    Ok(())
 }

@@ -4,6 +4,7 @@
 //! begins to wait for a host. From then on it counts against the limit of [`super::waiters`].
 
 use std::cell::Cell;
+use std::sync::Arc;
 
 use axum::extract::State;
 use axum::middleware::Next;
@@ -14,8 +15,10 @@ use sandplane_runtime::{Request, Response};
 use sandplane_testpoint::is_bug_planted;
 use tokio::sync::OwnedSemaphorePermit;
 
+use super::access::{Role, check_role};
 use super::waiters::Waiters;
 use crate::CoordinatorConfig;
+use crate::node::Node;
 
 /// Each export holds a copy of the whole state.
 const MAX_CONCURRENT_BACKUPS: usize = 2;
@@ -75,12 +78,16 @@ impl RequestClass {
     }
 }
 
-/// Middleware that runs the request with a permit of `class`.
+/// Middleware that runs a request of `role` with a permit of `class`, once the replica has caught up.
+/// It is one layer, because each layer clones those below it for every request.
 pub(super) async fn require_permit(
-    State(class): State<RequestClass>,
+    State(state): State<Arc<(Arc<Node>, Role, RequestClass)>>,
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
+    let (node, role, class) = &*state;
+    check_role(&node.config.api_tokens, *role, &request)?;
+    node.check_caught_up()?;
     let permit = Cell::new(Some(class.admit_request()?));
     Ok(REQUEST_PERMIT.scope(permit, next.run(request)).await)
 }

@@ -27,7 +27,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use self::access::{Role, require_role};
 use self::admission::{RequestClass, require_permit};
 use self::conversions::to_api_error;
-use crate::node::{Node, require_caught_up};
+use crate::node::Node;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -48,18 +48,15 @@ struct ApiDocument;
 
 pub(crate) fn create_router(node: &Arc<Node>) -> Router {
     let admission = &node.admission;
-    let admit = |class: &RequestClass| {
-        (
-            from_fn_with_state(node.clone(), require_caught_up),
-            from_fn_with_state(class.clone(), require_permit),
-        )
+    let admit = |role, class: &RequestClass| {
+        from_fn_with_state(Arc::new((node.clone(), role, class.clone())), require_permit)
     };
     let require = |role| from_fn_with_state((node.config.api_tokens.clone(), role), require_role);
     let resume_routes = Router::new()
         .route("/v1/sessions/{id}/resume", post(resume::resume_session))
         .route("/v1/sessions/{id}/guest/", any(resume::proxy_guest_request))
         .route("/v1/sessions/{id}/guest/{*path}", any(resume::proxy_guest_request))
-        .route_layer(admit(&admission.resumes));
+        .route_layer(admit(Role::Client, &admission.resumes));
     let client_routes = Router::new()
         .route("/v1/sessions", post(sessions::create_session).get(sessions::list_sessions))
         .route("/v1/sessions/{id}", get(sessions::get_session).delete(sessions::delete_session))
@@ -69,10 +66,9 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/sessions/{id}/checkpoint", post(sessions::checkpoint_session))
         .route("/v1/templates", get(cluster::list_templates))
         .route("/v1/cluster", get(cluster::get_cluster))
-        .route_layer(admit(&admission.session_requests))
+        .route_layer(admit(Role::Client, &admission.session_requests))
         .merge(resume_routes)
-        .route("/openapi.json", get(get_api_document))
-        .route_layer(require(Role::Client));
+        .route("/openapi.json", get(get_api_document).route_layer(require(Role::Client)));
     let operator_routes = Router::new()
         .route("/v1/overview", get(inspection::get_overview))
         .route("/v1/sessions/{id}/verify", post(verification::verify_session))
@@ -84,9 +80,11 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/hosts/{id}/confirm-lost", post(hosts::confirm_host_lost))
         .route("/v1/hosts/{id}/vms", get(fleet::compare_vms))
         .route("/v1/templates", post(cluster::add_template))
-        .route_layer(admit(&admission.operator_requests))
-        .route("/v1/backup", get(fleet::export_backup).route_layer(admit(&admission.backups)))
-        .route_layer(require(Role::Operator));
+        .route_layer(admit(Role::Operator, &admission.operator_requests))
+        .route(
+            "/v1/backup",
+            get(fleet::export_backup).route_layer(admit(Role::Operator, &admission.backups)),
+        );
     client_routes
         .merge(operator_routes)
         .route("/metrics", get(cluster::get_metrics).route_layer(require(Role::Metrics)))

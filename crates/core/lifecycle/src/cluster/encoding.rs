@@ -155,8 +155,10 @@ impl ClusterState {
 
     fn insert_decoded_session(&mut self, mut session: Session) {
         session.spec = self.shared_specs.share_spec(session.spec, &self.templates);
-        if let Some((id, _)) =
-            session.last_host.as_ref().and_then(|it| self.hosts.get_key_value(it))
+        // A record without a VM is encoded, and shares no name.
+        if session.placements().next().is_some()
+            && let Some((id, _)) =
+                session.last_host.as_ref().and_then(|it| self.hosts.get_key_value(it))
         {
             session.last_host = Some(id.clone());
         }
