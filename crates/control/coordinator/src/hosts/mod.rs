@@ -22,7 +22,7 @@ use sandplane_protocol::rpc::Rpc;
 use sandplane_protocol::stream::StreamProtocol;
 use sandplane_protocol::{ApiError, ErrorCode, require_host_token, require_token};
 
-pub(crate) use self::table::HostStreams;
+pub(crate) use self::table::{HostContact, HostStreams};
 use crate::node::{Node, get_cluster_id};
 
 pub(crate) fn create_router(node: &Arc<Node>) -> Router {

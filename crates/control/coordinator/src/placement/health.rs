@@ -1,15 +1,17 @@
-//! Returning unhealthy hosts to placement once they answer as promptly as the others.
+//! Recording what the hosts' streams say about their health, and returning unhealthy hosts to
+//! placement once they answer as promptly as the others.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::future::join;
 use futures::{StreamExt, stream};
 use rand::seq::IteratorRandom;
 use sandplane_lifecycle::{ClusterState, Host, HostHealth, HostId, LeaseState};
 use sandplane_testpoint::record_coverage;
 
 use super::search::Search;
-use super::{PROBE_TIMEOUT, SLOWNESS_FACTOR, probe_host, record_health};
+use super::{PROBE_TIMEOUT, SLOWNESS_FACTOR, is_stream_working, probe_host, record_health};
 use crate::node::Node;
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
@@ -18,7 +20,7 @@ const REQUIRED_ROUND_COUNT: u32 = 3;
 /// Number of healthy hosts whose fastest reply sets the timeout of a round.
 const REFERENCE_HOST_COUNT: usize = 3;
 const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(250);
-const MAX_CONCURRENT_PROBES: usize = 256;
+const MAX_CONCURRENT_HOSTS: usize = 256;
 
 /// Probes the unhealthy hosts in rounds while this replica leads.
 pub(super) async fn update_host_health(node: &Node) {
@@ -26,10 +28,23 @@ pub(super) async fn update_host_health(node: &Node) {
     loop {
         node.runtime.sleep(ROUND_INTERVAL).await;
         pass_counts = match node.replica.leader_term() {
-            Some(_) => run_round(node, &pass_counts).await,
+            Some(_) => join(record_stream_states(node), run_round(node, &pass_counts)).await.1,
             None => BTreeMap::new(),
         };
     }
+}
+
+/// Commits the problems that hosts report, and marks the hosts whose stream has closed.
+async fn record_stream_states(node: &Node) {
+    let find_problem = |host: &Host| {
+        let contact = node.host_streams.get_contact(host.id())?;
+        let health = if contact.is_connected { contact.health } else { HostHealth::Unresponsive };
+        let is_new = health != HostHealth::Healthy && health != host.health();
+        (is_new && host.lease().state == LeaseState::Live).then(|| (host.clone(), health))
+    };
+    let problems: Vec<_> = node.read(Clone::clone).hosts().filter_map(find_problem).collect();
+    let record = |(host, health)| async move { record_health(node, &host, health).await };
+    stream::iter(problems).for_each_concurrent(MAX_CONCURRENT_HOSTS, record).await;
 }
 
 /// Returns the hosts that send heartbeats and are healthy, or are not.
@@ -42,7 +57,10 @@ fn list_live_hosts(state: &ClusterState, is_healthy: bool) -> impl Iterator<Item
 
 /// Returns the number of consecutive rounds that each unhealthy host has passed.
 async fn run_round(node: &Node, pass_counts: &BTreeMap<HostId, u32>) -> BTreeMap<HostId, u32> {
-    let hosts: Vec<_> = node.read(|state| list_live_hosts(state, false).cloned().collect());
+    let state = node.read(Clone::clone);
+    let hosts = list_live_hosts(&state, false).filter(|host| is_stream_working(node, host));
+    let hosts: Vec<_> = hosts.cloned().collect();
+    drop(state);
     if hosts.is_empty() {
         return BTreeMap::new();
     }
@@ -58,7 +76,7 @@ async fn run_round(node: &Node, pass_counts: &BTreeMap<HostId, u32>) -> BTreeMap
         }
         (host.id().clone(), pass_count % REQUIRED_ROUND_COUNT)
     };
-    stream::iter(hosts).map(examine_host).buffer_unordered(MAX_CONCURRENT_PROBES).collect().await
+    stream::iter(hosts).map(examine_host).buffer_unordered(MAX_CONCURRENT_HOSTS).collect().await
 }
 
 /// Returns the time within which a host is about as prompt as the healthy ones.

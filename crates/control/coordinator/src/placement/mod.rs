@@ -11,10 +11,10 @@ mod search;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sandplane_lifecycle::{Command, Host, HostHealth, SessionId, VmId};
+use sandplane_lifecycle::{Command, Host, HostHealth, HostId, SessionId, VmId};
 use sandplane_protocol::node::ProbeHost;
 
-use crate::hosts::get_identity;
+use crate::hosts::{HostContact, get_identity};
 use crate::node::Node;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -26,6 +26,18 @@ const SLOWNESS_FACTOR: u32 = 4;
 /// Runs both observers. They act only while this replica leads.
 pub(crate) async fn observe_hosts(node: Arc<Node>) {
     futures::join!(moves::move_stalled_restores(&node), health::update_host_health(&node));
+}
+
+/// Returns the state of `host`'s stream, if that is open and the host reports no problem on it.
+fn find_contact(node: &Node, host: &HostId) -> Option<HostContact> {
+    let contact = node.host_streams.get_contact(host);
+    contact.filter(|contact| contact.is_connected && contact.health == HostHealth::Healthy)
+}
+
+/// Returns whether `host` has acknowledged all of its assignments on such a stream. After a
+/// partition, a new connection can answer a probe while the stream is still stalled.
+fn is_stream_working(node: &Node, host: &Host) -> bool {
+    find_contact(node, host.id()).is_some_and(|it| it.applied_index >= host.assignment_index())
 }
 
 /// Sends a [`ProbeHost`]. A host that does not answer within `timeout` is unresponsive.

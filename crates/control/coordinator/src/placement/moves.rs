@@ -1,6 +1,6 @@
 //! Moving a restore whose host does not carry it out to a host that has just answered.
 //!
-//! 1. A restore that is overdue makes the leader probe its host.
+//! 1. The leader probes the host of a restore that is overdue, or that the host has not acknowledged.
 //! 2. If that reply is overdue or bad, the leader probes a sample of other hosts.
 //! 3. If one of those is healthy and the first host is not, or is much slower, the restore moves.
 
@@ -19,10 +19,15 @@ use tokio::sync::Semaphore;
 
 use super::adaptive_delay::AdaptiveDelay;
 use super::search::Search;
-use super::{MIN_VERDICT_DELAY, PROBE_TIMEOUT, SLOWNESS_FACTOR, probe_host, record_health};
+use super::{
+    MIN_VERDICT_DELAY, PROBE_TIMEOUT, SLOWNESS_FACTOR, find_contact, is_stream_working, probe_host,
+    record_health,
+};
 use crate::node::Node;
 
-/// Minimum age at which a restore's host is probed.
+/// Minimum age at which the host of an unacknowledged restore is probed.
+const MIN_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(25);
+/// Minimum age at which the host of any other restore is probed.
 const MIN_RESTORE_DELAY: Duration = Duration::from_millis(150);
 /// Minimum age of that probe at which other hosts are probed.
 const MIN_REPLY_DELAY: Duration = Duration::from_millis(50);
@@ -35,6 +40,7 @@ const MAX_CREDITS: u32 = 256 * SEARCH_CREDITS;
 
 struct Mover<'a> {
     node: &'a Node,
+    acknowledgement_delay: AdaptiveDelay,
     restore_delay: AdaptiveDelay,
     reply_delay: AdaptiveDelay,
     credits: Mutex<u32>,
@@ -52,6 +58,7 @@ struct Restore {
 pub(super) async fn move_stalled_restores(node: &Node) {
     let mover = Mover {
         node,
+        acknowledgement_delay: AdaptiveDelay::new(MIN_ACKNOWLEDGEMENT_DELAY),
         restore_delay: AdaptiveDelay::new(MIN_RESTORE_DELAY),
         reply_delay: AdaptiveDelay::new(MIN_REPLY_DELAY),
         credits: Mutex::new(MAX_CREDITS),
@@ -85,15 +92,34 @@ fn find_movable(state: &ClusterState, id: &SessionId, vm: VmId) -> Option<Arc<Se
     state.get_session(id).filter(|session| session.get_movable_vm() == Some(vm))
 }
 
+fn find_restoring_host<'a>(state: &'a ClusterState, id: &SessionId, vm: VmId) -> Option<&'a Host> {
+    state.get_host(find_movable(state, id, vm)?.host()?)
+}
+
 impl Mover<'_> {
     /// Checks the restore at growing intervals until it has ended or moved.
     async fn watch_restore(&self, session: SessionId, vm: VmId) {
         self.earn_credit();
+        let (node, started_at) = (self.node, self.node.runtime.now());
+        let Some((host, index)) = node.read(|state| {
+            let host = find_restoring_host(state, &session, vm)?;
+            Some((host.id().clone(), host.assignment_index()))
+        }) else {
+            return;
+        };
+        if find_contact(node, &host).is_some() {
+            node.runtime.sleep(self.acknowledgement_delay.get()).await;
+        }
         let mut interval = self.restore_delay.get();
-        self.node.runtime.sleep(interval).await;
+        let mut expired_delay = &self.acknowledgement_delay;
+        if find_contact(node, &host).is_some_and(|contact| contact.applied_index >= index) {
+            self.acknowledgement_delay.record(false);
+            expired_delay = &self.restore_delay;
+            node.runtime.sleep_until(started_at + interval).await;
+        }
         let mut health = self.check_restore(&session, vm).await;
         if health.is_none_or(|health| health == HostHealth::Healthy) {
-            self.restore_delay.record(health.is_some());
+            expired_delay.record(health.is_some());
         }
         while health.is_some() {
             self.node.runtime.sleep(interval).await;
@@ -107,9 +133,7 @@ impl Mover<'_> {
     async fn check_restore(&self, id: &SessionId, vm: VmId) -> Option<HostHealth> {
         let _slot = self.check_slots.acquire().await;
         self.node.replica.leader_term()?;
-        let host = self
-            .node
-            .read(|state| state.get_host(find_movable(state, id, vm)?.host()?).cloned())?;
+        let host = self.node.read(|state| find_restoring_host(state, id, vm).cloned())?;
         // Most restores end before their first check, so their futures stay small.
         Some(Box::pin(self.check_host(&Restore { session: id.clone(), vm, host })).await)
     }
@@ -172,7 +196,8 @@ impl Mover<'_> {
         let seed = self.node.runtime.random_u64();
         self.node.read(|state| {
             let session = find_movable(state, &restore.session, restore.vm);
-            session.into_iter().flat_map(|it| state.list_move_targets(&it, seed)).cloned().collect()
+            let hosts = session.into_iter().flat_map(|it| state.list_move_targets(&it, seed));
+            hosts.filter(|host| is_stream_working(self.node, host)).cloned().collect()
         })
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use sandplane_lifecycle::{HostHealth, HostState, SessionState};
 use sandplane_protocol::api::ResumeSession;
 use sandplane_sim::{ClusterConfig, Node};
+use sandplane_throttle::Latency;
 
 use crate::script::{FIRST_HOST, Script, create_config, run_script};
 
@@ -83,6 +84,48 @@ fn a_restore_moves_to_the_only_host_that_answers() {
         check_prompt_resume(script, 8).await;
         script.cluster.world().network().heal();
         (5..=7).for_each(|number| script.set_store_blocked(Node::Host(number), false));
+    });
+}
+
+#[test]
+fn a_host_that_stops_receiving_during_a_restore_is_not_activated() {
+    let mut config = create_uncached_config(2);
+    config.store.profile.get_latency = Latency::Constant(Duration::from_millis(30));
+    run_script(&config, &["MoveRestore"], async |script| {
+        evict_session(script).await;
+        let (cluster, network) = (&script.cluster, script.cluster.world().network());
+        let cut_inbound = async {
+            script.sleep(Duration::from_millis(20)).await;
+            assert_eq!(script.count_vms(), 1);
+            for replica in cluster.list_replicas().map(|node| cluster.get_machine(node)) {
+                network.set_blocked(replica, cluster.get_machine(FIRST_HOST), true);
+            }
+        };
+        futures::join!(check_prompt_resume(script, 2), cut_inbound);
+        network.heal();
+    });
+}
+
+#[test]
+fn a_host_reports_a_full_disk_and_a_lost_store_without_a_restore() {
+    run_script(&create_config(), &[], async |script| {
+        let wait_for_health = async |expected: HostHealth| {
+            script
+                .wait_until(expected.as_str(), || get_first_host_status(script).1 == expected)
+                .await;
+        };
+        let disk = script.cluster.get_machine(FIRST_HOST).disk();
+        disk.set_full(true);
+        wait_for_health(HostHealth::DiskFull).await;
+        script.check_contents(1).await;
+        disk.set_full(false);
+        wait_for_health(HostHealth::Healthy).await;
+        script.set_store_blocked(FIRST_HOST, true);
+        script.start_eviction().await;
+        wait_for_health(HostHealth::StoreUnreachable).await;
+        script.set_store_blocked(FIRST_HOST, false);
+        wait_for_health(HostHealth::Healthy).await;
+        script.check_saved_contents().await;
     });
 }
 

@@ -19,6 +19,8 @@ const REPEAT_DELAY: Duration = Duration::from_secs(1);
 const MAX_DEFERRAL: Duration = Duration::from_secs(1);
 /// Short enough that an election and one report to the failed leader take less than a second.
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(250);
+/// See [`confirm_reception`].
+const MAX_SILENCE_BEFORE_ACTIVATION: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// The current report of each VM that has one. Its lock is the last in any lock order.
@@ -103,6 +105,22 @@ pub(super) async fn send_reports(link: Arc<CoordinatorLink>) -> Fenced {
     }
 }
 
+/// Returns once the host has just received a message from the replica at `index`.
+///
+/// A restore can move to another host and an activated VM cannot. So a host that can still send but
+/// no longer receives must not report `Restored`: it would never learn that it may run the VM.
+async fn confirm_reception(
+    link: &Arc<CoordinatorLink>,
+    index: usize,
+    timeout: Duration,
+) -> Result<(), RequestFailure> {
+    let (stream, _) = link.select_stream(index);
+    if link.runtime.now() - stream.get_last_message_time() > MAX_SILENCE_BEFORE_ACTIVATION {
+        link.call_or_leave(index, HostRequest::Ping, timeout).await?;
+    }
+    Ok(())
+}
+
 /// Returns the committed reports, and the applied index from before they were selected. Each
 /// attempt carries the reports that are current then.
 async fn commit_batch(
@@ -119,6 +137,9 @@ async fn commit_batch(
         let reports = link.reports.select_batch(runtime.now());
         if !reports.is_empty() {
             let index = (first_index + target) % replica_count;
+            if reports.iter().any(|report| report.event == VmEvent::Restored) {
+                confirm_reception(link, index, timeout).await?;
+            }
             link.call_or_leave(index, HostRequest::Report(reports.clone()), timeout).await?;
             if target > 0 {
                 link.leave_replica(first_index, index);

@@ -34,6 +34,7 @@ struct Calls {
     open: BTreeMap<RequestId, oneshot::Sender<Reply>>,
     next_id: RequestId,
     last_reply_at: Instant,
+    last_message_at: Instant,
     /// Since when a reply has been expected and none has arrived.
     unanswered_since: Option<Instant>,
     /// Set once the stream has ended.
@@ -123,6 +124,10 @@ impl ReplicaStream {
         self.calls.lock().last_reply_at
     }
 
+    pub(super) fn get_last_message_time(&self) -> Instant {
+        self.calls.lock().last_message_at
+    }
+
     pub(super) async fn wait_for_end(&self) {
         self.reader.clone().await;
     }
@@ -143,6 +148,7 @@ impl Reader {
         loop {
             let message = receiver.receive().await?;
             let link = self.link.upgrade().ok_or(StreamError::Closed)?;
+            self.calls.lock().last_message_at = link.runtime.now();
             match message {
                 ReplicaMessage::Assignments(update) => {
                     self.sender.try_send(&HostMessage::Applied(link.apply_update(update)))?;
