@@ -279,3 +279,12 @@ fn restores_in_flight_count_as_load() {
     let hosts: Vec<_> = (0..8).map(|_| fleet.start_session(false)).collect();
     assert_eq!(hosts.iter().filter(|host| *host == "old0").count(), 2, "{hosts:?}");
 }
+
+#[test]
+fn restores_do_not_queue_on_a_cache_when_the_rebalancing_budget_is_spent() {
+    let mut fleet = Fleet::new(RulesVersion::LATEST, 1);
+    fleet.add_hosts("h", 300);
+    (0..600).for_each(|_| drop(fleet.start_session(false)));
+    let max_count = fleet.fixture.state.hosts().map(Host::vm_count).max();
+    assert_eq!(max_count, Some(4));
+}

@@ -14,6 +14,9 @@ const MAX_LAST_HOST_IMBALANCE: u64 = HostLoad::ALL_SLOTS / 4;
 const TEMPLATE_IMBALANCE_DIVISOR: u64 = 4;
 /// What a restore in flight adds to its host's cost: restores share the host's link and cores.
 const RESTORE_COST: u64 = HostLoad::ALL_SLOTS / 32;
+/// A cache is given up, whatever the budget, if its host has this many more restores in flight than
+/// the cheapest host. Otherwise sessions that return together would queue on their last host.
+const MAX_EXCESS_RESTORE_COUNT: u64 = 4;
 /// Number of eligible hosts in a sample.
 const SAMPLE_LENGTH: usize = 8;
 /// Number of hosts that are examined to fill a sample.
@@ -91,7 +94,9 @@ impl<'a> HostSearch<'a, '_> {
             self.take_sample(template_hosts, is_healthy).min_by_key(|host| compute_cost(host));
         let max_cost = lowest_cost + lowest_cost / TEMPLATE_IMBALANCE_DIVISOR;
         let balanced = template_host.filter(|it| compute_cost(it) <= max_cost).unwrap_or(cheapest);
-        let cached = last_host.or(template_host).unwrap_or(balanced);
+        let max_restore_count = cheapest.restore_count + MAX_EXCESS_RESTORE_COUNT;
+        let mut cached = last_host.into_iter().chain(template_host);
+        let cached = cached.find(|it| it.restore_count < max_restore_count).unwrap_or(balanced);
         Some(if cached.id == balanced.id || budget.try_spend() { balanced } else { cached })
     }
 
