@@ -3,6 +3,7 @@
 export interface Host {
   id: string;
   state: string;
+  health: string;
   vm_count: number;
   generation: number;
   incarnation: number;

@@ -75,8 +75,8 @@ function createReplicaRow({ id, status, error }) {
 }
 
 /** @param {Host} host */
-function describeHost({ id, state, vm_count, incarnation }) {
-  return `${id}: ${state}, ${vm_count} VMs, incarnation ${incarnation}`;
+function describeHost({ id, state, health, vm_count, incarnation }) {
+  return `${id}: ${state}, ${health}, ${vm_count} VMs, incarnation ${incarnation}`;
 }
 
 /**
