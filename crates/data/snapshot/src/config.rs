@@ -50,6 +50,10 @@ pub struct EngineConfig {
     pub operation_concurrency: usize,
     /// Size of the parallel range reads that fetch a working set.
     pub range_bytes: u32,
+    /// Maximum uncompressed size of the pages that one job decodes for a VM that waits for them.
+    pub urgent_batch_bytes: u32,
+    /// Maximum size of the pages that are passed to a VM at once.
+    pub install_chunk_bytes: u32,
     /// Hedged reads as a percentage of the reads for which a VM waits, at most. 0 disables them,
     /// and 100 sends each such read twice at once.
     pub hedge_percent: u32,
@@ -86,6 +90,8 @@ impl Default for EngineConfig {
             max_requests: 128,
             operation_concurrency: 16,
             range_bytes: 1 << 20,
+            urgent_batch_bytes: 1 << 20,
+            install_chunk_bytes: 1 << 20,
             hedge_percent: 60,
             read_around_bytes: 512 << 10,
             prefetch_buffer_bytes: 256 << 20,

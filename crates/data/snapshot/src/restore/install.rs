@@ -42,7 +42,7 @@ impl Default for InstallQueue {
 }
 
 impl PageLoader {
-    /// Installs `addresses` from `data`, in chunks of `range_bytes`.
+    /// Installs `addresses` from `data`, in chunks of `install_chunk_bytes`.
     pub(super) async fn install_pages(
         &self,
         class: IoClass,
@@ -50,7 +50,7 @@ impl PageLoader {
         mut data: Bytes,
     ) -> Result<(), RestoreError> {
         let (queue, page_bytes) = (&self.install_queue, self.geometry.page_bytes);
-        let chunk_size = (self.engine.config.range_bytes / page_bytes).max(1);
+        let chunk_size = (self.engine.config.install_chunk_bytes / page_bytes).max(1);
         let units = if class.is_urgent() { 1 } else { MAX_CONCURRENT_CHUNKS };
         for chunk in split_batches(addresses.clone(), chunk_size) {
             let chunk_data = data.split_to(chunk.len() as usize * page_bytes as usize);

@@ -177,7 +177,7 @@ impl PageLoader {
             let pages = (&pack.pages & &*self.missing_pages.lock()) - &planned_pages;
             planned_pages |= &pages;
             let read_bytes = match operation.class.is_urgent() {
-                true => config.range_bytes,
+                true => config.urgent_batch_bytes,
                 false => config.prefetch_read_bytes,
             };
             let batches = split_batches(pages, (read_bytes / self.geometry.page_bytes).max(1));

@@ -124,7 +124,7 @@ impl PageLoader {
         };
         let mut packs: Vec<_> = source.own_packs.iter().filter_map(select_pages).collect();
         packs.extend(source.select_template_packs(&source.working_set));
-        let batch_size = (self.engine.config.range_bytes / self.geometry.page_bytes).max(1);
+        let batch_size = (self.engine.config.urgent_batch_bytes / self.geometry.page_bytes).max(1);
         let split_pack = |pack: PackPages| {
             split_batches(pack.pages.clone(), batch_size)
                 .map(move |pages| PackPages { pages, ..pack.clone() })

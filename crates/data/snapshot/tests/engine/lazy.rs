@@ -111,6 +111,8 @@ impl LazyFixture {
         let cache = ObjectCache::open(runtime.clone(), Arc::new(self.disk.clone()), cache_bytes);
         let config = EngineConfig {
             range_bytes: PACK_BYTES / 4,
+            urgent_batch_bytes: PACK_BYTES / 4,
+            install_chunk_bytes: PACK_BYTES / 4,
             read_around_bytes: 8 * PAGE_BYTES as u32,
             hedge_percent,
             ..create_config()

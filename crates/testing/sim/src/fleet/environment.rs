@@ -71,11 +71,15 @@ impl Environment for SimulatedEnvironment<'_> {
 
     async fn preload_sessions(&self, population: &Population) -> Result<bool, EnvironmentError> {
         let cluster = self.cluster;
-        let mut preloader = Preloader::new(cluster)?;
+        let scale = Scale::new(self.scenario);
+        let mut preloader = Preloader::new(cluster, scale)?;
+        let used_indexes = population.list_used_indexes()?;
         self.templates.lock().iter().try_for_each(|template| preloader.add_template(template))?;
         for index in 0..population.session_count() {
             let class = self.scenario.workload.find_class(index).ok_or("a session has no class")?;
-            preloader.add_session(population, index, &class.name)?;
+            // Unless its pages are coarse, a session has hundreds of objects.
+            let has_data = scale.is_coarse() || used_indexes.contains(&index);
+            preloader.add_session(population, index, &class.name, has_data)?;
         }
         preloader.write_disks(cluster).await?;
         cluster.list_servers().for_each(|node| cluster.start_node(node));

@@ -29,6 +29,7 @@ use sandplane_workload::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::scale::Scale;
 use crate::monitor::create_inline_runtime;
 use crate::testpoints::suspend_testpoints;
 use crate::{Cluster, Node};
@@ -67,27 +68,24 @@ pub(super) struct Preloader {
     index: LogIndex,
     runtime: Runtime,
     engine: SnapshotEngine,
-    /// Writes one frame for each background read, which the monitor restores faster.
     template_engine: SnapshotEngine,
     store: SimStore,
     engine_config: EngineConfig,
-    /// By the sessions' class and version.
-    snapshots: BTreeMap<(String, u64), SharedSnapshot>,
+    /// By the sessions' class and version, and whether they have data of their own.
+    snapshots: BTreeMap<(String, u64, bool), SharedSnapshot>,
     /// The only registered host, on which every session is created.
     host: HostId,
 }
 
 impl Preloader {
-    pub(super) fn new(cluster: &Cluster) -> Result<Self, EnvironmentError> {
+    pub(super) fn new(cluster: &Cluster, scale: Scale<'_>) -> Result<Self, EnvironmentError> {
         let id: ClusterId = format!("{:016x}", cluster.world().seed()).parse()?;
         let (runtime, config) = (create_inline_runtime(), cluster.config());
         let store = Arc::new(cluster.store().clone());
         let create_engine =
             |config| SnapshotEngine::new(runtime.clone(), store.clone(), id.clone(), config);
         let engine = create_engine(config.engine.clone());
-        let frame_bytes =
-            EngineConfig::default().frame_bytes.min(config.engine.prefetch_read_bytes);
-        let template_engine = create_engine(EngineConfig { frame_bytes, ..config.engine.clone() });
+        let template_engine = create_engine(scale.create_template_config());
         block_on(engine.write_cluster_marker())?;
         let (state, index, host) = (Default::default(), LogIndex(0), cluster.get_host_id(1));
         let mut preloader = Self {
@@ -159,6 +157,7 @@ impl Preloader {
         population: &Population,
         index: u32,
         class_name: &str,
+        has_data: bool,
     ) -> Result<(), EnvironmentError> {
         let session = population.describe_session(index);
         let (id, size) = (&session.id, session.geometry.size);
@@ -171,9 +170,9 @@ impl Preloader {
         }))?;
         let prefix = format_session_prefix(self.state.id().ok_or("the cluster has no id")?, id);
         // No object names its session, so sessions with equal contents get copies of one upload.
-        let key = (class_name.to_owned(), session.version);
+        let key = (class_name.to_owned(), session.version, has_data);
         if !self.snapshots.contains_key(&key) {
-            let snapshot = self.upload_periods(population, index, &prefix)?;
+            let snapshot = self.upload_periods(population, index, has_data, &prefix)?;
             self.snapshots.insert(key.clone(), snapshot);
         }
         let SharedSnapshot { id: snapshot_id, manifest, objects } = &self.snapshots[&key];
@@ -208,6 +207,7 @@ impl Preloader {
         &self,
         population: &Population,
         index: u32,
+        has_data: bool,
         prefix: &str,
     ) -> Result<SharedSnapshot, EnvironmentError> {
         let InitialSession { id: session, geometry, mut extents, .. } =
@@ -218,7 +218,9 @@ impl Preloader {
         let create_hint = |period: &InitialPeriod| {
             create_hint(&self.engine_config, geometry.page_bytes, &working_set, period)
         };
-        let mut periods = population.list_initial_periods(index).into_iter().peekable();
+        let periods = population.list_initial_periods(index);
+        let mut periods = periods.into_iter().filter(|_| has_data).peekable();
+        extents.retain(|_| has_data);
         let initial_work = periods.next_if(|period| !period.is_resume);
         extents.extend(initial_work.iter().flat_map(|period| &period.writes));
 

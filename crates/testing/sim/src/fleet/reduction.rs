@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use sandplane_throttle::{ByteSize, StoreProfile};
-use sandplane_workload::file::{Action, FaultTarget, InvalidWorkload, SessionClass};
+use sandplane_workload::file::{Action, FaultTarget, InvalidWorkload};
 
 use super::Scenario;
 use super::file::{ReducedSize, Settings};
@@ -11,7 +11,6 @@ use super::measurements::is_proportional_to_fleet;
 use super::scale::MAX_FINE_PAGE_BYTES;
 
 const DEFAULT_DETAILED_HOST_COUNT: NonZeroU32 = NonZeroU32::new(32).unwrap();
-const IDLE_SESSIONS_PER_RETURN: f64 = 2.0;
 
 impl Scenario {
     /// Returns the scenario at the size that its `[simulation.reduced]` table states. Counts are
@@ -28,20 +27,6 @@ impl Scenario {
         let fine_bytes = ByteSize(MAX_FINE_PAGE_BYTES);
         *bytes_per_page = Some(bytes_per_page.unwrap_or(fine_bytes).min(fine_bytes));
         expect.retain(|name, _| is_proportional_to_fleet(name));
-        // Each session has hundreds of objects, so most of those that never return are left out.
-        let bursts = self.workload.timeline.iter().filter_map(|entry| match &entry.action {
-            Action::ReturnBurst(burst) => Some(u64::from(burst.count.get())),
-            _ => None,
-        });
-        let return_count = bursts.sum::<u64>() as f64;
-        let classes = &mut scenario.workload.classes;
-        let count_idle = |class: &SessionClass| class.session_count.get() - class.active_count;
-        let idle_count: f64 = classes.iter().map(|class| f64::from(count_idle(class))).sum();
-        let share = (IDLE_SESSIONS_PER_RETURN * return_count / idle_count).min(1.0);
-        for class in classes {
-            let count = class.active_count + (f64::from(count_idle(class)) * share).ceil() as u32;
-            class.session_count = NonZeroU32::new(count).unwrap_or(NonZeroU32::MIN);
-        }
         let divisor = self.workload.cluster.host_count.div_ceil(DEFAULT_DETAILED_HOST_COUNT);
         let default_size = ReducedSize { divisor, ..ReducedSize::default() };
         scenario.divide(self.settings.detailed.clone().unwrap_or(default_size))

@@ -15,7 +15,7 @@ use sandplane_workload::DataScale;
 use sandplane_workload::file::{COORDINATOR_COUNT, Content};
 
 use super::Scenario;
-use super::store_costs::PackCostModel;
+use super::store_costs::{MAX_SEQUENTIAL_BYTES, PackCostModel};
 use crate::{Cluster, ClusterConfig};
 
 /// The largest `bytes_per_page` of fine pages.
@@ -25,8 +25,8 @@ const FRAME_OVERHEAD_BYTES: u32 = 25;
 const PAGES_PER_FINE_FRAME: u32 = 4;
 /// The workload's bytes that one coarse pack stands for.
 const COARSE_PACK_BYTES: u32 = 1 << 30;
-/// A background read of coarse pages stands for the consecutive requests of one connection.
-const PAGES_PER_COARSE_READ: u32 = 4;
+/// The most pages of one coarse background read.
+const PAGES_PER_COARSE_READ: u32 = 8;
 
 const FINE_SCALE: DataScale = DataScale {
     page_bytes: 16,
@@ -162,6 +162,9 @@ impl<'a> Scale<'a> {
             pack_bytes: scale_size(defaults.pack_bytes),
             range_bytes: self.to_stored_bytes(defaults.range_bytes.into()).max(1) as u32,
             read_around_bytes: scale_size(defaults.read_around_bytes),
+            urgent_batch_bytes: scale_size(defaults.urgent_batch_bytes),
+            // A VM shares its install rate among its chunks, so smaller ones would only add events.
+            install_chunk_bytes: u32::MAX,
             prefetch_read_bytes: scale_size(defaults.prefetch_read_bytes),
             working_set_bytes: scale_size(defaults.working_set_bytes),
             working_set_slack_bytes: scale_size(defaults.working_set_slack_bytes),
@@ -173,8 +176,28 @@ impl<'a> Scale<'a> {
         EngineConfig {
             pack_bytes: scale_size(COARSE_PACK_BYTES),
             operation_concurrency: 1,
-            prefetch_read_bytes: PAGES_PER_COARSE_READ * self.data.page_bytes,
+            prefetch_read_bytes: (PAGES_PER_COARSE_READ * self.data.page_bytes)
+                .min(scale_size(MAX_SEQUENTIAL_BYTES)),
             ..fine
+        }
+    }
+
+    /// Returns the settings with which templates are stored. A host copies each pack with one
+    /// request, and the monitor restores large frames faster.
+    pub(super) fn create_template_config(self) -> EngineConfig {
+        let config = self.create_engine_config();
+        let classes = &self.scenario.workload.classes;
+        let is_read = classes.iter().any(|class| class.working_set.template_share.get() > 0.0);
+        let has_large_frames = self.is_scaled() && !is_read;
+        let max_pack_bytes = self.to_simulated_bytes(MAX_SEQUENTIAL_BYTES.into()) as u32;
+        EngineConfig {
+            frame_bytes: if has_large_frames {
+                config.prefetch_read_bytes
+            } else {
+                config.frame_bytes
+            },
+            pack_bytes: config.pack_bytes.min(max_pack_bytes),
+            ..config
         }
     }
 
@@ -183,9 +206,7 @@ impl<'a> Scale<'a> {
         cluster.set_store_profile(profile.clone());
         if self.is_scaled() {
             let (world, workload) = (cluster.world(), &self.scenario.workload);
-            let read_pages = cluster.config().engine.prefetch_read_bytes / self.data.page_bytes;
-            let mut model =
-                PackCostModel::new(world, workload, profile, self.data.bytes_per_page, read_pages);
+            let mut model = PackCostModel::new(world, workload, profile, self.data.bytes_per_page);
             cluster.store().set_cost_model(move |transfer| model.compute_cost(transfer));
         }
     }

@@ -12,6 +12,9 @@ use sandplane_workload::file::{Content, Workload};
 
 use super::SESSION_PREFIX;
 
+/// A read of up to this many of the workload's bytes stands for the consecutive requests of one
+/// connection. Other transfers stand for parallel requests.
+pub(super) const MAX_SEQUENTIAL_BYTES: u32 = 128 << 20;
 /// Requests of this duration at a prefix's rate pass at once.
 const PREFIX_BURST_DURATION: Duration = Duration::from_secs(1);
 
@@ -20,8 +23,6 @@ pub(super) struct PackCostModel {
     workload: Workload,
     profile: StoreProfile,
     bytes_per_page: u64,
-    /// A read of up to this many pages uses one connection. Other transfers use several.
-    max_sequential_pages: u32,
     rng: ChaCha8Rng,
     world: World,
     /// When each prefix has served its reads and its writes. The additional requests that a
@@ -35,13 +36,11 @@ impl PackCostModel {
         workload: &Workload,
         profile: &StoreProfile,
         bytes_per_page: u64,
-        max_sequential_pages: u32,
     ) -> Self {
         Self {
             workload: workload.clone(),
             profile: profile.clone(),
             bytes_per_page,
-            max_sequential_pages,
             rng: world.create_rng("pack latencies"),
             world: world.clone(),
             prefix_end_times: Default::default(),
@@ -64,7 +63,12 @@ impl PackCostModel {
             return cost;
         }
         let connection_count = match kind {
-            RequestKind::Read if page_count.round() <= self.max_sequential_pages.into() => 1,
+            RequestKind::Read
+                if page_count.round() as u64 * self.bytes_per_page
+                    <= MAX_SEQUENTIAL_BYTES.into() =>
+            {
+                1
+            }
             _ => request_count.min(engine.operation_concurrency as u32),
         };
 

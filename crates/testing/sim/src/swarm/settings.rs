@@ -153,7 +153,7 @@ fn generate_engine(rng: &mut ChaCha8Rng, page_bytes: u32) -> EngineConfig {
         return EngineConfig::default();
     }
     let pack_bytes = rng.draw_one(&[4096, 8192, 32_768]);
-    EngineConfig {
+    let config = EngineConfig {
         frame_bytes: pack_bytes.min(page_bytes * rng.draw_one(&[1, 2, 8])),
         pack_bytes,
         working_set_bytes: page_bytes * rng.draw_one(&[0, 4, 16, 1024]),
@@ -170,7 +170,9 @@ fn generate_engine(rng: &mut ChaCha8Rng, page_bytes: u32) -> EngineConfig {
         prefetch_concurrency: rng.draw_one(&[1, 24]),
         stall_timeout: rng.draw_millis(2000..=30_000),
         ..EngineConfig::default()
-    }
+    };
+    let batch_bytes = config.range_bytes;
+    EngineConfig { urgent_batch_bytes: batch_bytes, install_chunk_bytes: batch_bytes, ..config }
 }
 
 /// Slow stores make transfers last for seconds, so that other events fall within them.

@@ -4,7 +4,7 @@
 //! cluster reports, so two systems under one seed get the same load.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -81,6 +81,15 @@ pub(super) struct Schedule {
     /// When each initially active session would reach `idle_timeout` if it got no further request,
     /// in ascending order.
     pub(super) initial_idle_times: Vec<(Duration, u32)>,
+}
+
+impl Population {
+    /// Returns the indexes of the sessions that a run starts as active, or sends a request.
+    pub fn list_used_indexes(&self) -> Result<BTreeSet<u32>, InvalidWorkload> {
+        let Schedule { periods, initial_idle_times, .. } = build_schedule(self)?;
+        let active_indexes = initial_idle_times.into_iter().map(|(_, index)| index);
+        Ok(periods.into_iter().map(|period| period.session).chain(active_indexes).collect())
+    }
 }
 
 pub(super) fn build_schedule(population: &Population) -> Result<Schedule, InvalidWorkload> {

@@ -113,6 +113,8 @@ impl Fleet<'_> {
         let runtime = machine.start_process().runtime();
         let config = EngineConfig {
             range_bytes: PACK_BYTES / 4,
+            urgent_batch_bytes: PACK_BYTES / 4,
+            install_chunk_bytes: PACK_BYTES / 4,
             read_around_bytes: 4 * PAGE_BYTES as u32,
             prefetch_buffer_bytes: 64 * PACK_BYTES,
             restore_buffer_bytes: 64 * PACK_BYTES,

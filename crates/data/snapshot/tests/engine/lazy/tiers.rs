@@ -27,7 +27,13 @@ impl LazyFixture {
 
     /// Returns the pages in the order of their installs, with one read at a time.
     async fn list_installs(&self, range_bytes: u32) -> Vec<(Device, u32)> {
-        let config = EngineConfig { prefetch_concurrency: 1, range_bytes, ..create_config() };
+        let config = EngineConfig {
+            prefetch_concurrency: 1,
+            range_bytes,
+            urgent_batch_bytes: range_bytes,
+            install_chunk_bytes: range_bytes,
+            ..create_config()
+        };
         let (pager, loader) =
             self.restore_lazily(&self.fixture.restart_engine(config).engine).await;
         loader.load_pages(LoadScope::Session).await.unwrap();
@@ -77,8 +83,13 @@ fn memory_that_costs_less_than_a_round_trip_is_requested_at_once() {
         host.save_period(&[5], 0..0).await;
         let mut round_counts = Vec::new();
         for range_bytes in [PACK_BYTES, PAGE_BYTES as u32] {
-            let mut config =
-                EngineConfig { prefetch_concurrency: 1, range_bytes, ..create_config() };
+            let mut config = EngineConfig {
+                prefetch_concurrency: 1,
+                range_bytes,
+                urgent_batch_bytes: range_bytes,
+                install_chunk_bytes: range_bytes,
+                ..create_config()
+            };
             config.restore_buffer_bytes = 64 * PACK_BYTES;
             let (pager, loader) =
                 host.restore_lazily(&host.fixture.restart_engine(config).engine).await;
