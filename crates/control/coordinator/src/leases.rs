@@ -17,6 +17,8 @@ use crate::hosts::{find_sender, get_host_timeouts};
 use crate::node::Node;
 
 const MAX_CONCURRENT_PROPOSALS: usize = 256;
+/// Limit on the quorum rounds for heartbeats in one heartbeat interval.
+const MAX_BATCHES_PER_INTERVAL: u32 = 128;
 
 /// A host's request for a lease grant.
 #[derive(Serialize, Deserialize)]
@@ -41,11 +43,29 @@ fn with_timers<T>(
     (timers.term() == term).then(|| node.read(|state| access(&mut timers, state)))
 }
 
+/// Makes heartbeats that arrive close together share one quorum round. A round costs each replica
+/// more than a heartbeat does, and a large fleet would keep one in flight at all times.
+async fn wait_for_batch(node: &Node) {
+    let (now, spacing) =
+        (node.runtime.now(), node.config.timeouts.heartbeat_interval() / MAX_BATCHES_PER_INTERVAL);
+    let due_at = {
+        let mut due_at = node.heartbeat_batch_time.lock();
+        if *due_at <= now {
+            *due_at = now.max(*due_at + spacing);
+        }
+        *due_at
+    };
+    if due_at > now {
+        node.runtime.sleep_until(due_at).await;
+    }
+}
+
 /// Answers a heartbeat. Fails unless a quorum confirms that this replica is the leader.
 pub(crate) async fn grant_lease(
     node: &Node,
     heartbeat: &Heartbeat,
 ) -> Result<HeartbeatReply, RequestFailure> {
+    wait_for_batch(node).await;
     loop {
         let term = match node.replica.leader_term() {
             Some(term) if is_bug_planted("r10_grant_without_quorum") => term,

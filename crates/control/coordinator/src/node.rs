@@ -7,8 +7,8 @@ use axum::middleware::Next;
 use parking_lot::Mutex;
 use sandplane_consensus::{Replica, ReplicaConfig, StartError, StateMachine};
 use sandplane_lifecycle::{
-    ClusterId, ClusterState, Command, Effect, Epoch, HostId, LeaseTimers, LogIndex, Outcome,
-    Refusal, SessionId, Term,
+    ClusterId, ClusterState, Command, Effect, Epoch, HostId, Instant, LeaseTimers, LogIndex,
+    Outcome, Refusal, SessionId, Term,
 };
 use sandplane_protocol::rpc::{RpcClient, encode_message};
 use sandplane_protocol::{ApiError, ErrorCode, Token, TokenSet};
@@ -74,6 +74,8 @@ pub(crate) struct Node {
     pub(crate) resume_times: ResumeTimes,
     /// The timers of the latest term that this replica led. Lock order: this, then the state.
     pub(crate) lease_timers: Mutex<LeaseTimers>,
+    /// When the latest batch of heartbeats starts its quorum round.
+    pub(crate) heartbeat_batch_time: Mutex<Instant>,
 }
 
 impl Node {
@@ -92,6 +94,7 @@ impl Node {
             replica: Replica::start(replica_config, runtime.clone(), disk, on_apply).await?,
             lease_timers: Mutex::new(LeaseTimers::new(Term::default())),
             admission: Admission::new(&config),
+            heartbeat_batch_time: Mutex::default(),
             config,
             runtime,
             changes,

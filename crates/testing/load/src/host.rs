@@ -56,12 +56,15 @@ impl LinkHandler for SyntheticHost {
         if update.follows(*applied_index) {
             *applied_index = update.index;
             for assignment in update.assignments {
-                let is_unconfirmed = assignment.incarnation == self.incarnation
-                    && assignment.intent == Intent::Serve { is_confirmed: false };
+                let Assignment { vm, epoch, incarnation, intent, .. } = *assignment;
+                let session = &assignment.session;
+                let create_report = |event| VmReport { session: session.clone(), vm, epoch, event };
+                let is_unconfirmed = incarnation == self.incarnation
+                    && intent == Intent::Serve { is_confirmed: false };
                 self.link.update_vm(
-                    &(assignment.session.clone(), assignment.vm),
-                    create_report(&assignment, self.incarnation),
-                    is_unconfirmed.then_some(assignment.epoch),
+                    &(session.clone(), vm),
+                    create_event(&assignment, self.incarnation).map(create_report),
+                    is_unconfirmed.then(|| create_report(VmEvent::Serving)),
                 );
             }
         }
@@ -81,22 +84,20 @@ impl LinkHandler for SyntheticHost {
     }
 }
 
-fn create_report(assignment: &Assignment, incarnation: Incarnation) -> Option<VmReport> {
-    let event = match assignment.intent {
+fn create_event(assignment: &Assignment, incarnation: Incarnation) -> Option<VmEvent> {
+    Some(match assignment.intent {
         Intent::Restore => VmEvent::Restored,
         Intent::Retire => VmEvent::Destroyed { was_found: true },
         Intent::Hold => VmEvent::Present,
         _ if assignment.incarnation != incarnation => VmEvent::Present,
-        Intent::Serve { .. } if assignment.pending_checkpoint.is_some() => {
+        Intent::Serve { .. } => {
+            assignment.pending_checkpoint?;
             create_stored_event(assignment, SnapshotPurpose::Checkpoint)
         }
-        Intent::Serve { is_confirmed } => (!is_confirmed).then_some(VmEvent::Serving)?,
         Intent::Evict { attempt, .. } => {
             create_stored_event(assignment, SnapshotPurpose::Eviction(attempt))
         }
-    };
-    let Assignment { vm, epoch, .. } = *assignment;
-    Some(VmReport { session: assignment.session.clone(), vm, epoch, event })
+    })
 }
 
 fn create_stored_event(assignment: &Assignment, purpose: SnapshotPurpose) -> VmEvent {

@@ -118,7 +118,6 @@ fn each_assignment_of_a_cycle_is_sent_once() {
 
 #[test]
 fn host_that_is_cut_from_one_replica_serves_a_resume_on_any_replica() {
-    let mut max_latencies = [Duration::ZERO; 2];
     for (seed, holder) in (0..).zip(HOLDERS) {
         for replica in [Node::Leader, Node::Follower(1)] {
             for (source, destination) in [(HOST, replica), (replica, HOST)] {
@@ -128,19 +127,16 @@ fn host_that_is_cut_from_one_replica_serves_a_resume_on_any_replica() {
                     cluster.world().network().set_blocked(source, destination, true);
                     let client = create_client(cluster, holder);
                     let (_, latency) = resume_and_write(&client, cluster, &idle).await;
-                    eprintln!(
-                        "holder {holder}: {} -> {}: {latency:?}",
+                    assert!(
+                        latency < SECOND * 2 / 3,
+                        "{holder}, {} to {}: {latency:?}",
                         source.name(),
                         destination.name()
                     );
-                    let max_latency = &mut max_latencies[usize::from(holder == replica)];
-                    *max_latency = latency.max(*max_latency);
                 });
             }
         }
     }
-    // A replica that does not hear the host waits for the logged binding.
-    assert!(max_latencies[0] < SECOND && max_latencies[1] < SECOND * 3 / 2, "{max_latencies:?}");
 }
 
 #[test]

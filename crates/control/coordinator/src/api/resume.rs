@@ -22,6 +22,7 @@ use super::admission::release_permit;
 use super::conversions::{describe_death, to_api_error, to_api_session};
 use super::verification::{verify_saved_snapshot, wait_for_verification};
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
+use crate::hosts::bindings::BindingWatch;
 use crate::node::{Node, ReturnedBinding};
 
 /// Number of times that one request resumes a session that others keep evicting.
@@ -174,13 +175,14 @@ pub(super) async fn wait_for_binding(
         let death = wait_for_confirmed_corruption(node, id, accepted).await;
         return Err(death.unwrap_or_else(|| ErrorCode::Unavailable.with_message(cause)));
     }
-    wait_for_session(node, id, (HOST_TIMEOUT, "the host to apply the binding"), |state, session| {
-        let is_pending = session.state() == SessionState::Active
-            && !node.host_streams.is_binding_applied(state, session)
-            && !is_bug_planted("r25_answers_before_host_applies");
+    let (watch, limit) =
+        (BindingWatch::new(node, id), (HOST_TIMEOUT, "the host to apply the binding"));
+    let wait = wait_for_session(node, id, limit, |state, session| {
+        let is_pending =
+            session.state() == SessionState::Active && !watch.is_applied(state, session);
         (!is_pending).then(|| Ok(to_api_session(node, state, session)))
-    })
-    .await
+    });
+    watch.query_peers_during(wait).await
 }
 
 /// Waits briefly for the verification that a failed restore requested, and returns the session's

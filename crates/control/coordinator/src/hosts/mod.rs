@@ -4,6 +4,7 @@
 //! connection. The leader pushes assignments. Another replica does so only for a host that does not
 //! reach the leader.
 
+pub(crate) mod bindings;
 pub(crate) mod push;
 mod registration;
 mod requests;

@@ -149,7 +149,9 @@ async fn receive_messages(
         ReplicaMessage::Reply(id, answer_request(node, stream, applied_index, request).await)
     };
     let (mut heartbeats, mut requests) = (FuturesUnordered::new(), FuturesUnordered::new());
-    let (mut idle_timer, mut is_idle) = (node.runtime.sleep(idle_timeout).fuse(), false);
+    // As a task, the timer is not registered again with each message.
+    let start_timer = || node.runtime.spawn(node.runtime.sleep(idle_timeout)).fuse();
+    let (mut idle_timer, mut is_idle) = (start_timer(), false);
     loop {
         let message = select_biased! {
             reply = heartbeats.select_next_some() => {
@@ -165,7 +167,7 @@ async fn receive_messages(
                 if std::mem::replace(&mut is_idle, true) {
                     return Err(StreamEnd::Idle(idle_timeout));
                 }
-                idle_timer = node.runtime.sleep(idle_timeout).fuse();
+                idle_timer = start_timer();
                 continue;
             }
         };

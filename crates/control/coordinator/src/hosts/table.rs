@@ -57,7 +57,7 @@ impl HostStreams {
 
     /// Returns whether the host of `session` has applied its current epoch (rule R25), according
     /// to the log or to the host itself.
-    pub(crate) fn is_binding_applied(&self, state: &ClusterState, session: &Session) -> bool {
+    pub(super) fn is_binding_applied(&self, state: &ClusterState, session: &Session) -> bool {
         let is_acknowledged = |entry: &HostEntry| {
             entry.bindings.get(session.id()) == Some(&session.epoch())
                 && find_sender(state, &entry.stream.identity).is_ok()

@@ -16,14 +16,20 @@ impl VmMachine {
             Some(assignment) => (assignment.epoch, self.get_pending_event(assignment, host)?),
             None => (Epoch(self.key.vm.0), VmEvent::Unassigned(self.describe_contents())),
         };
-        Some(VmReport { session: self.key.session.clone(), vm: self.key.vm, epoch, event })
+        Some(self.create_report(epoch, event))
     }
 
-    /// Returns the epoch under which the VM admits requests, until the assignment shows that.
-    pub fn get_unconfirmed_epoch(&self, host: &HostView) -> Option<Epoch> {
+    /// Returns the report that the VM admits requests under its epoch, until the assignment shows
+    /// that. It is apart from [`Self::get_pending_report`], so that neither delays the other.
+    pub fn get_serving_report(&self, host: &HostView) -> Option<VmReport> {
         let assignment = self.assignment()?;
         let is_unconfirmed = assignment.intent == Intent::Serve { is_confirmed: false };
-        (is_unconfirmed && self.is_running(host)).then_some(assignment.epoch)
+        (is_unconfirmed && self.is_running(host))
+            .then(|| self.create_report(assignment.epoch, VmEvent::Serving))
+    }
+
+    fn create_report(&self, epoch: Epoch, event: VmEvent) -> VmReport {
+        VmReport { session: self.key.session.clone(), vm: self.key.vm, epoch, event }
     }
 
     /// Returns when a serving VM becomes idle if no request arrives.
@@ -99,8 +105,7 @@ impl VmMachine {
             Intent::Serve { .. } if is_running && self.is_idle(host) => {
                 Some(VmEvent::Idle { resume_index: assignment.resume_index })
             }
-            // No request waits for this record, so it must not hide another event.
-            _ => self.get_unconfirmed_epoch(host).map(|_| VmEvent::Serving),
+            _ => None,
         }
     }
 

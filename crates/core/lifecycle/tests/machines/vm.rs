@@ -73,13 +73,18 @@ impl Agent {
         self.receive_assignment();
     }
 
+    fn get_report(&self) -> Option<VmReport> {
+        let serving_report = self.machine.get_serving_report(&self.view);
+        serving_report.or_else(|| self.machine.get_pending_report(&self.view))
+    }
+
     pub(crate) fn send_report(&mut self) {
-        let report = self.machine.get_pending_report(&self.view).expect("a report is pending");
+        let report = self.get_report().expect("a report is pending");
         self.commit(self.cluster.wrap_report("a", report));
     }
 
     pub(crate) fn get_pending_event(&self) -> Option<VmEvent> {
-        self.machine.get_pending_report(&self.view).map(|report| report.event)
+        self.get_report().map(|report| report.event)
     }
 
     pub(crate) fn next_action(&mut self) -> Action {
@@ -146,7 +151,7 @@ fn idle_eviction_is_refused_if_the_vm_was_used_since() {
     let mut agent = Agent::with_running_vm();
     let ticket = agent.admit_request(1).unwrap();
     agent.advance_time(IDLE_TIMEOUT);
-    assert_eq!(agent.machine.get_pending_report(&agent.view), None, "an open request is activity");
+    assert_eq!(agent.get_report(), None, "an open request is activity");
     agent.machine.finish_request(&ticket, agent.view.now);
     agent.advance_time(IDLE_TIMEOUT);
     agent.send_report();
@@ -162,13 +167,13 @@ fn idle_eviction_is_refused_if_the_vm_was_used_since() {
 fn session_idle_timeout_replaces_the_clusters_and_voids_an_earlier_idle_report() {
     let mut agent = Agent::with_running_vm();
     agent.advance_time(IDLE_TIMEOUT);
-    let late_report = agent.machine.get_pending_report(&agent.view).unwrap();
+    let late_report = agent.get_report().unwrap();
     agent.commit(Command::SetIdleTimeout(get_session_id(), Some(IDLE_TIMEOUT * 2)));
     agent.commit(agent.cluster.wrap_report("a", late_report));
     agent.cluster.assert_state(SessionState::Active, 1);
 
     agent.advance_time(IDLE_TIMEOUT);
-    assert_eq!(agent.machine.get_pending_report(&agent.view), None);
+    assert_eq!(agent.get_report(), None);
     agent.advance_time(IDLE_TIMEOUT);
     agent.send_report();
     agent.cluster.assert_state(SessionState::Evicting, 1);
@@ -200,7 +205,7 @@ fn return_during_the_grace_period_ends_the_old_epochs_requests_first() {
     agent.commit(Command::Resume(get_session_id(), ResumeOptions::default()));
     assert!(!agent.machine.may_respond(&ticket, &agent.view));
     assert_eq!(agent.admit_request(2), Err(AdmissionError::NotServing));
-    assert_eq!(agent.machine.get_pending_report(&agent.view), None);
+    assert_eq!(agent.get_report(), None);
     agent.perform(Action::Freeze, Observation::Frozen);
     agent.perform(Action::Run(LeasePeriod(1)), Observation::Running(LeasePeriod(1)));
     agent.admit_request(2).unwrap();
@@ -226,7 +231,7 @@ fn expired_lease_blocks_responses_and_a_new_grant_does_not_start_a_held_vm() {
 fn upload_that_outlives_its_vm_is_recorded_as_final() {
     let mut agent = Agent::with_upload_in_flight();
     agent.observe(Observation::Exited);
-    assert_eq!(agent.machine.get_pending_report(&agent.view), None);
+    assert_eq!(agent.get_report(), None);
     agent.observe(Observation::Uploaded(MANIFEST));
     agent.send_report();
     agent.cluster.assert_state(SessionState::Idle, 1);
@@ -243,7 +248,7 @@ fn restarted_agent_neither_restores_nor_gives_up_a_vm_that_it_cannot_find() {
     agent.send_report();
     assert_ne!(agent.cluster.get_assignment("a").intent, Intent::Retire);
     assert_eq!(agent.next_action(), Action::Wait(None));
-    assert_eq!(agent.machine.get_pending_report(&agent.view), None);
+    assert_eq!(agent.get_report(), None);
 }
 
 #[test]
@@ -255,7 +260,7 @@ fn removing_the_files_of_a_listed_vm_is_no_evidence_that_it_has_stopped() {
         let mut agent = Agent::start(cluster, true);
         assert!(matches!(agent.next_action(), Action::Destroy(_)));
         agent.observe(Observation::Destroyed { is_exit_verified });
-        let report = agent.machine.get_pending_report(&agent.view).unwrap();
+        let report = agent.get_report().unwrap();
         agent.cluster.commit(agent.cluster.wrap_report("a", report));
         assert_eq!(agent.cluster.get_session().has_answering_retired_vm(), !is_exit_verified);
     }

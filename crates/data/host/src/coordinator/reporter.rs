@@ -46,5 +46,5 @@ fn examine_vm(host: &Host, key: &SlotKey, check_times: &mut CheckTimes) {
     if report.is_some() {
         check_times.schedule_check(key, view.now + RECHECK_INTERVAL);
     }
-    host.link.update_vm(key, report, machine.get_unconfirmed_epoch(&view));
+    host.link.update_vm(key, report, machine.get_serving_report(&view));
 }

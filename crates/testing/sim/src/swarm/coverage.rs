@@ -6,6 +6,7 @@ pub const MIN_SEEDS_FOR_COVERAGE: u64 = 2000;
 /// Names passed to `record_coverage` and `buggify`. The rarest occurs in about one seed of 150.
 pub const EXPECTED_COVERAGE: &[&str] = &[
     "all_pages_requested",
+    "applied_epoch_relayed",
     "assignments_relayed",
     "background_checkpoint_deferred",
     "background_checkpoint_started",

@@ -44,7 +44,10 @@ pub(super) async fn send_heartbeats(link: Arc<CoordinatorLink>) -> Fenced {
         let index = *unanswered_index.insert(select_replica(link, unanswered_index));
         calls.push(last_sent_at, async move {
             match link.call_or_leave(index, HostRequest::Heartbeat { silence }, timeout).await? {
-                HostReply::Heartbeat(reply) => Ok(reply),
+                HostReply::Heartbeat(reply) => {
+                    link.locate_leader(index);
+                    Ok(reply)
+                }
                 reply => Err(reject_reply(&reply)),
             }
         });

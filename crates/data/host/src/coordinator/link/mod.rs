@@ -35,7 +35,6 @@ use self::stream::ReplicaStream;
 
 /// Lower bound of the time without a reply after which a stream is replaced.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(500);
-const INITIAL_RECONNECT_DELAY: Duration = Duration::from_millis(200);
 
 /// A VM's session and id.
 pub type SlotKey = (SessionId, VmId);
@@ -66,7 +65,7 @@ pub struct CoordinatorLink {
     /// Lock order: any lock of the handler, then this.
     state: Mutex<LinkState>,
     reports: ReportQueue,
-    /// For each replica, signals that the host has left it and wants to know if it still answers.
+    /// For each replica, signals that the host needs to know at once whether it leads.
     ping_signals: Vec<Notify>,
 }
 
@@ -93,6 +92,16 @@ impl LinkState {
     fn list_bindings(&self) -> HostMessage {
         let bindings = self.unconfirmed_bindings.iter();
         HostMessage::Serving(bindings.map(|((id, _), epoch)| (id.clone(), *epoch)).collect())
+    }
+
+    /// Moves from the replica at `index` to that at `next_index`, and returns `true`, unless the host
+    /// has already moved on.
+    fn move_to_replica(&mut self, index: usize, next_index: usize) -> bool {
+        let is_current = self.current_index == index;
+        if is_current {
+            self.current_index = next_index % self.streams.len();
+        }
+        is_current
     }
 
     fn get_stall_timeout(&self) -> Duration {
@@ -132,16 +141,17 @@ impl CoordinatorLink {
         futures::future::select(heartbeats, reports).await.factor_first().0
     }
 
-    /// Sets what the coordinators have yet to learn about the VM `key`. Every replica hears of an
-    /// `unconfirmed_epoch` at once. `report` is sent until a later call replaces it.
+    /// Sets what the coordinators have yet to learn about the VM `key`. Each report is sent until
+    /// a later call replaces it. Every replica hears of `serving_report` at once, and its commit
+    /// follows with a later batch.
     pub fn update_vm(
         &self,
         key: &SlotKey,
         report: Option<VmReport>,
-        unconfirmed_epoch: Option<Epoch>,
+        serving_report: Option<VmReport>,
     ) {
         let mut state = self.state.lock();
-        match unconfirmed_epoch {
+        match serving_report.as_ref().map(|report| report.epoch) {
             Some(epoch) if state.unconfirmed_bindings.get(key) == Some(&epoch) => {}
             Some(epoch) => {
                 state.unconfirmed_bindings.insert(key.clone(), epoch);
@@ -150,9 +160,7 @@ impl CoordinatorLink {
             }
             None => _ = state.unconfirmed_bindings.remove(key),
         }
-        // A replica that the host does not reach learns of a binding only from the log.
-        let may_defer = state.leader.1 == Some(state.current_index);
-        self.reports.set_report(key, report, may_defer, self.runtime.now());
+        self.reports.set_reports(key, [report, serving_report], self.runtime.now());
     }
 
     /// Tells every replica of `health` if it has changed.
@@ -193,9 +201,10 @@ impl CoordinatorLink {
                     continue;
                 }
             }
-            let backoff =
-                backoff.get_or_insert_with(|| Backoff::new(INITIAL_RECONNECT_DELAY, interval / 2));
-            backoff.wait(&self.runtime).await;
+            // A whole fleet does this together, so it is slow. A request opens a stream at once.
+            let backoff = backoff.get_or_insert_with(|| Backoff::new(interval, interval * 2));
+            let delay = backoff.draw_delay(&self.runtime);
+            self.runtime.timeout(delay, self.ping_signals[index].notified()).await.ok();
         }
     }
 
@@ -208,7 +217,10 @@ impl CoordinatorLink {
                 return true;
             }
             select_biased! {
-                () = stream.wait_for_end().fuse() => return false,
+                () = stream.wait_for_end().fuse() => {
+                    self.state.lock().move_to_replica(index, index + 1);
+                    return false;
+                }
                 () = self.ping_signals[index].notified().fuse() => return true,
                 () = self.runtime.sleep_until(ping_at).fuse() => {}
             }
@@ -267,13 +279,20 @@ impl CoordinatorLink {
         (stream, applied_index)
     }
 
-    /// Moves from the replica at `index` to that at `next_index`, unless a concurrent call has
-    /// already moved on. The host returns if it has left a leader that still answers a ping.
+    /// Moves from the replica at `index` to that at `next_index`. The host returns if it has left a
+    /// leader that still answers a ping.
     fn leave_replica(&self, index: usize, next_index: usize) {
         let mut state = self.state.lock();
-        if state.current_index == index {
-            state.current_index = next_index % self.urls.len();
+        let is_open = state.streams[index].as_ref().is_some_and(|stream| !stream.has_ended());
+        if state.move_to_replica(index, next_index) && is_open {
             self.ping_signals[index].notify_one();
+        }
+    }
+
+    /// Looks for the leader, unless that is the replica at `index`, which has answered a heartbeat.
+    fn locate_leader(&self, index: usize) {
+        if self.state.lock().leader.1 != Some(index) {
+            self.ping_signals.iter().for_each(Notify::notify_one);
         }
     }
 

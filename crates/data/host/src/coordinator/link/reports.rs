@@ -23,10 +23,11 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_millis(250);
 const MAX_SILENCE_BEFORE_ACTIVATION: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// The current report of each VM that has one. Its lock is the last in any lock order.
+/// The current reports of the VMs. Its lock is the last in any lock order.
 #[derive(Default)]
 pub(super) struct ReportQueue {
-    entries: Mutex<BTreeMap<SlotKey, QueuedReport>>,
+    /// By VM, and by whether the event is [`VmEvent::Serving`].
+    entries: Mutex<BTreeMap<(SlotKey, bool), QueuedReport>>,
     signal: Notify,
 }
 
@@ -37,22 +38,19 @@ struct QueuedReport {
 }
 
 impl ReportQueue {
-    pub(super) fn set_report(
-        &self,
-        key: &SlotKey,
-        report: Option<VmReport>,
-        may_defer: bool,
-        now: Instant,
-    ) {
+    /// Replaces the VM's ordinary report and its report of [`VmEvent::Serving`].
+    pub(super) fn set_reports(&self, key: &SlotKey, reports: [Option<VmReport>; 2], now: Instant) {
         let mut entries = self.entries.lock();
-        match report {
-            None => _ = entries.remove(key),
-            Some(report) if entries.get(key).is_some_and(|entry| entry.report == report) => {}
-            Some(report) => {
-                let is_deferred = may_defer && report.event == VmEvent::Serving;
-                let due_at = if is_deferred { now + MAX_DEFERRAL } else { now };
-                entries.insert(key.clone(), QueuedReport { report, due_at, is_committed: false });
-                self.signal.notify_one();
+        for (report, is_serving) in reports.into_iter().zip([false, true]) {
+            let key = (key.clone(), is_serving);
+            match report {
+                None => _ = entries.remove(&key),
+                Some(report) if entries.get(&key).is_some_and(|entry| entry.report == report) => {}
+                Some(report) => {
+                    let due_at = if is_serving { now + MAX_DEFERRAL } else { now };
+                    entries.insert(key, QueuedReport { report, due_at, is_committed: false });
+                    self.signal.notify_one();
+                }
             }
         }
     }
@@ -73,7 +71,8 @@ impl ReportQueue {
     fn record_commit(&self, reports: &[VmReport], now: Instant) {
         let mut entries = self.entries.lock();
         for report in reports {
-            let entry = entries.get_mut(&(report.session.clone(), report.vm));
+            let key = ((report.session.clone(), report.vm), report.event == VmEvent::Serving);
+            let entry = entries.get_mut(&key);
             if let Some(entry) = entry.filter(|entry| entry.report == *report) {
                 (entry.due_at, entry.is_committed) = (now + REPEAT_DELAY, true);
             }

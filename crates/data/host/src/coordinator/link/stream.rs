@@ -120,6 +120,10 @@ impl ReplicaStream {
         calls.failure.is_none() && calls.unanswered_since.is_none_or(|it| now - it < stall_timeout)
     }
 
+    pub(super) fn has_ended(&self) -> bool {
+        self.calls.lock().failure.is_some()
+    }
+
     pub(super) fn get_last_reply_time(&self) -> Instant {
         self.calls.lock().last_reply_at
     }
