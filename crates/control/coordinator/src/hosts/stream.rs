@@ -145,8 +145,10 @@ async fn receive_messages(
     mut contact: HostContact,
     idle_timeout: Duration,
 ) -> Result<Infallible, StreamEnd> {
-    let answer = async |id, applied_index, request| {
-        ReplicaMessage::Reply(id, answer_request(node, stream, applied_index, request).await)
+    // An empty `FuturesUnordered` holds the space of one future, which is 9 KB without the box.
+    let answer = |id, applied_index, request| {
+        let reply = answer_request(node, stream, applied_index, request);
+        reply.map(move |reply| ReplicaMessage::Reply(id, reply)).boxed()
     };
     let (mut heartbeats, mut requests) = (FuturesUnordered::new(), FuturesUnordered::new());
     // As a task, the timer is not registered again with each message.
