@@ -86,6 +86,16 @@ pub(crate) struct FrameRead {
     pub(crate) pages: RoaringBitmap,
 }
 
+impl FrameRead {
+    /// Extends a read of the first frame to the pack's index, so that the cache gets that too.
+    pub(crate) fn include_adjacent_index(mut self) -> Self {
+        if self.first_frame == 0 {
+            self.byte_range.start = 0;
+        }
+        self
+    }
+}
+
 /// Builds a pack from `contents`: the address, hash and data of each page, in address order.
 pub(crate) fn encode_pack(
     contents: &[(u32, Hash, &[u8])],
@@ -233,6 +243,9 @@ impl Pack {
         read: &FrameRead,
         mut data: &[u8],
     ) -> Result<Bytes, FormatError> {
+        if read.byte_range.start == 0 {
+            data = data.get(self.index_length as usize..).unwrap_or_default();
+        }
         let page_bytes = self.layout.page_bytes as usize;
         let pages_per_frame = self.layout.pages_per_frame as usize;
         let mut output = Vec::with_capacity(read.pages.len() as usize * page_bytes);

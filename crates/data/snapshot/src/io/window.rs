@@ -110,10 +110,12 @@ impl BulkWindow {
     /// without congesting the store.
     pub(crate) fn get_round_trip_bytes(&self) -> u64 {
         let congestion = &self.state.lock().congestion;
-        let size = congestion.get_size();
-        let connection_count = size.max(size.min(RESTART_SIZE) * BulkQueue::Elevated.get_weight());
         let read_bytes = 2.0 * self.range_bytes as f64;
-        let connection_bytes = congestion.get_connection_round_trip_bytes().unwrap_or(read_bytes);
+        let (size, connection_bytes) = match congestion.get_connection_round_trip_bytes() {
+            Some(connection_bytes) => (congestion.get_size(), connection_bytes),
+            None => (RESTART_SIZE, read_bytes),
+        };
+        let connection_count = size.max(size.min(RESTART_SIZE) * BulkQueue::Elevated.get_weight());
         (connection_count * connection_bytes.min(read_bytes)) as u64
     }
 

@@ -182,7 +182,12 @@ impl PageLoader {
             };
             let batches = split_batches(pages, (read_bytes / self.geometry.page_bytes).max(1));
             let batches: Vec<_> = batches.filter_map(|pages| pack.select_pages(&pages)).collect();
-            operation.plan_reads(&batches).map(|(_, read)| (tier, index, read)).collect::<Vec<_>>()
+            // The next upload compares its pages only with cached indexes.
+            let reads = operation.plan_reads(&batches).map(|(_, read)| match operation.cache {
+                Some(_) if operation.class == IoClass::Session => read.include_adjacent_index(),
+                _ => read,
+            });
+            reads.map(|read| (tier, index, read)).collect::<Vec<_>>()
         };
         let reads = indexes.into_iter().flat_map(plan_reads);
         let corruption = Mutex::new(None);

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::Shared as SharedFuture;
+use futures::future::{Shared as SharedFuture, join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef};
 use sandplane_runtime::Task;
@@ -15,7 +15,7 @@ use crate::RestoreError;
 use crate::engine::Shared;
 use crate::format::address::split_batches;
 use crate::format::pack::FrameRead;
-use crate::io::{IoClass, Reservation};
+use crate::io::{INSTALL_TIMEOUT, IoClass};
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
 
@@ -31,7 +31,8 @@ struct RangeFetch {
 pub(super) struct WorkingSetFetch {
     /// The ranges of one pack are consecutive and ascending.
     ranges: Vec<RangeFetch>,
-    _reservation: Option<SharedFuture<Task<Arc<Reservation>>>>,
+    /// Holds the buffers' reservation until the VM has had [`INSTALL_TIMEOUT`] to accept them.
+    _reservation_holder: Option<Task<()>>,
 }
 
 impl WorkingSetFetch {
@@ -83,8 +84,15 @@ impl WorkingSetFetch {
             };
             RangeFetch { key, range, data: engine.runtime.spawn(fetch).shared() }
         };
-        let ranges = ranges.into_iter().map(start_range).collect();
-        Self { ranges, _reservation: Some(reservation) }
+        let ranges: Vec<_> = ranges.into_iter().map(start_range).collect();
+        let arrivals = join_all(ranges.iter().map(|fetch| fetch.data.clone().map(drop)));
+        let runtime = engine.runtime.clone();
+        let hold_reservation = async move {
+            let _reservation = reservation.await;
+            arrivals.await;
+            runtime.sleep(INSTALL_TIMEOUT).await;
+        };
+        Self { ranges, _reservation_holder: Some(engine.runtime.spawn(hold_reservation)) }
     }
 
     /// Returns the unverified bytes of `range` of the object `key`, if they were all fetched.

@@ -335,6 +335,24 @@ fn stopped_vms_hold_no_shared_budget_and_load_once_they_continue() {
 }
 
 #[test]
+fn vms_that_stop_during_their_restores_delay_no_later_restore() {
+    run_fleet_test(async |fleet| {
+        let host = fleet.add_host(CpuConfig::default());
+        let time_alone = fleet.measure_time(host.restore_vm(Duration::ZERO)).await;
+        let start_stopped_vm = |_| {
+            let host = host.clone();
+            fleet.runtime.spawn(async move { drop(host.restore_vm(1000 * SECOND).await) })
+        };
+        // Their working sets exceed `restore_buffer_bytes`.
+        let _restores: Vec<_> = (0..40).map(start_stopped_vm).collect();
+        fleet.runtime.sleep(10 * SECOND).await;
+        assert!(
+            fleet.measure_time(host.restore_vm(Duration::ZERO)).await <= time_alone.mul_f64(1.1)
+        );
+    });
+}
+
+#[test]
 fn load_of_a_vm_whose_installs_outlast_the_timeout_ends() {
     run_fleet_test(async |fleet| {
         let host = fleet.add_host(CpuConfig::default());
