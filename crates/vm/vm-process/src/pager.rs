@@ -22,9 +22,9 @@ use crate::wire::{Command, Reply};
 
 /// Bounds the time for which one install occupies the VM's thread.
 const CHUNK_PAGES: usize = 64;
-/// Lets the agent stage a chunk while the VM writes an earlier one.
+/// Lets the agent stage a chunk and the VM allocate another while it writes a third.
 const CONCURRENT_CHUNKS: usize = 2;
-const MAX_IDLE_CHANNELS: usize = 6;
+const MAX_IDLE_CHANNELS: usize = 10;
 
 /// A socket to a VM, and the memfd in which pages are staged for it. Passing pages through the
 /// socket would allocate and free kernel buffers, which costs as much as the install itself.
