@@ -30,6 +30,7 @@ const CORES_PER_RESERVED_CORE: usize = 4;
 /// The resources that the operations of one engine share.
 pub(crate) struct IoScheduler {
     runtime: Runtime,
+    frame_bytes: u64,
     pub(crate) window: BulkWindow,
     /// One unit for each promoted VM.
     pub(crate) promotions: PrioritySemaphore,
@@ -56,6 +57,7 @@ impl IoScheduler {
             upload_read_budget: create_budget(config.upload_buffer_bytes / 4),
             urgent_cores: PrioritySemaphore::new(core_count as u64),
             shared_cores: PrioritySemaphore::new((core_count - reserved_count) as u64),
+            frame_bytes: config.frame_bytes.into(),
             runtime,
         }
     }
@@ -77,6 +79,12 @@ impl IoScheduler {
         work: CpuWork,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        if class == IoClass::Fault
+            && matches!(work, CpuWork::Decompress(bytes) if bytes <= self.frame_bytes)
+        {
+            // One frame takes less time than a switch to another thread and back.
+            return job();
+        }
         let cores = if class.is_urgent() { &self.urgent_cores } else { &self.shared_cores };
         let permit = cores.acquire(class, 1).await;
         // The job keeps the permit, because it runs even if this future is dropped.

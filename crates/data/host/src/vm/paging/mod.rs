@@ -82,7 +82,9 @@ pub(crate) fn start_paging(
         let vm = vm.clone();
         host.runtime.spawn_detached(async move {
             let completion = pin!(paging.completion_signal.notified());
-            let work = pin!(future::join(paging.serve_faults(), paging.load_in_background()));
+            // In its own task, the load delays no fault.
+            let load = paging.host.runtime.spawn(paging.clone().load_in_background());
+            let work = pin!(future::join(paging.serve_faults(), load));
             select(select(vm.wait_for_exit(), completion), work).await;
         });
     }
@@ -116,7 +118,7 @@ impl Paging {
     }
 
     /// Loads the session's own pages, and the template if the cache admits it.
-    async fn load_in_background(&self) {
+    async fn load_in_background(self: Arc<Self>) {
         let started_at = self.host.runtime.now();
         if buggify("background_load_delayed") {
             self.host.runtime.sleep(BUGGIFY_DELAY).await;
