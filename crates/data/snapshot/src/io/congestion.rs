@@ -20,8 +20,15 @@ const MAX_SLOWDOWN: f64 = 1.15;
 const MIN_ROUND_READS: usize = 3;
 /// Each consecutive uncongested round adds this much more to the size than the one before.
 const GROWTH_STEP: f64 = 0.25;
-/// Time constant with which the baseline follows a store that stays slower at [`MIN_SIZE`].
-const BASELINE_DECAY_TIME: Duration = Duration::from_secs(30);
+/// After this many congested rounds at [`MIN_SIZE`], bulk reads are not what slows the store, and
+/// the current rate becomes the baseline.
+const MAX_ROUNDS_AT_FLOOR: u32 = 2;
+/// The same happens at once at this ratio of rates. Bodies that were already in the socket's buffer
+/// when the agent read their first byte give such a baseline.
+const MAX_BASELINE_RATIO: f64 = 16.0;
+/// This many consecutive reads that are too small to show a rate double a window below
+/// [`RESTART_SIZE`].
+const SMALL_READS_PER_GROWTH: u32 = 16;
 /// The floor under 503s: one request in this time.
 pub(super) const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// After a 503, the request interval halves in this time, and then falls with its fourth power.
@@ -53,6 +60,9 @@ pub(super) struct CongestionWindow {
     round: Round,
     /// Number of consecutive rounds that ended with growth.
     growth_count: u32,
+    /// Number of consecutive congested rounds at [`MIN_SIZE`].
+    floor_round_count: u32,
+    small_read_count: u32,
     /// Reads that started before this time do not show the effect of the latest decrease.
     decreased_at: Instant,
     last_active_at: Instant,
@@ -84,6 +94,8 @@ impl CongestionWindow {
             round_trip_bytes: None,
             round: Round::default(),
             growth_count: u32::MAX,
+            floor_round_count: 0,
+            small_read_count: 0,
             decreased_at: Instant::default(),
             last_active_at: Instant::default(),
             throttling: None,
@@ -99,17 +111,27 @@ impl CongestionWindow {
         self.round_trip_bytes
     }
 
-    /// Records that a bulk read starts or ends. Growth from before an idle time is forgotten.
+    /// Records that a bulk read starts or ends. An extreme size does not outlast an idle time.
     pub(super) fn record_activity(&mut self, now: Instant, was_idle: bool) {
         if was_idle && now - self.last_active_at > IDLE_TIMEOUT {
-            self.size = self.size.min(RESTART_SIZE);
+            self.size = self.size.clamp(1.0, RESTART_SIZE);
             self.round = Round::default();
         }
         self.last_active_at = now;
     }
 
+    /// Records a bulk read whose body arrived in too few round trips to show a rate.
+    pub(super) fn record_small_read(&mut self) {
+        self.small_read_count += 1;
+        if self.small_read_count == SMALL_READS_PER_GROWTH {
+            self.small_read_count = 0;
+            self.size = (2.0 * self.size).min(RESTART_SIZE).min(self.max_size).max(self.size);
+        }
+    }
+
     /// Records a bulk read. `is_limited` says whether others are waiting for the window.
     pub(super) fn record_read(&mut self, sample: ReadSample, is_limited: bool) {
+        self.small_read_count = 0;
         if sample.started_at < self.decreased_at {
             return;
         }
@@ -126,12 +148,6 @@ impl CongestionWindow {
         let byte_time =
             compute_median(samples().map(|it| it.get_body_seconds() / it.length as f64));
         self.baseline = self.baseline.min(byte_time);
-        let min_size = if is_bug_planted("io_window_has_no_floor") { 0.0 } else { MIN_SIZE };
-        if self.size <= min_size {
-            let elapsed = now - round.samples[0].started_at;
-            let weight = elapsed.div_duration_f64(BASELINE_DECAY_TIME).min(1.0);
-            self.baseline += (byte_time - self.baseline) * weight;
-        }
         // The latency only weights the body time, so that jitter in bodies that are short beside it
         // is ignored. It is the same in both terms, and a slow first byte is thus no signal.
         let latency =
@@ -139,14 +155,28 @@ impl CongestionWindow {
         let length = compute_median(samples().map(|it| it.length as f64));
         self.round_trip_bytes = Some(latency / byte_time).filter(|bytes| bytes.is_finite());
         if latency + length * byte_time > MAX_SLOWDOWN * (latency + length * self.baseline) {
-            record_coverage("bulk_window_reduced");
-            // The decrease overshoots, so hosts that started on a full store find a better baseline.
-            self.size = (self.size * (self.baseline / byte_time).clamp(0.25, 0.5)).max(min_size);
-            (self.growth_count, self.decreased_at) = (0, now);
-        } else if round.is_limited {
+            self.decrease_size(byte_time, now);
+            return;
+        }
+        self.floor_round_count = 0;
+        if round.is_limited {
             self.growth_count = self.growth_count.saturating_add(1);
             let growth = (GROWTH_STEP * f64::from(self.growth_count)).min(self.size);
             self.size = (self.size + growth).min(self.max_size);
+        }
+    }
+
+    /// Ends a congested round whose bodies took `byte_time` seconds per byte.
+    fn decrease_size(&mut self, byte_time: f64, now: Instant) {
+        record_coverage("bulk_window_reduced");
+        let min_size = if is_bug_planted("io_window_has_no_floor") { 0.0 } else { MIN_SIZE };
+        self.floor_round_count += u32::from(self.size <= min_size);
+        let ratio = byte_time / self.baseline;
+        // The decrease overshoots, so hosts that started on a full store find a better baseline.
+        self.size = (self.size / ratio.clamp(2.0, 4.0)).max(min_size);
+        (self.growth_count, self.decreased_at) = (0, now);
+        if self.floor_round_count == MAX_ROUNDS_AT_FLOOR || ratio > MAX_BASELINE_RATIO {
+            (self.baseline, self.floor_round_count) = (byte_time, 0);
         }
     }
 

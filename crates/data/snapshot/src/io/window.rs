@@ -158,12 +158,14 @@ impl BulkWindow {
         WorkingSetGuard(self)
     }
 
-    /// Records a successful GET of `class`. A body below `range_bytes` arrives in too few round
-    /// trips to show a rate.
+    /// Records a successful GET of `class`.
     pub(crate) fn record_read(&self, class: IoClass, sample: ReadSample) {
-        if class.is_bulk() && sample.length >= self.range_bytes {
+        if class.is_bulk() {
             let is_limited = self.queues.iter().any(PrioritySemaphore::has_waiters);
-            self.update_state(|state| state.congestion.record_read(sample, is_limited));
+            self.update_state(|state| match sample.length < self.range_bytes {
+                true => state.congestion.record_small_read(),
+                false => state.congestion.record_read(sample, is_limited),
+            });
         }
     }
 

@@ -240,7 +240,7 @@ fn measure_load_on_congested_store() -> Duration {
         fleet.configure_store(|profile| profile.connection_bandwidth = bandwidth);
         let loads = host.start_loads(6).await;
         while host.engine.get_bulk_window() > 0.25 {
-            fleet.runtime.sleep(SECOND).await;
+            fleet.runtime.sleep(FIRST_BYTE_LATENCY).await;
         }
         drop(loads);
         fleet.measure_time(host.load_new_vm()).await
@@ -256,6 +256,22 @@ fn load_ends_at_the_floor_of_the_window() {
         run_with_planted_bug("io_window_has_no_floor", measure_load_on_congested_store)
             > max_duration
     );
+}
+
+#[test]
+fn window_recovers_on_a_store_that_stays_slower() {
+    for (divisor, max_delay) in [(3, 6 * SECOND), (1000, SECOND)] {
+        run_fleet_test(async |fleet| {
+            let time_on_new_host = fleet.measure_time(fleet.add_hosts(1)[0].load_new_vm()).await;
+            let (host, bandwidth) = (&fleet.add_hosts(1)[0], CONNECTION_BANDWIDTH * divisor);
+            fleet.configure_store(|it| it.connection_bandwidth = Some(ByteSize(bandwidth)));
+            host.load_new_vm().await;
+            fleet.configure_store(|_| {});
+            fleet.runtime.sleep(2 * SECOND).await;
+            let time = fleet.measure_time(host.load_new_vm()).await;
+            assert!(time < time_on_new_host + max_delay, "{divisor}: {time:?}");
+        });
+    }
 }
 
 #[test]
