@@ -1,8 +1,10 @@
 //! One HTTP request and its buffered response.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{FutureExt, future};
 use http::{HeaderMap, Method, header};
 use sandplane_protocol::guest::MAX_TRANSFER_BYTES;
 use sandplane_protocol::json::read_body;
@@ -77,6 +79,18 @@ impl Request {
         token: &Token,
         timeout: Duration,
     ) -> Result<Response, AttemptError> {
+        self.send_until(runtime, base_url, token, timeout, future::pending()).await
+    }
+
+    /// Like [`Self::send`], but fails if `interruption` completes before the response begins.
+    pub(crate) async fn send_until(
+        &self,
+        runtime: &Runtime,
+        base_url: &str,
+        token: &Token,
+        timeout: Duration,
+        interruption: impl Future<Output = TransportError>,
+    ) -> Result<Response, AttemptError> {
         let url = format!("{base_url}{}", self.path);
         let mut request = http::Request::builder()
             .method(&self.method)
@@ -90,7 +104,10 @@ impl Request {
         request.headers_mut().insert(header::AUTHORIZATION, token.to_header_value());
 
         let exchange = async {
-            let response = runtime.send(request).await;
+            let response = future::select(pin!(runtime.send(request)), pin!(interruption.map(Err)))
+                .await
+                .factor_first()
+                .0;
             let (head, body) = response.map_err(|error| add_url(error, base_url))?.into_parts();
             let body = read_body(body, self.max_response_bytes).await;
             let body = body

@@ -42,7 +42,13 @@ impl Client {
 
     /// Returns a handle that sends each request exactly once, to `binding`.
     pub fn open_bound_guest(&self, binding: &Binding) -> Guest {
-        self.create_guest(Route::Binding(binding.clone()))
+        self.create_guest(Route::Binding(binding.clone(), None))
+    }
+
+    /// Like [`Self::open_bound_guest`] for the binding of `session`, if it has one. A request to a
+    /// silent host fails once the session has left that host, and not only after `guest_timeout`.
+    pub fn open_watched_guest(&self, session: &Session) -> Option<Guest> {
+        Some(self.create_guest(Route::Binding(session.binding.clone()?, Some(session.id.clone()))))
     }
 
     /// Returns a handle that sends requests through a coordinator, which resumes the session.
@@ -127,7 +133,7 @@ impl Guest {
     pub fn get_cached_session(&self) -> Option<Session> {
         match &*self.route {
             Route::Session(route) => route.get_cached_session(),
-            Route::Binding(_) | Route::Coordinator(_) => None,
+            Route::Binding(..) | Route::Coordinator(_) => None,
         }
     }
 

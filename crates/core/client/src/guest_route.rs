@@ -1,18 +1,25 @@
 //! Where a guest request is sent, and when it may be repeated (rule R7).
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
+use futures::future;
 use parking_lot::Mutex;
-use sandplane_lifecycle::SessionId;
+use sandplane_lifecycle::{HostId, SessionId};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{Binding, ResumeSession, Session};
+use sandplane_runtime::{Backoff, CONNECT_TIMEOUT, TransportError};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use crate::exchange::{AttemptError, Request, Response, create_backoff};
 use crate::{Cause, Client, ClientError, Outcome};
 
+/// The time for a response to arrive that a host sent before the session left it.
+const RESPONSE_GRACE_PERIOD: Duration = Duration::from_secs(1);
+
 pub(crate) enum Route {
-    Binding(Binding),
+    /// With the id of its session, if that is known.
+    Binding(Binding, Option<SessionId>),
     Coordinator(SessionId),
     Session(SessionRoute),
 }
@@ -28,15 +35,17 @@ impl Route {
         let mut backoff = create_backoff();
         loop {
             let result = match self {
-                Self::Binding(binding) => {
-                    return send_to_host(client, binding, request).await.map_err(|it| it.error);
+                Self::Binding(binding, id) => {
+                    return send_to_host(client, binding, id.as_ref(), request)
+                        .await
+                        .map_err(|it| it.error);
                 }
                 Self::Coordinator(id) => send_to_coordinator(client, id, request).await,
                 Self::Session(route) => {
                     // A failed resume has not sent the guest request, whatever else it did.
                     let binding = route.resolve_binding(client).await;
                     let binding = binding.map_err(|it| it.with_outcome(Outcome::NotApplied))?;
-                    let result = send_to_host(client, &binding, request).await;
+                    let result = send_to_host(client, &binding, Some(&route.id), request).await;
                     result.inspect_err(|failure| route.record_failure(&binding, &failure.error))
                 }
             };
@@ -73,9 +82,27 @@ fn is_binding_rejected(error: &ClientError) -> bool {
 async fn send_to_host(
     client: &Client,
     binding: &Binding,
+    id: Option<&SessionId>,
     request: &Request,
 ) -> Result<Response, AttemptError> {
-    request.send(&client.runtime, &binding.url, &binding.token, client.config.guest_timeout).await
+    let Client { runtime, config, .. } = client;
+    let departure = async {
+        let Some(id) = id else { return future::pending().await };
+        // A request that cannot connect fails first, with an outcome that permits a retry.
+        runtime.sleep(CONNECT_TIMEOUT).await;
+        Box::pin(wait_for_departure(client, id, &binding.host)).await;
+        runtime.sleep(RESPONSE_GRACE_PERIOD).await;
+        TransportError::Interrupted(format!("no response, and session {id} has left the host"))
+    };
+    request.send_until(runtime, &binding.url, &binding.token, config.guest_timeout, departure).await
+}
+
+/// Completes once `host` no longer holds the session's VM, so that it can answer no request.
+async fn wait_for_departure(client: &Client, id: &SessionId, host: &HostId) {
+    let mut backoff = Backoff::new(CONNECT_TIMEOUT, client.config.timeout.max(CONNECT_TIMEOUT));
+    while !client.get_session(id).await.is_ok_and(|session| session.host.as_ref() != Some(host)) {
+        backoff.wait(&client.runtime).await;
+    }
 }
 
 async fn send_to_coordinator(

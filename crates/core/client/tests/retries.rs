@@ -65,7 +65,7 @@ impl Fixture {
                     Reply::Silence => std::future::pending().await,
                 };
                 Json(json!({
-                    "id": "s", "state": "active", "epoch": 1, "rollback_required": false,
+                    "id": "s", "state": "active", "epoch": 1, "host": host, "rollback_required": false,
                     "binding": {"host": host, "url": format!("http://{host}"), "token": TOKEN},
                     "rollback_count": 0, "memory_bytes": 0, "disk_bytes": 0, "metadata": {},
                     "reboot_count": 0, "idle_timeout_generation": 0, "write_sequence": 1,
@@ -282,6 +282,18 @@ fn guest_request_is_not_repeated_after_an_unknown_outcome() {
         let guest = fixture.client.open_proxied_guest(&get_session_id());
         assert_eq!(fixture.write(&guest).unwrap_err().outcome, Outcome::Unknown);
         assert_eq!(fixture.list_servers_called().len(), 1);
+    }
+}
+
+#[test]
+fn request_to_a_silent_host_fails_once_the_session_has_left_it() {
+    for (current_host, expected_seconds) in [("h2", 3), ("h1", 60)] {
+        let fixture =
+            Fixture::new(&[Reply::Success("h1"), Reply::Silence, Reply::Success(current_host)]);
+        let guest = fixture.client.open_guest(&get_session_id());
+        assert_eq!(fixture.write(&guest).unwrap_err().outcome, Outcome::Unknown);
+        assert_eq!(fixture.simulation.now().as_secs(), expected_seconds);
+        assert_eq!(fixture.list_hosts_called(), ["h1"]);
     }
 }
 

@@ -16,7 +16,7 @@ use hyper_util::client::legacy::{self, Builder, Client, ResponseFuture};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use rustls::{CertificateError, ClientConfig};
-use sandplane_runtime::{Body, Request, Response, Transport, TransportError};
+use sandplane_runtime::{Body, CONNECT_TIMEOUT, Request, Response, Transport, TransportError};
 use tokio::net::TcpStream;
 use tower::timeout::Timeout;
 use tower::util::{BoxCloneSyncService, MapResponse};
@@ -31,9 +31,6 @@ use crate::tls::{
 /// Shorter than the idle timeouts of our servers and of common load balancers (60 s), so that a
 /// server does not close a connection just as a request is sent on it.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(50);
-/// Limit on the TCP handshake, which permits one retransmission. hyper divides it among the addresses
-/// of a name, and tries them in sequence.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
 /// Limit on name resolution and the TCP and TLS handshakes together.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A silent connection is probed at this interval, and closed after `KEEPALIVE_PROBE_COUNT` probes
@@ -219,6 +216,7 @@ fn create_connector() -> Connector {
 
 fn configure_connector<R>(mut connector: HttpConnector<R>) -> HttpConnector<R> {
     connector.set_nodelay(true);
+    // hyper divides this among the addresses of a name, and tries them in sequence.
     connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
     connector.set_keepalive(Some(KEEPALIVE_INTERVAL));
     connector.set_keepalive_interval(Some(KEEPALIVE_INTERVAL));

@@ -1,7 +1,12 @@
 //! HTTP between processes. Servers are `axum::Router`s, which both implementations serve.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 pub use axum::body::Body;
+
+/// Limit on a TCP handshake, which permits one retransmission.
+pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// An HTTP request with a streaming body.
 pub type Request = http::Request<Body>;
@@ -32,7 +37,7 @@ pub enum TransportError {
 pub trait Transport: Send + Sync {
     /// Sends `request` to its absolute URI and returns once the response head has arrived.
     ///
-    /// There is no timeout: a lost request or response never completes. After the future is
-    /// dropped the server may still process the request, or cancel its handler at any await.
+    /// Only a connect has a timeout: a lost request or response never completes. After the future
+    /// is dropped the server may still process the request, or cancel its handler at any await.
     async fn send(&self, request: Request) -> Result<Response, TransportError>;
 }

@@ -20,6 +20,7 @@
 //! ```
 
 mod body;
+mod connect;
 mod disk;
 mod executor;
 mod inode;

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
+use crate::connect::IdleConnections;
 use crate::executor::Executor;
 use crate::{Machine, Process};
 
@@ -37,6 +38,9 @@ pub struct NetworkConfig {
     pub retransmit_probability: f64,
     /// Probability that a handler is cancelled after its caller has dropped the request.
     pub cancel_probability: f64,
+    /// A request to an unreachable machine that finds no idle connection fails as not sent after
+    /// this time. With `None` it is always sent, and lost or retransmitted.
+    pub connect_timeout: Option<Duration>,
 }
 
 impl Default for NetworkConfig {
@@ -50,6 +54,7 @@ impl Default for NetworkConfig {
             max_late_delay: Duration::from_secs(10),
             retransmit_probability: 0.0,
             cancel_probability: 0.5,
+            connect_timeout: None,
         }
     }
 }
@@ -105,6 +110,8 @@ struct NetworkState {
     blocked: BTreeSet<(usize, usize)>,
     isolated: BTreeSet<usize>,
     reordered_paths: BTreeSet<String>,
+    /// By client and server machine index.
+    idle_connections: BTreeMap<(usize, usize), IdleConnections>,
     /// By machine index.
     extra_latencies: BTreeMap<usize, Duration>,
 }
@@ -118,6 +125,7 @@ impl Network {
             blocked: BTreeSet::new(),
             isolated: BTreeSet::new(),
             reordered_paths: BTreeSet::new(),
+            idle_connections: BTreeMap::new(),
             extra_latencies: BTreeMap::new(),
         });
         let (filter, request_listener) = Default::default();
@@ -212,6 +220,18 @@ impl Network {
 
     pub(crate) fn find_server(&self, authority: &str) -> Option<(Process, Router)> {
         self.0.state.lock().servers.get(authority).cloned()
+    }
+
+    /// Calls `update` with the `connect_timeout`, if there is one.
+    pub(crate) fn update_idle_connections<T>(
+        &self,
+        client: &Machine,
+        server: &Machine,
+        update: impl FnOnce(&mut IdleConnections, Duration) -> T,
+    ) -> Option<T> {
+        let NetworkState { config, idle_connections, .. } = &mut *self.0.state.lock();
+        let timeout = config.connect_timeout?;
+        Some(update(idle_connections.entry((client.0.index, server.0.index)).or_default(), timeout))
     }
 
     pub(crate) fn clear(&self) {

@@ -40,6 +40,7 @@ impl Transport for Process {
             self.machine().0.executor.sleep(Duration::from_micros(500)).await;
             return Err(TransportError::NotSent(format!("nothing listens at {}", head.uri)));
         };
+        self.machine().take_connection(server.machine()).await?;
         let stream = is_message_stream(&head.headers).then(|| {
             let path = head.uri.path().to_owned();
             StreamConnection::new(self.machine().clone(), server.machine().clone(), path)
@@ -77,6 +78,9 @@ impl Transport for Process {
         let mut guard = CancelOnDrop { connection, handler: Some(handler) };
         let Ok(reply) = reply.await else { return future::pending().await };
         guard.handler = None;
+        if reply.is_ok() && guard.connection.stream.is_none() {
+            self.machine().release_connection(server.machine());
+        }
         match reply {
             // `NotSent` promises that no copy of the request arrives.
             Err(TransportError::NotSent(cause)) if is_duplicated => {

@@ -132,3 +132,16 @@ fn extra_latency_delays_both_the_request_and_the_response() {
     assert!(matches!(fixture.call("/", 10 * SECOND), Ok(Ok(()))));
     assert_eq!(fixture.simulation.now().as_secs(), 5);
 }
+
+#[test]
+fn request_to_an_unreachable_machine_is_not_sent_without_an_idle_connection() {
+    let fixture = Fixture::new();
+    let network = fixture.simulation.network();
+    network.configure(|config| config.connect_timeout = Some(3 * SECOND));
+    assert_eq!(fixture.call("/", 10 * SECOND), Ok(Ok(())));
+    network.set_isolated(fixture.server.machine(), true);
+    assert_eq!(fixture.call("/", 10 * SECOND), Err(Elapsed(10 * SECOND)));
+    assert!(matches!(fixture.call("/", 4 * SECOND), Ok(Err(TransportError::NotSent(_)))));
+    network.heal();
+    assert_eq!(fixture.count_handled(), 1);
+}

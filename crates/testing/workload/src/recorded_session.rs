@@ -101,7 +101,7 @@ impl RecordedSession {
 
     /// Returns the route straight to the host of `session`'s binding, if it has one.
     pub fn open_bound_route(&self, session: &Session) -> Option<GuestRoute> {
-        let guest = self.client.open_bound_guest(session.binding.as_ref()?);
+        let guest = self.client.open_watched_guest(session)?;
         Some(GuestRoute { guest, epoch: Some(session.epoch) })
     }
 

@@ -127,6 +127,7 @@ impl<'a> Scale<'a> {
                 min_latency: host.round_trip_time.0.mul_f64(0.4),
                 max_latency: host.round_trip_time.0.mul_f64(0.6),
                 max_late_delay: settings.max_late_delay.0,
+                connect_timeout: Some(sandplane_runtime::CONNECT_TIMEOUT),
                 // A real server cancels the handler when the client closes the connection.
                 cancel_probability: 1.0,
                 ..NetworkConfig::default()
