@@ -73,18 +73,18 @@ impl<M: StateMachine> Node<M> {
             if id == self.config.id {
                 return self.commit(request).await;
             }
-            let mut backoff = self.create_backoff();
-            loop {
-                match self.call(id, request.clone(), self.config.tuning.rpc_timeout).await {
-                    // A proposer then wakes only once, for its output.
-                    Ok(outcome @ ForwardOutcome::Committed(index)) => {
-                        self.wait_until_applied(index).await;
-                        return outcome;
-                    }
-                    Ok(outcome) => return outcome,
-                    Err(_) => backoff.wait(&self.runtime).await,
-                }
+            let (mut outcome, mut call) = self.call_leader(id, &request).await;
+            // A repeat gets `Unknown`, and cancelling the first copy could stop its append.
+            while outcome == ForwardOutcome::Unknown
+                && let Some((_, result)) = call.wait_for_open_attempt().await
+            {
+                outcome = result.unwrap_or(outcome);
             }
+            if let ForwardOutcome::Committed(index) = outcome {
+                // A proposer then wakes only once, for its output.
+                self.wait_until_applied(index).await;
+            }
+            outcome
         };
         // Once every proposer has its output or has timed out, the reply is of no use.
         let abandoned = async {

@@ -82,7 +82,7 @@ pub(crate) struct Forward {
     pub(crate) operations: Vec<Operation>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ForwardOutcome {
     /// The batch is committed, and ends at this index.
     Committed(u64),
@@ -93,7 +93,7 @@ pub(crate) enum ForwardOutcome {
 }
 
 /// Asks the leader for a position that covers every command acknowledged before the request.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct QueryReadPosition;
 
 /// Identifies a snapshot transfer. A later transfer has a greater id.

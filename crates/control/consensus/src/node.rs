@@ -10,7 +10,7 @@ use futures::future::{self, Either};
 use parking_lot::{Mutex, RwLock};
 use sandplane_protocol::rpc::{Rpc, RpcClient, RpcError};
 use sandplane_protocol::{ApiError, ErrorCode};
-use sandplane_runtime::{Backoff, Runtime};
+use sandplane_runtime::{Backoff, HedgePolicy, HedgedCall, Runtime};
 use tokio::sync::Notify;
 
 use crate::applier::{AppliedState, Applier};
@@ -43,6 +43,8 @@ pub(crate) struct Node<M: StateMachine> {
     pub(crate) runtime: Runtime,
     pub(crate) slowdown: Slowdown,
     pub(crate) rpc: RpcClient,
+    /// Of [`Self::call_leader`].
+    pub(crate) hedge_policy: HedgePolicy,
     pub(crate) log: Arc<Log>,
     pub(crate) snapshots: SnapshotStore,
     pub(crate) state: StateLock<AppliedState<M>>,
@@ -106,6 +108,22 @@ impl<M: StateMachine> Node<M> {
 
     pub(crate) fn create_envelope<R>(&self, receiver_id: u64, request: R) -> Envelope<R> {
         Envelope { receiver_id, group_id: self.log.get_metadata().group_id, request }
+    }
+
+    /// Sends `request` to the member `leader_id`, with retries and hedges, until it gets a reply.
+    /// Returns that, and the call with its other open attempts.
+    pub(crate) async fn call_leader<'a, R: Rpc + Clone + 'a>(
+        &'a self,
+        leader_id: u64,
+        request: &R,
+    ) -> (R::Reply, HedgedCall<'a, R::Reply, RpcError>) {
+        let mut call = HedgedCall::new(&self.runtime, &self.hedge_policy, 1);
+        let send = |_| self.call(leader_id, request.clone(), self.config.tuning.rpc_timeout);
+        loop {
+            if let (_, Ok(reply)) = call.wait_for_result(send).await {
+                return (reply, call);
+            }
+        }
     }
 
     /// Awaits `future`, unless this replica stops regarding `leader` as the leader first.

@@ -97,7 +97,7 @@ impl<M: StateMachine> Node<M> {
             if leader.id == self.config.id {
                 return self.confirm_read_position().await.ok();
             }
-            self.call(leader.id, QueryReadPosition, self.config.tuning.rpc_timeout).await.ok()
+            Some(self.call_leader(leader.id, &QueryReadPosition).await.0)
         };
         let mut backoff = self.create_backoff();
         loop {

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 
 use openraft::async_runtime::WatchReceiver;
 use sandplane_protocol::rpc::RpcClient;
-use sandplane_runtime::{CpuWork, Disk, Runtime};
+use sandplane_runtime::{CpuWork, Disk, HedgeConfig, HedgePolicy, Runtime};
 use sandplane_testpoint::is_bug_planted;
 use tokio::sync::mpsc;
 
@@ -54,6 +54,12 @@ pub(crate) async fn start_node<M: StateMachine>(
     let (proposals, submissions) = Proposals::new(runtime.random_u64(), capacity);
     let node = Arc::new(Node {
         rpc: RpcClient::new(runtime.clone(), config.node_tokens.clone()),
+        hedge_policy: HedgePolicy::new(HedgeConfig {
+            max_open_attempts: 2,
+            replaces_attempts: false,
+            max_backoff: config.tuning.election_timeout,
+            ..HedgeConfig::default()
+        }),
         config,
         backup_hash,
         runtime: runtime.clone(),
