@@ -69,6 +69,33 @@ async fn random_operations_use_a_running_cluster_and_delete_their_sessions() {
     cluster.assert_nodes_running();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_run_reports_its_latencies() {
+    let cluster = TestCluster::start().await;
+    let path = cluster.get_directory().join("failing.toml");
+    let workload = r#"
+        version = 1
+        duration = "200ms"
+        cluster.host_count = 100
+        timeline = [
+            { at = "0s", action.return_burst = { count = 2, unused_only = true } },
+            { at = "100ms", action.drain = { count = 1, first_index = 99 } },
+        ]
+
+        [[class]]
+        name = "tiny"
+        session_count = 2
+        sandbox = { memory_size = "64KiB", disk_size = "64KiB" }
+    "#;
+    fs::write(&path, workload).unwrap();
+
+    let result = cluster.run_cli(&format!("bench --workload {} --json", path.display()));
+    let report: serde_json::Value = serde_json::from_slice(&result.stdout).unwrap();
+    result.expect_failure(1, &["timeline[1]", "the cluster has only"]);
+    assert_eq!(report["is_complete"], false);
+    assert_eq!(report["latencies"]["first_resume"]["count"], 2);
+}
+
 #[test]
 fn other_program_runs_the_nodes_and_builds_the_templates() {
     let directory = tempfile::tempdir().unwrap();

@@ -75,6 +75,9 @@ define_kinds! {
     BackgroundReturn = "background_return",
     /// First answer of a work period on a VM that kept running.
     RunningVm = "running_vm",
+    /// How late a measured period began, if the session's previous one had not ended. Its first
+    /// answer includes this.
+    LateStart = "late_start",
     /// A later request of a work period, with all of its writes and reads.
     Request = "request",
     /// Total time of the additional reads in the first minute after a return.

@@ -194,6 +194,12 @@ impl SessionDriver<'_> {
         rng: &mut (impl Rng + Send),
     ) -> FirstAnswer {
         let runtime = &self.generator.context.runtime;
+        let class = self.generator.population.get_class(self.index);
+        let delay = runtime.now() - (origin + period.start);
+        if !delay.is_zero() && !class.is_background {
+            let sample = Sample::new(period.start, Some(delay));
+            self.generator.context.progress.lock().add_sample(LatencyKind::LateStart, sample);
+        }
         let was_idle = std::mem::take(&mut self.state.is_known_idle);
         if period.is_return {
             self.state.route = None;
@@ -206,8 +212,8 @@ impl SessionDriver<'_> {
         }
         let (previous_epoch, previous_host) = (self.state.epoch, self.state.host.clone());
         let mut attempt = self.start_attempt(origin + period.start);
-        let activity = &self.generator.population.get_class(self.index).activity;
-        attempt.host_choice = activity.cold_share.draw(rng).then_some(rng.random::<u32>() as usize);
+        attempt.host_choice =
+            class.activity.cold_share.draw(rng).then_some(rng.random::<u32>() as usize);
         runtime.sleep_until(origin + period.start).await;
 
         let start_time = runtime.wall_time();
