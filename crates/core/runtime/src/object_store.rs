@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 
 /// The unused connections to the store that a host keeps established by default: about one round of
 /// a restore's parallel reads.
-pub const DEFAULT_SPARE_CONNECTIONS: usize = 32;
+pub const DEFAULT_SPARE_CONNECTIONS: usize = 48;
 
 /// A request to the object store failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

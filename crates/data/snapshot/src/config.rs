@@ -92,7 +92,7 @@ impl Default for EngineConfig {
             range_bytes: 1 << 20,
             urgent_batch_bytes: 1 << 20,
             install_chunk_bytes: 1 << 20,
-            hedge_percent: 60,
+            hedge_percent: 100,
             read_around_bytes: 512 << 10,
             prefetch_buffer_bytes: 256 << 20,
             prefetch_concurrency: 64,

@@ -109,8 +109,10 @@ fn persistent_transfer_faults_stall_and_are_never_corruption() {
 fn four_identical_bad_reads_are_not_corruption() {
     run_test(0, async |fixture| {
         let (session, snapshot) = save_two_generations(&fixture).await;
-        let mut faults = [Fault::FlipBit(9); 4].into_iter();
-        fixture.store.set_faults(move |_, _| faults.next());
+        let engine = fixture.engine.clone();
+        fixture.store.set_faults(move |_, _| {
+            (engine.stats().invalid_reads < 4).then_some(Fault::FlipBit(9))
+        });
         fixture.check_restore(&snapshot, &session.vm).await.unwrap();
         assert_eq!(fixture.engine.stats().invalid_reads, 4);
     });

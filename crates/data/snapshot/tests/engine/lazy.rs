@@ -214,6 +214,30 @@ fn stalled_read_is_hedged_unless_hedging_is_disabled() {
 }
 
 #[test]
+fn urgent_reads_are_sent_twice_unless_the_store_throttles() {
+    run_lazy_test(async |host| {
+        let engine = host.start_engine(0, 100).await;
+        let count_hedges = async || {
+            let before = engine.stats();
+            host.restore_lazily(&engine).await;
+            let after = engine.stats();
+            (after.hedged_reads - before.hedged_reads, after.requests - before.requests)
+        };
+        let (hedge_count, request_count) = count_hedges().await;
+        assert_eq!(2 * hedge_count, request_count);
+        let mut request_index = 0;
+        host.fixture.store.set_faults(move |_, _| {
+            request_index += 1;
+            (request_index % 5 == 0).then_some(Fault::Fail)
+        });
+        for _ in 0..10 {
+            count_hedges().await;
+        }
+        assert_eq!(count_hedges().await.0, 0);
+    });
+}
+
+#[test]
 fn slow_store_exhausts_the_hedging_budget() {
     run_lazy_test(async |host| {
         let engine = host.start_engine(0, 10).await;
