@@ -3,22 +3,26 @@
 use std::io;
 use std::sync::Arc;
 
+use futures::channel::mpsc;
 use futures::{Stream, StreamExt};
 use openraft::async_runtime::WatchReceiver;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::{EntryPayload, Membership, RaftSnapshotBuilder, StoredMembership};
 use sandplane_lifecycle::{LogIndex, Term};
+use sandplane_runtime::CpuWork;
 use sandplane_testpoint::record_coverage;
 
 use crate::executor::drop_in_background;
 use crate::image::Snapshot;
 use crate::node::Node;
-use crate::types::{LogId, Operation, Position, Types};
+use crate::types::{Entry, LogId, Operation, Position, ProposalId, Types};
 use crate::{Applied, StateMachine};
 
 /// Limits the time for which readers of the state wait.
 const MAX_ENTRIES_PER_LOCK: usize = 64;
+/// Limits the results that wait for their announcement.
+const MAX_ENTRIES_PER_BATCH: usize = 4096;
 /// The log gains at least one entry for this many bytes of a snapshot before the next is written.
 /// Snapshots then take a fixed share of the CPU, and replaying the log less time than loading one.
 const SNAPSHOT_BYTES_PER_ENTRY: u64 = 1024;
@@ -33,6 +37,8 @@ pub(crate) struct AppliedState<M> {
     /// The number of snapshots that have replaced `machine` since the start.
     pub(crate) install_count: u64,
 }
+
+type Results<M> = Vec<(ProposalId, (<M as StateMachine>::Output, <M as StateMachine>::Effect))>;
 
 pub(crate) type RaftSnapshot<M> = SnapshotOf<Types, Snapshot<M>>;
 
@@ -91,37 +97,58 @@ impl<M: StateMachine> Node<M> {
         Ok(())
     }
 
-    /// Applies `entries` under one lock, and then announces their results. A reader that got the
-    /// lock between any two entries would make this thread sleep for each.
-    async fn apply_entries(&self, entries: Vec<EntryResponder<Types>>) -> io::Result<()> {
-        let mut results = Vec::new();
-        for (entry, _) in &entries {
+    /// Applies `entries` and announces their results. Waking the proposers costs as much as applying
+    /// their commands, so a compute thread applies a backlog while this task announces.
+    async fn apply_entries(self: &Arc<Self>, entries: Vec<Entry>) -> io::Result<()> {
+        for entry in &entries {
             if let EntryPayload::Normal(Operation::SetGroupId(id)) = entry.payload {
                 self.log.adopt_group_id(Some(id)).await?;
             }
         }
-        {
-            let mut state = self.state.write();
-            for (entry, _) in &entries {
-                let position @ Position { term, index } = entry.log_id.into();
-                if let EntryPayload::Normal(Operation::Apply { id, command }) = &entry.payload {
-                    let command = postcard::from_bytes_exact(command).map_err(|error| {
+        if entries.len() <= MAX_ENTRIES_PER_LOCK {
+            self.announce_results(self.apply_under_lock(&entries)?);
+            return Ok(());
+        }
+        let (node, (sender, mut receiver)) = (self.clone(), mpsc::unbounded());
+        let apply = move || {
+            entries.chunks(MAX_ENTRIES_PER_LOCK).try_for_each(|entries| {
+                let result = sender.unbounded_send(node.apply_under_lock(entries)?);
+                result.map_err(|_| io::Error::other("the replica has stopped"))
+            })
+        };
+        let announce = async {
+            while let Some(results) = receiver.next().await {
+                self.announce_results(results);
+            }
+        };
+        futures::join!(self.runtime.compute(CpuWork::Serialize(0), apply), announce).0
+    }
+
+    /// A reader that got the lock between any two entries would make this thread sleep for each.
+    fn apply_under_lock(&self, entries: &[Entry]) -> io::Result<Results<M>> {
+        let mut results = Vec::with_capacity(entries.len());
+        let mut state = self.state.write();
+        for entry in entries {
+            let position @ Position { term, index } = entry.log_id.into();
+            if let EntryPayload::Normal(Operation::Apply { id, command }) = &entry.payload {
+                let command = postcard::from_bytes_exact(command).map_err(|error| {
                     io::Error::other(format!(
                         "cannot decode the command at index {index}: {error}; a newer release may \
                          have written it"
                     ))
                 })?;
-                    results.push((*id, state.machine.apply(Term(term), LogIndex(index), command)));
-                }
-                state.position = Some(position);
+                results.push((*id, state.machine.apply(Term(term), LogIndex(index), command)));
             }
+            state.position = Some(position);
         }
+        Ok(results)
+    }
+
+    fn announce_results(&self, results: Results<M>) {
         for (id, (output, effect)) in results {
             (self.on_apply)(Applied::Entry(effect));
             self.proposals.complete(id, output);
         }
-        entries.into_iter().filter_map(|(_, responder)| responder).for_each(|it| it.send(()));
-        Ok(())
     }
 }
 
@@ -142,12 +169,16 @@ impl<M: StateMachine> RaftStateMachine<Types> for Applier<M> {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        let mut batches = entries.ready_chunks(MAX_ENTRIES_PER_LOCK);
+        let mut batches = entries.ready_chunks(MAX_ENTRIES_PER_BATCH);
         while let Some(batch) = batches.next().await {
-            self.0.apply_entries(batch.into_iter().collect::<io::Result<_>>()?).await?;
+            let (entries, responders): (_, Vec<_>) =
+                batch.into_iter().collect::<io::Result<_>>()?;
+            self.0.apply_entries(entries).await?;
+            let position = self.0.state.read().position;
+            self.0.applied_position.set(position);
+            // A writer awaits its responders in order, so it wakes only once.
+            responders.into_iter().rev().flatten().for_each(|responder| responder.send(()));
         }
-        let position = self.0.state.read().position;
-        self.0.applied_position.set(position);
         Ok(())
     }
 

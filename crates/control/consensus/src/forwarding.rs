@@ -91,6 +91,8 @@ impl<M: StateMachine> Node<M> {
             for reply in replies.iter_mut().rev() {
                 reply.closed().await;
             }
+            // It usually follows at once, and a cancelled call resets its connection.
+            self.runtime.sleep(self.config.tuning.heartbeat_interval).await;
         };
         let outcome = run_until(abandoned, self.run_while_leading(leader, deliver)).await;
         let outcome = outcome.flatten().unwrap_or(ForwardOutcome::Unknown);
