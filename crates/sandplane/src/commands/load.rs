@@ -65,6 +65,9 @@ enum LoadCommand {
         /// The time over which the evictions are spread
         #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_duration)]
         spread: Duration,
+        /// Evict by idle timeouts instead of requests, and take this long beforehand to set them
+        #[arg(long, value_name = "DURATION", value_parser = parse_positive_duration)]
+        idle_after: Option<Duration>,
         #[command(flatten)]
         phase: PhaseArguments,
     },
@@ -126,9 +129,15 @@ pub(crate) async fn run_load(arguments: LoadArguments) -> anyhow::Result<()> {
         LoadCommand::Cycle(phase) => (Phase::Cycle, phase),
         LoadCommand::Contend(phase) => (Phase::Contend, phase),
         LoadCommand::Overload { resume_rate, phase } => (Phase::Overload { resume_rate }, phase),
-        LoadCommand::Wave { resume_rate, evictions, spread, phase } => {
-            (Phase::Wave { resume_rate, eviction_count: evictions, eviction_spread: spread }, phase)
-        }
+        LoadCommand::Wave { resume_rate, evictions, spread, idle_after, phase } => (
+            Phase::Wave {
+                resume_rate,
+                eviction_count: evictions,
+                eviction_spread: spread,
+                idle_preparation_time: idle_after,
+            },
+            phase,
+        ),
     };
     let config = PhaseConfig {
         client: connection.create_client_config()?,

@@ -1,16 +1,17 @@
 //! One host without VMs. It answers each assignment with the report of its success.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use sandplane_host::link::{CoordinatorLink, LinkHandler, register_incarnation};
 use sandplane_lifecycle::{
     Assignment, AssignmentUpdate, Capacity, HostId, Incarnation, Instant, Intent, LogIndex,
-    ManifestDigest, PackLocation, SnapshotBasis, SnapshotId, SnapshotPurpose, StoredSnapshot,
-    Timeouts, VmEvent, VmReport, VmSize,
+    ManifestDigest, PackLocation, SessionId, SnapshotBasis, SnapshotId, SnapshotPurpose,
+    StoredSnapshot, Timeouts, VmEvent, VmId, VmReport, VmSize,
 };
 use sandplane_protocol::node::Register;
-use sandplane_runtime::Runtime;
+use sandplane_runtime::{Runtime, Task};
 
 use crate::{FleetConfig, LoadError};
 
@@ -20,7 +21,15 @@ const WORKING_SET_PACK_COUNT: usize = 2;
 struct SyntheticHost {
     link: Arc<CoordinatorLink>,
     incarnation: Incarnation,
+    runtime: Runtime,
     applied_index: Mutex<LogIndex>,
+    /// The VMs that have an idle timeout of their own. The cluster's is ignored.
+    idle_timers: Mutex<BTreeMap<(SessionId, VmId), IdleTimer>>,
+}
+
+struct IdleTimer {
+    assignment: Arc<Assignment>,
+    _task: Task<()>,
 }
 
 /// Registers the host `id`, and runs it until it is fenced.
@@ -44,10 +53,44 @@ pub(crate) async fn run_host(runtime: Runtime, config: Arc<FleetConfig>, id: Hos
     let host = Arc::new_cyclic(|host: &Weak<SyntheticHost>| SyntheticHost {
         link: CoordinatorLink::new(&registration, host.clone()),
         incarnation: registration.identity.incarnation,
+        runtime: runtime.clone(),
         applied_index: Mutex::default(),
+        idle_timers: Mutex::default(),
     });
     host.clone().apply_assignments(registration.update);
     LoadError::Fenced(id, host.link.clone().run().await)
+}
+
+impl SyntheticHost {
+    fn report_event(&self, assignment: &Assignment, event: Option<VmEvent>) {
+        let Assignment { vm, epoch, incarnation, intent, .. } = *assignment;
+        let session = &assignment.session;
+        let create_report = |event| VmReport { session: session.clone(), vm, epoch, event };
+        let is_unconfirmed =
+            incarnation == self.incarnation && intent == Intent::Serve { is_confirmed: false };
+        self.link.update_vm(
+            &(session.clone(), vm),
+            event.map(create_report),
+            is_unconfirmed.then(|| create_report(VmEvent::Serving)),
+        );
+    }
+
+    fn restart_idle_timer(self: &Arc<Self>, assignment: &Arc<Assignment>, is_serving: bool) {
+        let (key, mut timers) =
+            ((assignment.session.clone(), assignment.vm), self.idle_timers.lock());
+        timers.remove(&key);
+        let Some(timeout) = assignment.idle_timeout.filter(|_| is_serving) else { return };
+        let (host, timed_key, timed) = (self.clone(), key.clone(), assignment.clone());
+        let task = self.runtime.spawn(async move {
+            host.runtime.sleep(timeout).await;
+            let timers = host.idle_timers.lock();
+            // A newer assignment can have arrived after the sleep.
+            if timers.get(&timed_key).is_some_and(|it| Arc::ptr_eq(&it.assignment, &timed)) {
+                host.report_event(&timed, Some(VmEvent::Idle { resume_index: timed.resume_index }));
+            }
+        });
+        timers.insert(key, IdleTimer { assignment: assignment.clone(), _task: task });
+    }
 }
 
 impl LinkHandler for SyntheticHost {
@@ -56,16 +99,9 @@ impl LinkHandler for SyntheticHost {
         if update.follows(*applied_index) {
             *applied_index = update.index;
             for assignment in update.assignments {
-                let Assignment { vm, epoch, incarnation, intent, .. } = *assignment;
-                let session = &assignment.session;
-                let create_report = |event| VmReport { session: session.clone(), vm, epoch, event };
-                let is_unconfirmed = incarnation == self.incarnation
-                    && intent == Intent::Serve { is_confirmed: false };
-                self.link.update_vm(
-                    &(session.clone(), vm),
-                    create_event(&assignment, self.incarnation).map(create_report),
-                    is_unconfirmed.then(|| create_report(VmEvent::Serving)),
-                );
+                let event = create_event(&assignment, self.incarnation);
+                self.restart_idle_timer(&assignment, event.is_none());
+                self.report_event(&assignment, event);
             }
         }
         *applied_index

@@ -45,6 +45,9 @@ pub enum LoadError {
     /// A successful response contradicts the request.
     #[error("the response for session {0} has an unexpected state or no binding")]
     WrongAnswer(SessionId),
+    /// The idle timeouts of a wave were not all set in time.
+    #[error("setting the idle timeouts took longer than the preparation time of {0:?}")]
+    PreparationTimeout(std::time::Duration),
     /// The coordinators have fenced a host.
     #[error("host {0} was fenced: {1}")]
     Fenced(HostId, Fenced),

@@ -18,7 +18,16 @@ use sandplane_runtime::Runtime;
 use sandplane_runtime_sim::{Process, SimStore, Simulation, StoreConfig};
 
 const SECOND: Duration = Duration::from_secs(1);
-const WAVE: Phase = Phase::Wave { resume_rate: 50, eviction_count: 60, eviction_spread: SECOND };
+const WAVE: Phase = create_wave(None);
+
+const fn create_wave(idle_preparation_time: Option<Duration>) -> Phase {
+    Phase::Wave {
+        resume_rate: 50,
+        eviction_count: 60,
+        eviction_spread: SECOND,
+        idle_preparation_time,
+    }
+}
 
 struct Fixture {
     simulation: Simulation,
@@ -104,7 +113,7 @@ impl Fixture {
 #[test]
 fn every_phase_succeeds_and_leaves_the_population() {
     let fixture = Fixture::new(1);
-    for phase in [Phase::Commit, Phase::Cycle, Phase::Contend, WAVE] {
+    for phase in [Phase::Commit, Phase::Cycle, Phase::Contend, WAVE, create_wave(Some(SECOND))] {
         let report = fixture.run_phase(&phase).unwrap();
         assert!(report.commands_per_second > 0.0, "{report}");
         for summary in report.operations.values() {

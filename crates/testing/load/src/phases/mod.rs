@@ -1,5 +1,6 @@
 //! The clients' requests. Every phase works on sessions whose ids follow from their numbers.
 
+mod idle_wave;
 mod overload;
 
 use std::collections::BTreeMap;
@@ -56,6 +57,9 @@ pub enum Phase {
         eviction_count: u32,
         /// The time over which the evictions are spread.
         eviction_spread: Duration,
+        /// With a value, the evictions are idle timeouts instead of requests. They are set during
+        /// this time, before the measurement.
+        idle_preparation_time: Option<Duration>,
     },
 }
 
@@ -92,6 +96,14 @@ impl fmt::Display for PhaseReport {
     }
 }
 
+/// What causes the evictions of a wave.
+enum Evictions {
+    /// The epochs of the sessions.
+    Requests(Vec<Epoch>),
+    /// A sample of the sessions.
+    IdleTimeouts(Vec<idle_wave::Deadline>),
+}
+
 struct Load {
     runtime: Runtime,
     config: PhaseConfig,
@@ -118,7 +130,15 @@ pub async fn run_phase(
         }
     }
     require_synthetic_cluster(&load.clients[0]).await?;
-    let active_epochs = load.read_epochs(active_count).await?;
+    let evictions = match *phase {
+        Phase::Wave { eviction_spread, idle_preparation_time: Some(time), .. } => {
+            Evictions::IdleTimeouts(
+                load.schedule_idle_timeouts(active_count, eviction_spread, time).await?,
+            )
+        }
+        _ => Evictions::Requests(load.read_epochs(active_count).await?),
+    };
+    let has_idle_timeouts = matches!(evictions, Evictions::IdleTimeouts(_));
     let (first_index, started_at) = (load.read_metric(APPLIED_INDEX_METRIC).await?, runtime.now());
     let operations = match phase {
         Phase::Populate { template } => vec![("create", load.populate(template).await)],
@@ -127,13 +147,13 @@ pub async fn run_phase(
         Phase::Contend => vec![("resume", load.contend_for_session().await?)],
         Phase::Overload { .. } => load.run_overload(idle_count).await,
         Phase::Wave { eviction_spread, .. } => {
-            load.run_wave(idle_count, &active_epochs, *eviction_spread).await
+            load.run_wave(idle_count, evictions, *eviction_spread).await
         }
     };
     let seconds = (runtime.now() - started_at).as_secs_f64();
     let command_count = load.read_metric(APPLIED_INDEX_METRIC).await?.saturating_sub(first_index);
     if let Phase::Wave { .. } = phase {
-        load.undo_wave(idle_count, active_count).await?;
+        load.undo_wave(idle_count, active_count, has_idle_timeouts).await?;
     }
     let operations = operations.into_iter().collect();
     Ok(PhaseReport { commands_per_second: command_count as f64 / seconds, operations })
@@ -316,7 +336,7 @@ impl Load {
     async fn run_wave(
         self: &Arc<Self>,
         resume_count: u64,
-        active_epochs: &[Epoch],
+        evictions: Evictions,
         eviction_spread: Duration,
     ) -> Vec<(&'static str, Summary)> {
         let (runtime, duration) = (&self.runtime, self.config.duration);
@@ -324,6 +344,14 @@ impl Load {
             let (load, number) = (self.clone(), self.get_idle_numbers().start + index);
             async move { load.resume_session(load.get_client(number), number).await.map(drop) }
         });
+        let active_epochs = match evictions {
+            Evictions::Requests(epochs) => epochs,
+            Evictions::IdleTimeouts(deadlines) => {
+                let (resumes, completions) =
+                    futures::join!(resumes, self.follow_idle_timeouts(deadlines));
+                return vec![("resume", resumes), ("evict_to_idle", completions)];
+            }
+        };
         let evictions = async {
             runtime.sleep(duration / 3).await;
             let (requests, completions) =
@@ -353,6 +381,7 @@ impl Load {
         self: &Arc<Self>,
         resume_count: u64,
         eviction_count: u64,
+        has_idle_timeouts: bool,
     ) -> Result<(), LoadError> {
         let results = self.run_clients(|load, index| async move {
             let start = load.get_idle_numbers().start;
@@ -360,6 +389,11 @@ impl Load {
                 load.evict_completely(number, load.get_epoch(number).await?).await?;
             }
             for number in load.select_numbers(0..eviction_count, index) {
+                if has_idle_timeouts {
+                    load.clients[index]
+                        .set_idle_timeout(&load.get_session_id(number), None)
+                        .await?;
+                }
                 load.resume_session(&load.clients[index], number).await?;
             }
             Ok(())
