@@ -179,6 +179,9 @@ impl Operation<'_> {
         mut reservation: Reservation,
         decode: &Arc<impl Fn(&[u8]) -> Result<T, FormatError> + Send + Sync + 'static>,
     ) -> Result<(T, Reservation), ReadFailure> {
+        if let Some(limit) = &self.decode_limit {
+            reservation.decode_permit = Some(limit.acquire(self.class, target.output_bytes).await);
+        }
         let (decode, output_bytes) = (decode.clone(), target.output_bytes as usize);
         let job = move || {
             let output = decode(&data).map_err(|FormatError(cause)| ReadFailure {

@@ -22,6 +22,8 @@ pub(crate) struct Budget {
 pub(crate) struct Reservation {
     permit: Permit,
     min_charge: u64,
+    /// A share of one VM's limit on decoded pages, for the same buffer.
+    pub(crate) decode_permit: Option<Permit>,
 }
 
 impl Budget {
@@ -33,7 +35,7 @@ impl Budget {
     /// Waits for `bytes`. A request above the capacity waits for the whole budget.
     pub(crate) async fn reserve(&self, class: IoClass, bytes: u64) -> Reservation {
         let permit = self.semaphore.acquire(class, bytes.max(self.min_charge)).await;
-        Reservation { permit, min_charge: self.min_charge }
+        Reservation { permit, min_charge: self.min_charge, decode_permit: None }
     }
 }
 

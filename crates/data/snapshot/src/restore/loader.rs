@@ -21,9 +21,13 @@ use crate::RestoreError;
 use crate::engine::Shared;
 use crate::format::address::{join_devices, split_batches};
 use crate::format::pack::FrameRead;
-use crate::io::{IoClass, Signal, hold_during_install};
+use crate::io::{IoClass, PrioritySemaphore, Signal, hold_during_install};
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
+
+/// A background load decodes at most this many full-size reads ahead of its installs. More would
+/// only take cores from the guest's first requests.
+const MAX_DECODED_READS: u64 = 4;
 
 /// Which pages [`PageLoader::load_pages`] installs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -161,9 +165,12 @@ impl PageLoader {
         promotion: &Arc<Signal>,
     ) -> Result<Option<RestoreError>, RestoreError> {
         let config = &self.engine.config;
+        let decode_bytes = MAX_DECODED_READS * u64::from(config.prefetch_read_bytes);
+        let decode_limit = Arc::new(PrioritySemaphore::new(decode_bytes));
         let create_operation = |tier: &Tier| {
             let mut operation = Operation::for_class(&self.engine, tier.class);
             operation.promotion = promotion.clone();
+            operation.decode_limit = Some(decode_limit.clone());
             operation
         };
         let operations: Vec<_> = tiers.iter().map(create_operation).collect();

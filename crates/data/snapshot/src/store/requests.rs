@@ -16,7 +16,7 @@ use sandplane_runtime::{Backoff, CpuWork, Instant, StoreError};
 use sandplane_testpoint::record_coverage;
 
 use crate::engine::Shared;
-use crate::io::{BulkQueue, BulkSlot, IoClass, ReadSample, Reservation, Signal};
+use crate::io::{BulkQueue, BulkSlot, IoClass, PrioritySemaphore, ReadSample, Reservation, Signal};
 use crate::{ObjectCache, StallError};
 
 #[derive(Default)]
@@ -43,6 +43,8 @@ pub(crate) struct Operation<'a> {
     pub(crate) class: IoClass,
     /// Once it is set, bulk reads use the elevated queue.
     pub(crate) promotion: Arc<Signal>,
+    /// Limits the bytes that are decoded and not yet installed.
+    pub(crate) decode_limit: Option<Arc<PrioritySemaphore>>,
     /// The cache through which it reads.
     pub(crate) cache: Option<&'a Arc<ObjectCache>>,
     /// Held while waiting for the bulk window, so that operations are served in rotation.
@@ -62,6 +64,7 @@ impl<'a> Operation<'a> {
             engine,
             class: IoClass::Maintenance,
             promotion: Arc::default(),
+            decode_limit: None,
             cache: None,
             window_admission: tokio::sync::Mutex::new(()),
             read_admission: tokio::sync::Mutex::new(()),
