@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{self, Ordering::SeqCst};
 
 use async_trait::async_trait;
-use bytes::Bytes;
+use bytes::{BufMut, Bytes, BytesMut};
 use sandplane_runtime_tokio::run_blocking;
 use sandplane_vm::{Capture, CaptureInfo, Device, PAGE_BYTES, PageSets, RoaringBitmap, VmError};
 use sandplane_vm_stand_in::{CaptureNumber, read_page_runs};
@@ -19,6 +19,9 @@ use sandplane_vm_stand_in::{CaptureNumber, read_page_runs};
 use crate::connection::Connection;
 use crate::shared_page::SharedPage;
 use crate::wire::{Command, FileStamp, Frame, Reply};
+
+/// Bounds the time for which one read occupies the VM's thread.
+const CHUNK_PAGES: usize = 64;
 
 /// Ends a capture in the VM when it is dropped.
 struct CaptureGuard {
@@ -112,7 +115,18 @@ impl Capture for ProcessCapture {
                 return Ok(data);
             }
         }
-        let command = Command::ReadCapture(self.guard.number, device, pages.clone());
-        Ok(self.guard.connection.submit(command, Bytes::new()).await?.payload)
+        // Small reads on a socket of their own, so that neither a control operation nor the guest
+        // waits for an upload.
+        let CaptureGuard { connection, number } = &self.guard;
+        let (mut stream, mut indexes) = (None, pages.iter().peekable());
+        let mut data = BytesMut::with_capacity(pages.len() as usize * PAGE_BYTES as usize);
+        loop {
+            let chunk = indexes.by_ref().take(CHUNK_PAGES).collect();
+            let command = Command::ReadCapture(*number, device, chunk);
+            data.put(connection.send_unordered(&mut stream, command, &[], &[]).await?.payload);
+            if indexes.peek().is_none() {
+                return Ok(data.freeze());
+            }
+        }
     }
 }
