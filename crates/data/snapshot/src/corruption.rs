@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use sandplane_lifecycle::SnapshotOrigin;
@@ -63,7 +62,7 @@ impl Operation<'_> {
         if let Some(output) = self.read_local_copy(&target, fetched_data, &decode).await {
             return Ok(output);
         }
-        let mut backoff = self.engine.create_backoff();
+        let (mut backoff, mut suspect_read) = (self.engine.create_backoff(), None);
         let (mut last_defect, mut observation_count) = (None, 0);
         let (mut defect_count, mut is_marker_missing) = (0, false);
         loop {
@@ -76,7 +75,10 @@ impl Operation<'_> {
             };
             if let Some(defect) = defect {
                 record_coverage("snapshot_read_invalid");
-                self.has_seen_defect.store(true, Ordering::Relaxed);
+                suspect_read.get_or_insert_with(|| {
+                    let prefix = self.engine.keys.format_owner_prefix(&target.writer);
+                    self.engine.suspect_owners.add_read(prefix)
+                });
                 self.engine.stats.lock().invalid_reads += 1;
                 // The store has answered, and confirming many damaged ranges can outlast
                 // `stall_timeout`. A defect that stays unconfirmed still stalls the operation.

@@ -3,3 +3,4 @@
 pub(crate) mod hedging;
 pub(crate) mod reader;
 pub(crate) mod requests;
+pub(crate) mod suspects;

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -53,8 +53,6 @@ pub(crate) struct Operation<'a> {
     read_admission: tokio::sync::Mutex<()>,
     stall_timeout: Duration,
     progress: Mutex<Progress>,
-    /// Whether the store has answered one of its reads with wrong or incomplete bytes.
-    pub(crate) has_seen_defect: AtomicBool,
 }
 
 impl<'a> Operation<'a> {
@@ -70,7 +68,6 @@ impl<'a> Operation<'a> {
             read_admission: tokio::sync::Mutex::new(()),
             stall_timeout: engine.config.stall_timeout,
             progress: Mutex::default(),
-            has_seen_defect: AtomicBool::new(false),
         }
     }
 

@@ -14,6 +14,7 @@ mod working_set;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures::future::{Either, select, try_join};
 use roaring::RoaringBitmap;
@@ -36,6 +37,9 @@ use crate::stats::GaugeGuard;
 use crate::store::reader::PackPages;
 use crate::store::requests::{MISSING_MARKER, Operation};
 use crate::{RestoreError, SnapshotEngine, StallError, UploadError};
+
+/// Limit on waiting for reads of other operations. Confirming a defect takes about a second.
+const VERDICT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What to upload. A VM has at most one upload at a time.
 #[derive(Clone)]
@@ -206,13 +210,14 @@ impl Upload<'_> {
         if !self.operation.engine.is_marker_present.load(Ordering::Relaxed) {
             self.require_marker().await?;
         }
+        self.wait_for_suspect_reads().await;
         let base = self.load_base().await?;
         // Indexes download meanwhile. The upload waits for them only after one has shown a defect,
         // because the VM can still replace a damaged pack.
         let write = pin!(try_join(self.write_objects(&base), self.verify_template_manifest(&base)));
         let (snapshot, ()) = match select(write, pin!(self.download_indexes(&base))).await {
             Either::Left((result, downloads)) => {
-                if result.is_ok() && self.cached_operation.has_seen_defect.load(Ordering::Relaxed) {
+                if result.is_ok() && self.has_suspect_read() {
                     downloads.await?;
                 }
                 result?
@@ -223,6 +228,26 @@ impl Upload<'_> {
             }
         };
         Ok(snapshot)
+    }
+
+    /// Returns whether a read of the session or its template has shown a defect, and is not over.
+    fn has_suspect_read(&self) -> bool {
+        let engine = self.operation.engine;
+        let template = self.request.template.iter().map(|template| &template.origin);
+        let mut prefixes =
+            template.chain([&self.request.origin]).map(|it| engine.keys.format_owner_prefix(it));
+        prefixes.any(|prefix| engine.suspect_owners.contains_owner(&prefix))
+    }
+
+    /// Lets such reads reach their verdict, so that an eviction does not destroy a VM that could
+    /// have replaced a damaged pack. The host turns the upload into a rewrite if they confirm it.
+    async fn wait_for_suspect_reads(&self) {
+        let engine = self.operation.engine;
+        let deadline = engine.runtime.now() + VERDICT_TIMEOUT;
+        while self.rewrite.is_none() && self.has_suspect_read() && engine.runtime.now() < deadline {
+            record_coverage("snapshot_upload_waited_for_verdict");
+            engine.runtime.sleep(engine.config.initial_retry_delay).await;
+        }
     }
 
     /// Stores the packs and the manifest, and confirms that the store holds them.
