@@ -113,6 +113,17 @@ async fn make_active(
 ) -> Result<api::Session, ApiError> {
     let mut was_applied = false;
     let mut was_verified = is_bug_planted("r20_resume_skips_verification");
+    // The command would be refused, so the request and its duplicates wait without a commit.
+    let must_wait = node.read(|state| {
+        state.get_session(id).is_some_and(|session| {
+            is_evicted_by_drain(state, &session)
+                && !session.is_rollback_required()
+                && options.epoch.is_none_or(|epoch| epoch == session.epoch())
+        })
+    });
+    if must_wait {
+        wait_for_drain_eviction(node, id).await?;
+    }
     for _ in 0..MAX_RESUME_ROUNDS {
         let error = match node.propose(Command::Resume(id.clone(), options.clone())).await {
             Ok(Ok(accepted)) => match wait_for_binding(node, id, accepted).await {
@@ -129,7 +140,6 @@ async fn make_active(
                 Err(error) => error,
             },
             Ok(Err(Refusal::AwaitingDrain)) => {
-                record_coverage("resume_waited_for_drain");
                 wait_for_drain_eviction(node, id).await?;
                 continue;
             }
@@ -206,6 +216,7 @@ async fn wait_for_confirmed_corruption(
 
 /// Makes the session's eviction by a drain urgent, which also ends its pre-copy, and waits for it.
 async fn wait_for_drain_eviction(node: &Node, id: &SessionId) -> Result<(), ApiError> {
+    record_coverage("resume_waited_for_drain");
     let drained_epoch = node.read(|state| {
         let session = state.get_session(id)?;
         let mut assignments = session.assignments();
@@ -219,13 +230,12 @@ async fn wait_for_drain_eviction(node: &Node, id: &SessionId) -> Result<(), ApiE
         node,
         id,
         (TRANSFER_TIMEOUT, "the upload from a draining host"),
-        |state, session| {
-            let is_draining = session
-                .host()
-                .and_then(|host| state.get_host(host))
-                .is_some_and(|host| host.is_draining());
-            (!is_draining || session.state() != SessionState::Evicting).then_some(Ok(()))
-        },
+        |state, session| (!is_evicted_by_drain(state, session)).then_some(Ok(())),
     )
     .await
+}
+
+fn is_evicted_by_drain(state: &ClusterState, session: &Session) -> bool {
+    let host = session.host().and_then(|host| state.get_host(host));
+    session.state() == SessionState::Evicting && host.is_some_and(|host| host.is_draining())
 }
