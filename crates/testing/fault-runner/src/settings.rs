@@ -96,6 +96,7 @@ pub fn create_template() -> TemplateImage {
         name: "base".parse().expect("letters are a valid name"),
         geometry: Geometry { size: VM_SIZE, page_bytes: PAGE_BYTES },
         extents: [(Device::Memory, 1), (Device::Disk, 2)].map(create_extent).into(),
+        working_set: Default::default(),
     }
 }
 

@@ -134,7 +134,7 @@ impl RealEnvironment<'_> {
             image.name.clone(),
             None,
             Arc::new(capture),
-            Default::default(),
+            image.working_set.clone(),
         )
         .await?;
         Ok(())

@@ -141,10 +141,11 @@ impl Preloader {
     }
 
     pub(super) fn add_template(&mut self, image: &TemplateImage) -> Result<(), EnvironmentError> {
-        let TemplateImage { name, geometry, extents } = image;
+        let TemplateImage { name, geometry, extents, working_set } = image;
         let origin = SnapshotOrigin::Template { name: name.clone(), upload_id: 0, platform: None };
         let capture = GeneratedCapture::new(self.runtime.clone(), *geometry, extents);
-        let snapshot = self.upload(origin, capture, (None, None), WorkingSetHint::default())?;
+        let hint = WorkingSetHint { expected_pages: working_set.clone(), ..Default::default() };
+        let snapshot = self.upload(origin, capture, (None, None), hint)?;
         self.apply(Command::AddTemplate(Template {
             name: name.clone(),
             size: geometry.size,

@@ -7,7 +7,7 @@ use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sandplane_lifecycle::{SessionId, TemplateName, VmSize};
 use sandplane_protocol::guest::{BackgroundWrites, ByteRange, Device};
-use sandplane_vm::Geometry;
+use sandplane_vm::{Geometry, PageSets};
 
 use super::layout::{DataScale, DeviceLayout, MAX_RUN_COUNT, round_randomly};
 use crate::content::{Extent, Fill, mix};
@@ -39,6 +39,8 @@ pub struct TemplateImage {
     pub geometry: Geometry,
     /// The contents.
     pub extents: Vec<Extent>,
+    /// The pages that the first answer of one trial session read, as a template build records them.
+    pub working_set: PageSets,
 }
 
 /// A session at the start of the measurement.
@@ -326,7 +328,17 @@ impl Population {
         ];
         let key = parameters.into_iter().chain(page_counts).fold(self.workload.seed, mix);
         let name = format!("{}-{key:016x}", family.name);
+        let (parameters, mut working_set) = (&class.working_set, PageSets::default());
+        let size = parameters.size.draw(&mut ChaCha8Rng::seed_from_u64(!key));
+        let page_count = self.scale.to_pages((size * parameters.template_share.0) as u64);
+        let (run_pages, mut rng) = (&parameters.run_pages, ChaCha8Rng::seed_from_u64(key));
+        for run in self.scale.draw_nested_runs(page_counts, page_count, run_pages, &mut rng) {
+            let to_page = |offset| (offset / u64::from(geometry.page_bytes)) as u32;
+            let pages = to_page(run.offset)..to_page(run.offset + run.length);
+            working_set[run.device as usize].insert_range(pages);
+        }
         TemplateImage {
+            working_set,
             name: name.parse().expect("a family's name leaves room for the hash"),
             geometry,
             extents: self.create_extents(Fill { key, entropy }, page_counts.map(|count| 0..count)),
