@@ -101,10 +101,10 @@ async fn restore_lazily(
         drop(open_snapshot);
         return restore_eagerly(host, vm, assignment).await;
     };
-    let install = open_snapshot.install_working_set(pager, vm.geometry());
-    let (loader, device_state) = host.measure_phase(RestorePhase::WorkingSet, install).await?;
-    // Loading the device state can fault, and would wait forever for a page that cannot be loaded.
+    let (loader, install) = open_snapshot.start_restore(pager, vm.geometry()).await?;
     let fault_error = pin!(start_paging(host, slot, &vm, Some(loader)).map(Err));
+    let device_state = host.measure_phase(RestorePhase::WorkingSet, install).await?;
+    // Loading the device state can fault, and would wait forever for a page that cannot be loaded.
     select(pin!(finish_restore(host, &*vm, device_state, assignment)), fault_error)
         .await
         .factor_first()

@@ -50,6 +50,10 @@ pub struct PageLoader {
     pub(super) read_around: Mutex<ReadAround>,
     pub(super) store_fault_count: AtomicU32,
     pub(super) install_queue: InstallQueue,
+    /// The pages that the restore installs before the activation.
+    pub(super) claimed_pages: RoaringBitmap,
+    /// Set once `claimed_pages` are installed.
+    pub(super) working_set_end: Signal,
     promotion_request: Signal,
     /// Whether [`Self::load_pages`] was called.
     has_started: AtomicBool,
@@ -72,6 +76,8 @@ impl PageLoader {
             read_around: Mutex::default(),
             store_fault_count: AtomicU32::new(0),
             install_queue: InstallQueue::default(),
+            claimed_pages: RoaringBitmap::new(),
+            working_set_end: Signal::default(),
             promotion_request: Signal::default(),
             has_started: false.into(),
         }
@@ -121,6 +127,11 @@ impl PageLoader {
     ///
     /// A corrupt frame does not stop the others; its error is returned at the end.
     pub async fn load_pages(&self, scope: LoadScope) -> Result<(), RestoreError> {
+        // Tiers that the first answer will probably not need would only delay the activation.
+        let is_early = !self.source.history.is_stable();
+        if (!is_early || scope == LoadScope::All) && !self.claimed_pages.is_empty() {
+            self.working_set_end.wait_until_set().await;
+        }
         if self.has_started.swap(true, Ordering::Relaxed) || scope == LoadScope::All {
             self.refresh_missing_pages().await?;
         }
@@ -178,7 +189,7 @@ impl PageLoader {
             .flat_map(|tier| (0..tiers[tier].packs.len()).map(move |it| (tier, it)))
             .collect();
         // Planned as late as possible, so that pages which faults have loaded are skipped.
-        let mut planned_pages = RoaringBitmap::new();
+        let mut planned_pages = self.claimed_pages.clone();
         let plan_reads = |(tier, index): (usize, usize)| {
             let (operation, pack) = (&operations[tier], &tiers[tier].packs[index]);
             let pages = (&pack.pages & &*self.missing_pages.lock()) - &planned_pages;

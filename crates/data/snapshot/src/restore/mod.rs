@@ -16,7 +16,8 @@ mod working_set;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{self, Either};
+use futures::FutureExt;
+use futures::future::{self, BoxFuture, Either};
 use sandplane_lifecycle::SnapshotRef;
 use sandplane_vm::{Geometry, MissingPages, Pager};
 
@@ -106,13 +107,16 @@ impl SnapshotEngine {
 }
 
 impl OpenSnapshot {
-    /// Marks the snapshot's pages as missing in a new VM and installs the working set. Returns the
-    /// loader of the other pages, and the device state.
-    pub async fn install_working_set(
+    /// Marks the snapshot's pages as missing in a new VM. Returns their loader, and a future that
+    /// installs the working set and yields the device state.
+    ///
+    /// The loader may run beside that future. It leaves the working set to it.
+    pub async fn start_restore(
         self,
         pager: Arc<dyn Pager>,
         geometry: Geometry,
-    ) -> Result<(PageLoader, Bytes), RestoreError> {
+    ) -> Result<(Arc<PageLoader>, BoxFuture<'static, Result<Bytes, RestoreError>>), RestoreError>
+    {
         let Self { engine: SnapshotEngine { shared }, manifest, source, fetch } = self;
         let _gauge = GaugeGuard::new(&shared.stats, |stats| &mut stats.restores_in_flight);
         manifest.check_fit(geometry).map_err(|cause| {
@@ -124,8 +128,25 @@ impl OpenSnapshot {
         let pages = split_page_sets(&(&source.own_pages | &source.template_pages));
         let missing = MissingPages { pages, source: encoded_snapshot.into() };
         pager.mark_missing(missing).await.map_err(RestoreError::Writer)?;
-        let loader = PageLoader::new(shared.clone(), source, pager, geometry);
-        loader.load_working_set(&fetch).await?;
-        Ok((loader, manifest.device_state))
+        let mut loader = PageLoader::new(shared.clone(), source, pager, geometry);
+        let packs = loader.claim_working_set();
+        let loader = Arc::new(loader);
+        let installer = loader.clone();
+        let install = async move {
+            let stats = &installer.engine.stats;
+            let _gauge = GaugeGuard::new(stats, |stats| &mut stats.restores_in_flight);
+            installer.load_working_set(packs, &fetch).await.map(|()| manifest.device_state)
+        };
+        Ok((loader, install.boxed()))
+    }
+
+    /// Like [`Self::start_restore`], but returns once the working set is installed.
+    pub async fn install_working_set(
+        self,
+        pager: Arc<dyn Pager>,
+        geometry: Geometry,
+    ) -> Result<(Arc<PageLoader>, Bytes), RestoreError> {
+        let (loader, install) = self.start_restore(pager, geometry).await?;
+        Ok((loader, install.await?))
     }
 }

@@ -116,15 +116,9 @@ impl WorkingSetFetch {
 }
 
 impl PageLoader {
-    /// Installs the working-set packs, and the pages of the working set that are in other packs.
-    pub(super) async fn load_working_set(
-        &self,
-        fetch: &WorkingSetFetch,
-    ) -> Result<(), RestoreError> {
-        let operation = Operation::for_class(&self.engine, IoClass::WorkingSet);
-        if buggify("working_set_skipped") {
-            return Ok(());
-        }
+    /// Returns the working-set packs, and the pages of the working set that are in other packs. The
+    /// background load leaves them to [`Self::load_working_set`].
+    pub(super) fn claim_working_set(&mut self) -> Vec<PackPages> {
         let source = &self.source;
         let select_pages = |pack: &PackPages| match pack.is_working_set {
             true => Some(pack.clone()),
@@ -132,6 +126,20 @@ impl PageLoader {
         };
         let mut packs: Vec<_> = source.own_packs.iter().filter_map(select_pages).collect();
         packs.extend(source.select_template_packs(&source.working_set));
+        if buggify("working_set_skipped") {
+            packs.clear();
+        }
+        packs.iter().for_each(|pack| self.claimed_pages |= &pack.pages);
+        packs
+    }
+
+    /// Installs `packs`, the result of [`Self::claim_working_set`].
+    pub(super) async fn load_working_set(
+        &self,
+        packs: Vec<PackPages>,
+        fetch: &WorkingSetFetch,
+    ) -> Result<(), RestoreError> {
+        let operation = Operation::for_class(&self.engine, IoClass::WorkingSet);
         let batch_size = (self.engine.config.urgent_batch_bytes / self.geometry.page_bytes).max(1);
         let split_pack = |pack: PackPages| {
             split_batches(pack.pages.clone(), batch_size)
@@ -148,6 +156,8 @@ impl PageLoader {
         };
         let jobs = stream::iter(operation.plan_reads(&batches).map(load_range));
         let concurrency = self.engine.config.max_requests.max(1) as usize;
-        jobs.buffer_unordered(concurrency).try_collect().boxed().await
+        jobs.buffer_unordered(concurrency).try_collect::<()>().boxed().await?;
+        self.working_set_end.set();
+        Ok(())
     }
 }

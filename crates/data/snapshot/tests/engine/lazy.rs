@@ -121,7 +121,7 @@ impl LazyFixture {
         SnapshotEngine::with_cache(runtime.clone(), store.clone(), cluster, config, cache)
     }
 
-    async fn restore_lazily(&self, engine: &SnapshotEngine) -> (Arc<ModelPager>, PageLoader) {
+    async fn restore_lazily(&self, engine: &SnapshotEngine) -> (Arc<ModelPager>, Arc<PageLoader>) {
         let (pager, session) = (Arc::new(ModelPager::default()), &self.session);
         let open = engine.open_snapshot(session.saved.as_ref().unwrap(), session.template.as_ref());
         let install = open.await.unwrap().install_working_set(pager.clone(), GEOMETRY);

@@ -38,7 +38,7 @@ async fn register_template(script: &Script) -> Template {
 }
 
 #[test]
-fn a_vm_loads_its_template_once_the_cache_evicts_it() {
+fn a_vm_reads_its_template_from_the_store_once_the_cache_evicts_it() {
     let mut config = create_config();
     (config.host_count, config.timeouts.idle_timeout) = (1, Duration::from_secs(300));
     run_script(&config, &[], async |script| {
@@ -51,7 +51,16 @@ fn a_vm_loads_its_template_once_the_cache_evicts_it() {
         script.sleep(Duration::from_secs(10)).await;
         assert!(!is_loaded());
 
-        script.cluster.get_machine(FIRST_HOST).disk().set_full(true);
-        script.wait_until("the template's pages", is_loaded).await;
+        let disk = script.cluster.get_machine(FIRST_HOST).disk();
+        let is_evicted =
+            || !disk.list_file_names().iter().any(|name| name.starts_with("template@"));
+        assert!(!is_evicted());
+        disk.set_full(true);
+        script.wait_until("the template's eviction", is_evicted).await;
+        script.sleep(Duration::from_secs(10)).await;
+        assert!(!is_loaded());
+        // The monitor compares each installed page with the template.
+        script.client.open_guest(&id).read(Device::Memory, 0, TEMPLATE_BYTES).await.unwrap();
+        assert!(is_loaded());
     });
 }

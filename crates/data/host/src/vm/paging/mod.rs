@@ -63,7 +63,7 @@ pub(crate) fn start_paging(
     host: &Arc<Host>,
     slot: &Arc<VmSlot>,
     vm: &Arc<dyn Vm>,
-    loader: Option<PageLoader>,
+    loader: Option<Arc<PageLoader>>,
 ) -> impl Future<Output = RestoreError> + use<> {
     let (sender, receiver) = oneshot::channel();
     let is_skipped = loader.is_none() && is_bug_planted("r15_adopted_vm_is_not_paged");
@@ -73,7 +73,7 @@ pub(crate) fn start_paging(
             slot: slot.clone(),
             pager,
             geometry: vm.geometry(),
-            base_loader: OnceCell::new_with(loader.map(|loader| Some(loader.into()))),
+            base_loader: OnceCell::new_with(loader.map(Some)),
             load_lock: tokio::sync::Mutex::default(),
             completion_signal: Notify::new(),
             state: State { fault_error_sender: Some(sender), ..State::default() }.into(),

@@ -153,7 +153,7 @@ impl TestHost {
         let pager = Arc::new(SlowPager { runtime, page_time, model, thread });
         let open = self.engine.open_snapshot(&self.snapshot, None).await.unwrap();
         let (loader, _) = open.install_working_set(pager.clone(), GEOMETRY).await.unwrap();
-        (pager, loader.into())
+        (pager, loader)
     }
 
     async fn load_new_vm(&self) {

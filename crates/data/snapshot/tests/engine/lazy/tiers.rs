@@ -107,3 +107,26 @@ fn memory_that_costs_less_than_a_round_trip_is_requested_at_once() {
         assert!(round_counts[0] == 1 && round_counts[1] > 4, "{round_counts:?}");
     });
 }
+
+#[test]
+fn tiers_start_beside_the_working_set_only_after_a_misprediction() {
+    for (period_count, expects_early_start) in [(1, true), (2, false)] {
+        run_lazy_test(async |mut host| {
+            for _ in 0..period_count {
+                host.save_period(&[5], 300..332).await;
+            }
+            let (engine, pager) = (host.start_engine(0, 0).await, Arc::new(ModelPager::default()));
+            let open = engine.open_snapshot(host.session.saved.as_ref().unwrap(), None).await;
+            let (loader, install) =
+                open.unwrap().start_restore(pager.clone(), GEOMETRY).await.unwrap();
+            let install_later = async {
+                host.fixture.runtime.sleep(LATENCY * 100).await;
+                let is_missing = |page| pager.missing.lock().pages[0].contains(page);
+                assert_eq!((is_missing(5), is_missing(300)), (true, !expects_early_start));
+                install.await
+            };
+            futures::try_join!(loader.load_pages(LoadScope::Session), install_later).unwrap();
+            assert!(pager.check_contents(&host.session)[0].is_empty());
+        });
+    }
+}
