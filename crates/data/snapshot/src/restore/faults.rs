@@ -2,9 +2,6 @@
 
 use std::sync::atomic::Ordering;
 
-use futures::FutureExt;
-use futures::channel::oneshot;
-use futures::future::{Shared, join, join_all};
 use roaring::RoaringBitmap;
 use sandplane_testpoint::record_coverage;
 use sandplane_vm::PageFault;
@@ -19,25 +16,11 @@ use crate::{PageLoader, RestoreError};
 /// A VM is promoted at this many faults that the store had to serve.
 const PROMOTION_FAULT_COUNT: u32 = 3;
 
-/// Later writes split a run of pages over several packs. A fault reads from this many besides its own.
-const MAX_ADJACENT_READS: usize = 2;
-
 /// The extent of the latest read-around, which doubles while faults are sequential.
 #[derive(Default)]
 pub(super) struct ReadAround {
     last_address: Option<u32>,
     page_count: u32,
-    speculative_reads: Vec<SpeculativeRead>,
-}
-
-/// Completes when a read has ended, in any way.
-type ReadEnd = Shared<oneshot::Receiver<()>>;
-
-/// A read of pages that are near those of a fault.
-struct SpeculativeRead {
-    pages: RoaringBitmap,
-    source: ServedFault,
-    end: ReadEnd,
 }
 
 /// Where the page of a fault came from.
@@ -57,12 +40,6 @@ impl PageLoader {
         let address = get_address(fault.device, fault.page);
         let pack = self.source.find_pack(address);
         let pack = pack.ok_or_else(|| self.describe_unknown_page(address))?;
-        if let Some((source, end)) = self.find_speculative_read(address) {
-            end.await.ok();
-            if !self.missing_pages.lock().contains(address) {
-                return Ok(source);
-            }
-        }
         let operation = Operation::for_class(&self.engine, IoClass::Fault);
         let frame = self.plan_read(&pack, address, &self.select_frame(&pack, address));
         if self.load_cached_range(&operation, &pack, &frame).await? {
@@ -72,81 +49,21 @@ impl PageLoader {
             self.promote();
         }
         let read = self.plan_read_around(&pack, address);
-        let load = async {
-            match self.load_range(&operation, &pack, &read, None).await {
-                // The damage may be in a neighbouring frame.
-                Err(RestoreError::Corrupt(_)) => {
-                    self.load_range(&operation, &pack, &frame, None).await
-                }
-                result => result,
-            }
-        };
-        let adjacent_reads = self.plan_adjacent_reads(address, &read.pages);
-        join(load, self.load_speculatively(adjacent_reads, ServedFault::Store)).await.0?;
+        match self.load_range(&operation, &pack, &read, None).await {
+            // The damage may be in a neighbouring frame.
+            Err(RestoreError::Corrupt(_)) => self.load_range(&operation, &pack, &frame, None).await,
+            result => result,
+        }?;
         Ok(ServedFault::Store)
     }
 
-    /// Installs the missing pages around that of `fault` if they are cached.
+    /// Installs the missing pages around that of `fault` if they are cached. No guest waits for it.
     pub async fn read_ahead(&self, fault: PageFault) -> Result<(), RestoreError> {
         let address = get_address(fault.device, fault.page);
         let Some(pack) = self.source.find_pack(address) else { return Ok(()) };
+        let operation = Operation::for_class(&self.engine, IoClass::Predicted);
         let read = self.plan_read_around(&pack, address);
-        let mut reads = self.plan_adjacent_reads(address, &read.pages);
-        reads.insert(0, (pack, read));
-        self.load_speculatively(reads, ServedFault::Cache).await;
-        Ok(())
-    }
-
-    /// Plans the reads of the first missing pages after `address` that are not in `planned_pages`.
-    fn plan_adjacent_reads(
-        &self,
-        address: u32,
-        planned_pages: &RoaringBitmap,
-    ) -> Vec<(PackPages, FrameRead)> {
-        let page_count = self.engine.config.read_around_bytes / self.geometry.page_bytes;
-        let addresses = address..address.saturating_add(page_count);
-        let mut pages: RoaringBitmap = self.missing_pages.lock().range(addresses).collect();
-        pages -= planned_pages;
-        let plan_read = || {
-            let address = pages.min()?;
-            let pack = self.source.find_pack(address)?;
-            let read = self.plan_read(&pack, address, &(&pack.pages & &pages));
-            pages -= &read.pages;
-            Some((pack, read))
-        };
-        std::iter::from_fn(plan_read).take(MAX_ADJACENT_READS).collect()
-    }
-
-    /// Installs `reads` from `source`, and lets faults on their pages wait for them. A failure costs
-    /// only another fault.
-    async fn load_speculatively(&self, reads: Vec<(PackPages, FrameRead)>, source: ServedFault) {
-        let operation = &Operation::for_class(&self.engine, IoClass::Fault);
-        let start_read = |(pack, read): (PackPages, FrameRead)| {
-            let (sender, receiver) = oneshot::channel();
-            let pending =
-                SpeculativeRead { pages: read.pages.clone(), source, end: receiver.shared() };
-            let pending_reads = &mut self.read_around.lock().speculative_reads;
-            pending_reads.retain(|it| it.end.clone().now_or_never().is_none());
-            pending_reads.push(pending);
-            async move {
-                let _sender = sender;
-                match source {
-                    ServedFault::Cache => {
-                        drop(self.load_cached_range(operation, &pack, &read).await)
-                    }
-                    ServedFault::Store => {
-                        drop(self.load_range(operation, &pack, &read, None).await)
-                    }
-                }
-            }
-        };
-        join_all(reads.into_iter().map(start_read)).await;
-    }
-
-    fn find_speculative_read(&self, address: u32) -> Option<(ServedFault, ReadEnd)> {
-        let reads = &self.read_around.lock().speculative_reads;
-        let read = reads.iter().rfind(|read| read.pages.contains(address))?;
-        Some((read.source, read.end.clone()))
+        self.load_cached_range(&operation, &pack, &read).await.map(drop)
     }
 
     /// Installs `read.pages` and returns `true` if the cache holds them.
