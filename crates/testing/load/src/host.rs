@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use sandplane_host::link::{CoordinatorLink, LinkHandler, register_incarnation};
+use sandplane_host::link::{CoordinatorLink, LinkHandler, VmReports, register_incarnation};
 use sandplane_lifecycle::{
     Assignment, AssignmentUpdate, Capacity, HostId, Incarnation, Instant, Intent, LogIndex,
     ManifestDigest, PackLocation, SessionId, SnapshotBasis, SnapshotId, SnapshotPurpose,
@@ -68,11 +68,12 @@ impl SyntheticHost {
         let create_report = |event| VmReport { session: session.clone(), vm, epoch, event };
         let is_unconfirmed =
             incarnation == self.incarnation && intent == Intent::Serve { is_confirmed: false };
-        self.link.update_vm(
-            &(session.clone(), vm),
-            event.map(create_report),
-            is_unconfirmed.then(|| create_report(VmEvent::Serving)),
-        );
+        let reports = VmReports {
+            pending: event.map(create_report),
+            serving: is_unconfirmed.then(|| create_report(VmEvent::Serving)),
+            intent: Some(intent),
+        };
+        self.link.update_vm(&(session.clone(), vm), reports);
     }
 
     fn restart_idle_timer(self: &Arc<Self>, assignment: &Arc<Assignment>, is_serving: bool) {
@@ -114,7 +115,7 @@ impl LinkHandler for SyntheticHost {
     fn record_commit(&self, reports: Vec<VmReport>, _applied_index: LogIndex) {
         for report in reports {
             if matches!(report.event, VmEvent::Destroyed { .. }) {
-                self.link.update_vm(&(report.session, report.vm), None, None);
+                self.link.update_vm(&(report.session, report.vm), VmReports::default());
             }
         }
     }

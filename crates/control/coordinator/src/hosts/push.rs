@@ -12,6 +12,7 @@ use sandplane_protocol::rpc::{Message, Rpc};
 use sandplane_testpoint::{buggify, record_coverage};
 use serde::{Deserialize, Serialize};
 
+use super::stream::Urgency;
 use crate::node::Node;
 use crate::peers::QUERY_TIMEOUT;
 
@@ -34,7 +35,7 @@ pub(super) async fn relay_assignments(
     Message(RelayAssignments(hosts)): Message<RelayAssignments>,
 ) -> Message<()> {
     for stream in hosts.iter().filter_map(|host| node.host_streams.get_stream(host)) {
-        stream.push_assignments(&node);
+        stream.push_assignments(&node, Urgency::Immediate);
     }
     Message(())
 }
@@ -52,7 +53,7 @@ async fn push_changes(node: &Node) {
         for host in hosts.into_iter().filter(|_| !buggify("skip_assignment_push")) {
             let stream = node.host_streams.get_stream(&host);
             if let Some(stream) = stream.filter(|stream| is_leader || stream.is_subscribed(now)) {
-                stream.push_assignments(node);
+                stream.push_assignments(node, Urgency::MayJoinReply);
             }
             if is_leader {
                 expect_acknowledgement(node, host);
@@ -68,7 +69,7 @@ async fn announce_elections(node: &Node) {
         for host in node.host_streams.list_hosts() {
             if let Some(stream) = node.host_streams.get_stream(&host) {
                 stream.try_send(&ReplicaMessage::Elected(term));
-                stream.push_assignments(node);
+                stream.push_assignments(node, Urgency::Immediate);
             }
             expect_acknowledgement(node, host);
         }

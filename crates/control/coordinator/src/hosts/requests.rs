@@ -53,8 +53,7 @@ pub(super) async fn answer_request(
             HostReply::Heartbeat(answer_heartbeat(node, heartbeat).await?)
         }
         HostRequest::Report(reports) => {
-            commit_reports(node, &stream.identity, reports).await?;
-            stream.push_assignments(node);
+            stream.push_after(node, commit_reports(node, &stream.identity, reports)).await?;
             HostReply::Committed
         }
         HostRequest::FindDeletedSessions(sessions) => {

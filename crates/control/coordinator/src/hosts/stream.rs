@@ -9,7 +9,7 @@ use axum::extract::State;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, select_biased};
 use parking_lot::Mutex;
-use sandplane_lifecycle::{HostHealth, Instant, LogIndex};
+use sandplane_lifecycle::{HostHealth, Instant, Intent, LogIndex};
 use sandplane_protocol::host_stream::{
     HostMessage, HostRequest, HostStream, MAX_OPEN_HEARTBEATS, PING_INTERVAL_FACTOR, ReplicaMessage,
 };
@@ -48,6 +48,8 @@ pub(super) struct OpenStream {
     sender: MessageSender<ReplicaMessage>,
     /// Lock order: this, then the replicated state.
     progress: Mutex<PushProgress>,
+    /// The last in any lock order.
+    contact: Mutex<HostContact>,
 }
 
 #[derive(Default)]
@@ -55,11 +57,25 @@ struct PushProgress {
     /// The host has applied this index, or will have once it has read the stream.
     sent_index: LogIndex,
     subscribed_until: Instant,
+    /// The reports that are being committed. Each ends with a push.
+    open_report_count: usize,
 }
 
 impl OpenStream {
-    pub(super) fn is_newer_than(&self, other: &Self) -> bool {
-        (self.identity.incarnation, self.number) > (other.identity.incarnation, other.number)
+    pub(super) fn get_contact(&self) -> HostContact {
+        *self.contact.lock()
+    }
+
+    /// Returns whether this stream is open, and newer than `other`.
+    pub(super) fn supersedes(&self, other: &Self) -> bool {
+        self.get_contact().is_connected
+            && (self.identity.incarnation, self.number) > (other.identity.incarnation, other.number)
+    }
+
+    fn record_applied_index(&self, index: LogIndex) {
+        let (mut progress, mut contact) = (self.progress.lock(), self.contact.lock());
+        progress.sent_index = progress.sent_index.max(index);
+        contact.applied_index = contact.applied_index.max(index);
     }
 
     /// Returns whether the host has recently chosen this replica for a heartbeat.
@@ -72,21 +88,43 @@ impl OpenStream {
         self.caller.check_not_revoked().is_ok() && self.sender.try_send(message).is_ok()
     }
 
+    /// Awaits the `commit` of a report, and pushes its effects in one write with its reply.
+    pub(super) async fn push_after<T>(&self, node: &Node, commit: impl Future<Output = T>) -> T {
+        self.progress.lock().open_report_count += 1;
+        let output = commit.await;
+        self.progress.lock().open_report_count -= 1;
+        self.push_assignments(node, Urgency::Immediate);
+        output
+    }
+
     /// Sends the host's changes after `sent_index`, if it has any.
-    pub(super) fn push_assignments(&self, node: &Node) {
+    pub(super) fn push_assignments(&self, node: &Node, urgency: Urgency) {
         let mut progress = self.progress.lock();
         let update = node.read(|state| {
             let host = find_sender(state, &self.identity).ok()?;
             (progress.sent_index < host.assignment_index())
                 .then(|| host.get_assignment_update(progress.sent_index))
         });
-        if let Some(update) = update {
-            let index = update.index;
-            if self.try_send(&ReplicaMessage::Assignments(update)) {
-                progress.sent_index = index;
-            }
+        let Some(update) = update else { return };
+        let has_resume_step = update.assignments.iter().any(|assignment| {
+            matches!(assignment.intent, Intent::Restore | Intent::Serve { is_confirmed: false })
+        });
+        if urgency == Urgency::MayJoinReply && progress.open_report_count > 0 && !has_resume_step {
+            return;
+        }
+        let index = update.index;
+        if self.try_send(&ReplicaMessage::Assignments(update)) {
+            progress.sent_index = index;
         }
     }
+}
+
+/// Whether a push may wait for the reply to a report that is being committed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Urgency {
+    Immediate,
+    /// A push for which a resume waits never does.
+    MayJoinReply,
 }
 
 pub(super) async fn accept_host_stream(
@@ -125,15 +163,22 @@ async fn serve_stream(
     };
     caller.check_host(&identity.host)?;
     let progress = Mutex::new(PushProgress { sent_index: applied_index, ..Default::default() });
-    let stream = Arc::new(OpenStream { identity, number, caller, sender, progress });
     let contact = HostContact { is_connected: true, applied_index, health: HostHealth::default() };
-    node.host_streams.record_contact(&stream, contact);
+    let stream = Arc::new(OpenStream {
+        identity,
+        number,
+        caller,
+        sender,
+        progress,
+        contact: Mutex::new(contact),
+    });
+    node.host_streams.register_stream(&stream);
     if let Some(term) = node.replica.leader_term() {
         stream.try_send(&ReplicaMessage::Elected(term));
-        stream.push_assignments(node);
+        stream.push_assignments(node, Urgency::Immediate);
     }
-    let result = receive_messages(node, &stream, receiver, contact, idle_timeout).await;
-    node.host_streams.record_end(&stream);
+    let result = receive_messages(node, &stream, receiver, idle_timeout).await;
+    stream.contact.lock().is_connected = false;
     result
 }
 
@@ -142,7 +187,6 @@ async fn receive_messages(
     node: &Node,
     stream: &Arc<OpenStream>,
     mut receiver: MessageReceiver<HostMessage>,
-    mut contact: HostContact,
     idle_timeout: Duration,
 ) -> Result<Infallible, StreamEnd> {
     // An empty `FuturesUnordered` holds the space of one future, which is 9 KB without the box.
@@ -175,16 +219,19 @@ async fn receive_messages(
         };
         is_idle = false;
         stream.caller.check_not_revoked()?;
-        match &message {
-            HostMessage::Request { applied_index, .. } | HostMessage::Applied(applied_index) => {
-                contact.applied_index = contact.applied_index.max(*applied_index);
-                let mut progress = stream.progress.lock();
-                progress.sent_index = progress.sent_index.max(*applied_index);
-            }
-            HostMessage::Health(health) => contact.health = *health,
-            HostMessage::Open { .. } | HostMessage::Serving(_) => {}
+        if let HostMessage::Request { applied_index, .. } | HostMessage::Applied(applied_index) =
+            message
+        {
+            stream.record_applied_index(applied_index);
         }
-        node.host_streams.record_contact(stream, contact);
+        // The stream that has superseded this one may have been that of a fenced agent.
+        if let HostMessage::Request {
+            request: HostRequest::Ping | HostRequest::Heartbeat { .. },
+            ..
+        } = message
+        {
+            node.host_streams.register_stream(stream);
+        }
         match message {
             HostMessage::Request { id, applied_index, request } => {
                 let (open_requests, limit) = match request {
@@ -208,7 +255,8 @@ async fn receive_messages(
                 node.changes.notify_sessions(&node.host_streams.record_bindings(stream, bindings));
             }
             HostMessage::Open { .. } => return Err(StreamEnd::UnexpectedMessage),
-            HostMessage::Applied(_) | HostMessage::Health(_) => {}
+            HostMessage::Health(health) => stream.contact.lock().health = health,
+            HostMessage::Applied(_) => {}
         }
     }
 }

@@ -24,7 +24,6 @@ pub(crate) struct HostContact {
 struct HostEntry {
     /// Kept after its end, so that its bindings outlast a partition.
     stream: Arc<OpenStream>,
-    contact: HostContact,
     bindings: BTreeMap<SessionId, Epoch>,
 }
 
@@ -52,7 +51,7 @@ impl HostStreams {
 
     /// Returns `None` if `host` has opened no stream since this replica started.
     pub(crate) fn get_contact(&self, host: &HostId) -> Option<HostContact> {
-        self.hosts.lock().get(host).map(|entry| entry.contact)
+        self.hosts.lock().get(host).map(|entry| entry.stream.get_contact())
     }
 
     /// Returns whether the host of `session` has applied its current epoch (rule R25), according
@@ -100,56 +99,46 @@ impl HostStreams {
 
     pub(super) fn get_stream(&self, host: &HostId) -> Option<Arc<OpenStream>> {
         let hosts = self.hosts.lock();
-        hosts.get(host).filter(|entry| entry.contact.is_connected).map(|it| it.stream.clone())
+        hosts
+            .get(host)
+            .map(|entry| &entry.stream)
+            .filter(|it| it.get_contact().is_connected)
+            .cloned()
     }
 
     pub(super) fn list_hosts(&self) -> Vec<HostId> {
         self.hosts.lock().keys().cloned().collect()
     }
 
-    /// Records the sender's state, and makes `stream` its host's unless a newer one is open.
-    pub(super) fn record_contact(&self, stream: &Arc<OpenStream>, contact: HostContact) {
+    /// Makes `stream` its host's, unless a newer one is open.
+    pub(super) fn register_stream(&self, stream: &Arc<OpenStream>) {
         let mut hosts = self.hosts.lock();
         match hosts.get_mut(&stream.identity.host) {
-            Some(entry) if Arc::ptr_eq(&entry.stream, stream) => entry.contact = contact,
-            Some(entry) if entry.contact.is_connected && entry.stream.is_newer_than(stream) => {}
+            Some(entry) if entry.stream.supersedes(stream) => {}
             Some(entry) if entry.stream.identity == stream.identity => {
-                (entry.stream, entry.contact) = (stream.clone(), contact);
+                entry.stream = stream.clone()
             }
             _ => {
-                let entry =
-                    HostEntry { stream: stream.clone(), contact, bindings: BTreeMap::new() };
+                let entry = HostEntry { stream: stream.clone(), bindings: BTreeMap::new() };
                 hosts.insert(stream.identity.host.clone(), entry);
             }
         }
     }
 
-    /// Replaces the bindings that the sender of `stream` serves, and returns the sessions of the new
-    /// ones.
+    /// Replaces the bindings that the sender of `stream` serves, if that is its newest stream, and
+    /// returns the sessions of the new ones.
     pub(super) fn record_bindings(
         &self,
         stream: &Arc<OpenStream>,
         bindings: Vec<(SessionId, Epoch)>,
     ) -> Vec<SessionId> {
-        self.update_entry(stream, |entry| {
-            let previous = std::mem::replace(&mut entry.bindings, bindings.into_iter().collect());
-            let added = entry.bindings.iter().filter(|(id, epoch)| previous.get(id) != Some(epoch));
-            added.map(|(id, _)| id.clone()).collect()
-        })
-    }
-
-    pub(super) fn record_end(&self, stream: &Arc<OpenStream>) {
-        self.update_entry(stream, |entry| entry.contact.is_connected = false);
-    }
-
-    /// Calls `update` if `stream` is its host's newest.
-    fn update_entry<T: Default>(
-        &self,
-        stream: &Arc<OpenStream>,
-        update: impl FnOnce(&mut HostEntry) -> T,
-    ) -> T {
         let mut hosts = self.hosts.lock();
         let entry = hosts.get_mut(&stream.identity.host);
-        entry.filter(|entry| Arc::ptr_eq(&entry.stream, stream)).map(update).unwrap_or_default()
+        let Some(entry) = entry.filter(|entry| Arc::ptr_eq(&entry.stream, stream)) else {
+            return Vec::new();
+        };
+        let previous = std::mem::replace(&mut entry.bindings, bindings.into_iter().collect());
+        let added = entry.bindings.iter().filter(|(id, epoch)| previous.get(id) != Some(epoch));
+        added.map(|(id, _)| id.clone()).collect()
     }
 }

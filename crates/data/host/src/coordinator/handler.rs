@@ -5,7 +5,7 @@ use std::sync::Arc;
 use sandplane_lifecycle::{AssignmentUpdate, Instant, LogIndex, Timeouts, VmEvent, VmReport};
 use sandplane_testpoint::record_coverage;
 
-use crate::coordinator::link::LinkHandler;
+use crate::coordinator::link::{LinkHandler, VmReports};
 use crate::host::Host;
 
 impl LinkHandler for Host {
@@ -39,7 +39,7 @@ impl LinkHandler for Host {
                 state.vms.get(&key).is_some_and(|slot| *slot.assigned_index.lock() > applied_index);
             if matches!(event, VmEvent::Destroyed { .. }) && !is_reassigned {
                 state.vms.remove(&key);
-                self.link.update_vm(&key, None, None);
+                self.link.update_vm(&key, VmReports::default());
             }
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sandplane_lifecycle::{VmEvent, VmReport};
 
-use crate::coordinator::link::SlotKey;
+use crate::coordinator::link::{SlotKey, VmReports};
 use crate::coordinator::report_schedule::CheckTimes;
 use crate::host::Host;
 
@@ -46,5 +46,7 @@ fn examine_vm(host: &Host, key: &SlotKey, check_times: &mut CheckTimes) {
     if report.is_some() {
         check_times.schedule_check(key, view.now + RECHECK_INTERVAL);
     }
-    host.link.update_vm(key, report, machine.get_serving_report(&view));
+    let (serving, intent) =
+        (machine.get_serving_report(&view), machine.assignment().map(|it| it.intent));
+    host.link.update_vm(key, VmReports { pending: report, serving, intent });
 }

@@ -97,6 +97,8 @@ pub const EXPECTED_COVERAGE: &[&str] = &[
     "raft_vote_withheld",
     "replica_left_dead",
     "restore_moved",
+    "report_commit_queued",
+    "report_deferred",
     "resume_waited_for_drain",
     "return_during_upload",
     "rollback_completed",

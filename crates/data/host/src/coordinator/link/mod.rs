@@ -6,6 +6,7 @@
 
 mod heartbeat;
 mod registration;
+mod report_queue;
 mod reports;
 mod stream;
 
@@ -30,7 +31,8 @@ use sandplane_testpoint::{buggify, publish_event, record_coverage};
 use tokio::sync::Notify;
 
 pub use self::registration::{Registration, register_incarnation};
-use self::reports::ReportQueue;
+use self::report_queue::ReportQueue;
+pub use self::report_queue::VmReports;
 use self::stream::ReplicaStream;
 
 /// Lower bound of the time without a reply after which a stream is replaced.
@@ -142,16 +144,11 @@ impl CoordinatorLink {
     }
 
     /// Sets what the coordinators have yet to learn about the VM `key`. Each report is sent until
-    /// a later call replaces it. Every replica hears of `serving_report` at once, and its commit
+    /// a later call replaces it. Every replica hears of `reports.serving` at once, and its commit
     /// follows with a later batch.
-    pub fn update_vm(
-        &self,
-        key: &SlotKey,
-        report: Option<VmReport>,
-        serving_report: Option<VmReport>,
-    ) {
+    pub fn update_vm(&self, key: &SlotKey, reports: VmReports) {
         let mut state = self.state.lock();
-        match serving_report.as_ref().map(|report| report.epoch) {
+        match reports.serving.as_ref().map(|report| report.epoch) {
             Some(epoch) if state.unconfirmed_bindings.get(key) == Some(&epoch) => {}
             Some(epoch) => {
                 state.unconfirmed_bindings.insert(key.clone(), epoch);
@@ -160,7 +157,7 @@ impl CoordinatorLink {
             }
             None => _ = state.unconfirmed_bindings.remove(key),
         }
-        self.reports.set_reports(key, [report, serving_report], self.runtime.now());
+        self.reports.set_reports(key, reports, self.runtime.now());
     }
 
     /// Tells every replica of `health` if it has changed.

@@ -1,84 +1,20 @@
 //! Committing the VMs' reports, in batches.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use sandplane_lifecycle::{Command, Instant, LogIndex, VmEvent, VmReport};
+use sandplane_lifecycle::{LogIndex, VmEvent, VmReport};
 use sandplane_protocol::host_stream::{HostRequest, RequestFailure};
 use sandplane_protocol::node::Fenced;
 use sandplane_runtime::{HedgeConfig, HedgePolicy, HedgedCall};
-use tokio::sync::Notify;
 
-use super::{CoordinatorLink, SlotKey};
+use super::CoordinatorLink;
 
-/// Delay before a report that was committed without effect is sent again.
-const REPEAT_DELAY: Duration = Duration::from_secs(1);
-/// A report for which nobody waits joins the next batch, or forms its own after this time.
-const MAX_DEFERRAL: Duration = Duration::from_secs(1);
 /// Short enough that an election and one report to the failed leader take less than a second.
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// See [`confirm_reception`].
 const MAX_SILENCE_BEFORE_ACTIVATION: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
-
-/// The current reports of the VMs. Its lock is the last in any lock order.
-#[derive(Default)]
-pub(super) struct ReportQueue {
-    /// By VM, and by whether the event is [`VmEvent::Serving`].
-    entries: Mutex<BTreeMap<(SlotKey, bool), QueuedReport>>,
-    signal: Notify,
-}
-
-struct QueuedReport {
-    report: VmReport,
-    due_at: Instant,
-    is_committed: bool,
-}
-
-impl ReportQueue {
-    /// Replaces the VM's ordinary report and its report of [`VmEvent::Serving`].
-    pub(super) fn set_reports(&self, key: &SlotKey, reports: [Option<VmReport>; 2], now: Instant) {
-        let mut entries = self.entries.lock();
-        for (report, is_serving) in reports.into_iter().zip([false, true]) {
-            let key = (key.clone(), is_serving);
-            match report {
-                None => _ = entries.remove(&key),
-                Some(report) if entries.get(&key).is_some_and(|entry| entry.report == report) => {}
-                Some(report) => {
-                    let due_at = if is_serving { now + MAX_DEFERRAL } else { now };
-                    entries.insert(key, QueuedReport { report, due_at, is_committed: false });
-                    self.signal.notify_one();
-                }
-            }
-        }
-    }
-
-    fn get_earliest_time(&self) -> Option<Instant> {
-        self.entries.lock().values().map(|entry| entry.due_at).min()
-    }
-
-    /// Returns the due reports, oldest first, and as many deferred ones as fit.
-    fn select_batch(&self, now: Instant) -> Vec<VmReport> {
-        let entries = self.entries.lock();
-        let mut batch: Vec<_> =
-            entries.values().filter(|entry| entry.due_at <= now || !entry.is_committed).collect();
-        batch.sort_by_key(|entry| entry.due_at);
-        batch.into_iter().take(Command::MAX_REPORTS).map(|entry| entry.report.clone()).collect()
-    }
-
-    fn record_commit(&self, reports: &[VmReport], now: Instant) {
-        let mut entries = self.entries.lock();
-        for report in reports {
-            let key = ((report.session.clone(), report.vm), report.event == VmEvent::Serving);
-            let entry = entries.get_mut(&key);
-            if let Some(entry) = entry.filter(|entry| entry.report == *report) {
-                (entry.due_at, entry.is_committed) = (now + REPEAT_DELAY, true);
-            }
-        }
-    }
-}
 
 /// Sends reports until the coordinators fence this incarnation.
 pub(super) async fn send_reports(link: Arc<CoordinatorLink>) -> Fenced {
@@ -95,7 +31,7 @@ pub(super) async fn send_reports(link: Arc<CoordinatorLink>) -> Fenced {
             Some(time) if time > now => runtime.timeout(time - now, change).await.unwrap_or(()),
             Some(_) => match commit_batch(&link, &policy).await {
                 Ok((reports, applied_index)) => {
-                    queue.record_commit(&reports, runtime.now());
+                    queue.record_commit(&reports, now, runtime.now());
                     link.notify_handler(|handler| handler.record_commit(reports, applied_index));
                 }
                 Err(fenced) => return fenced,
