@@ -29,14 +29,17 @@ pub(crate) async fn run_cache_purges(host: Arc<Host>, cache: Arc<ObjectCache>) {
     // Its jitter spreads the calls of hosts that started together.
     let mut interval = Backoff::new(config.cache_purge_interval, config.cache_purge_interval);
     let mut retry_backoff = None;
+    // Hosts start at random replicas, and each keeps its own until that fails.
+    let mut replica_index = usize::from(runtime.random_u64() as u16);
     loop {
         let mut sessions = cache.list_sessions();
         sessions.retain(|session| !ignored_sessions.contains(session));
-        if let Err(error) = purge_sessions(&host, &cache, &sessions).await {
+        if let Err(error) = purge_sessions(&host, replica_index, &cache, &sessions).await {
             let backoff = retry_backoff.get_or_insert_with(|| {
                 tracing::warn!(%error, "cannot ask which cached sessions are deleted; retrying");
                 Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY)
             });
+            replica_index += 1;
             backoff.wait(runtime).await;
             continue;
         }
@@ -52,12 +55,13 @@ pub(crate) async fn run_cache_purges(host: Arc<Host>, cache: Arc<ObjectCache>) {
 /// Removes the files of those of `sessions` that are deleted.
 async fn purge_sessions(
     host: &Host,
+    replica_index: usize,
     cache: &ObjectCache,
     sessions: &[SessionId],
 ) -> Result<(), RequestFailure> {
     for batch in sessions.chunks(MAX_QUERIED_SESSIONS) {
         let deleted_sessions =
-            host.link.find_deleted_sessions(batch.to_vec(), CALL_TIMEOUT).await?;
+            host.link.find_deleted_sessions(replica_index, batch.to_vec(), CALL_TIMEOUT).await?;
         if !deleted_sessions.is_empty() {
             record_coverage("deleted_session_purged");
             cache.remove_sessions(&deleted_sessions).await;

@@ -168,13 +168,14 @@ impl CoordinatorLink {
         }
     }
 
-    /// Asks a random replica which of `sessions` are deleted or unknown.
+    /// Asks the replica at `index`, modulo their number, which of `sessions` are deleted or unknown.
     pub(crate) async fn find_deleted_sessions(
         self: &Arc<Self>,
+        index: usize,
         sessions: Vec<SessionId>,
         timeout: Duration,
     ) -> Result<Vec<SessionId>, RequestFailure> {
-        let index = (self.runtime.random_u64() % self.urls.len() as u64) as usize;
+        let index = index % self.urls.len();
         match self.call_replica(index, HostRequest::FindDeletedSessions(sessions), timeout).await? {
             HostReply::DeletedSessions(sessions) => Ok(sessions),
             reply => Err(reject_reply(&reply)),
