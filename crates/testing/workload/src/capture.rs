@@ -18,22 +18,29 @@ pub struct GeneratedCapture {
     image: Arc<Image>,
 }
 
+fn find_pages(geometry: Geometry, extents: &[Extent]) -> PageSets {
+    let page_bytes = u64::from(geometry.page_bytes);
+    let mut pages = PageSets::default();
+    for Extent { range: ByteRange { device, offset, length }, .. } in extents {
+        let end_page = (offset + length).div_ceil(page_bytes);
+        pages[*device as usize].insert_range((offset / page_bytes) as u32..end_page as u32);
+    }
+    pages
+}
+
 impl GeneratedCapture {
     /// Creates the capture of a VM that holds `extents`, written in order.
     pub fn new(runtime: Runtime, geometry: Geometry, extents: &[Extent]) -> Self {
-        let page_bytes = u64::from(geometry.page_bytes);
-        let mut pages = PageSets::default();
-        for Extent { range: ByteRange { device, offset, length }, .. } in extents {
-            let end_page = (offset + length).div_ceil(page_bytes);
-            pages[*device as usize].insert_range((offset / page_bytes) as u32..end_page as u32);
-        }
-        let info = CaptureInfo::from_pages(geometry, pages);
+        let info = CaptureInfo::from_pages(geometry, find_pages(geometry, extents));
         Self { runtime, info, image: Arc::new(Image::from_extents(extents)) }
     }
 
-    /// Makes the pages outside the extents equal the parent snapshot's instead of zero.
+    /// Captures only the pages of `writes`. The other pages equal the parent snapshot's.
     #[must_use]
-    pub fn into_incremental(mut self) -> Self {
+    pub fn into_incremental(mut self, writes: &[Extent]) -> Self {
+        let pages = find_pages(self.info.geometry, writes);
+        self.info.clean_pages = [0, 1].map(|index| &self.info.pages[index] - &pages[index]);
+        self.info.pages = pages;
         self.info.is_incremental = true;
         self
     }

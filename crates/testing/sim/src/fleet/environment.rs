@@ -82,12 +82,13 @@ impl Environment for SimulatedEnvironment<'_> {
             preloader.add_session(population, index, &class.name, has_data)?;
         }
         preloader.write_disks(cluster).await?;
+        scale.charge_warm_up(cluster);
         cluster.list_servers().for_each(|node| cluster.start_node(node));
         self.wait_until_ready().await;
         Ok(true)
     }
 
-    /// Until now the store and the disks took no time, which keeps the warm-up on schedule.
+    /// Until now bulk transfers and the disks took no time, which keeps the warm-up on schedule.
     async fn begin_load(&self) {
         self.wait_until_ready().await;
         let scale = Scale::new(self.scenario);

@@ -13,8 +13,9 @@ use futures::future::try_join_all;
 use sandplane_consensus::{Backup, Replica, ReplicaConfig, StateMachine};
 use sandplane_lifecycle::{
     ClusterId, ClusterState, Command, Effect, Epoch, HostId, Incarnation, LogIndex, ManifestDigest,
-    NewSession, Outcome, Registration, SnapshotBasis, SnapshotId, SnapshotOrigin, SnapshotPurpose,
-    SnapshotRef, StoredSnapshot, Template, Term, VmEvent, VmId, VmReport,
+    NewSession, Outcome, Registration, ResumeOptions, SessionId, SnapshotBasis, SnapshotId,
+    SnapshotOrigin, SnapshotPurpose, SnapshotRef, StoredSnapshot, Template, Term, VmEvent, VmId,
+    VmReport,
 };
 use sandplane_protocol::guest::ByteRange;
 use sandplane_runtime::Runtime;
@@ -36,9 +37,12 @@ use crate::{Cluster, Node};
 
 const TERM: Term = Term(1);
 const FORMATION_TIMEOUT: Duration = Duration::from_secs(60);
-/// The snapshot of a session's first VM, under the first incarnation of its host.
-const FIRST_SNAPSHOT: SnapshotId =
-    SnapshotId { vm: VmId(1), incarnation: Incarnation(1), sequence: 1 };
+const INCARNATION: Incarnation = Incarnation(1);
+
+/// Returns the id of the only snapshot of a session's VM. VMs are numbered from 1.
+fn get_snapshot_id(vm_number: u64) -> SnapshotId {
+    SnapshotId { vm: VmId(vm_number), incarnation: INCARNATION, sequence: 1 }
+}
 
 /// Has the stored form of the coordinator's state. A coordinator would treat a backup as possibly
 /// outdated and recover it, so replicas of this type write the initial disks instead.
@@ -56,7 +60,8 @@ impl StateMachine for InitialState {
 }
 
 struct SharedSnapshot {
-    id: SnapshotId,
+    /// Number of VMs that the session has had. The last one wrote this snapshot.
+    vm_count: u64,
     manifest: ManifestDigest,
     /// By their keys without the session's prefix.
     objects: Vec<(String, Bytes)>,
@@ -176,14 +181,31 @@ impl Preloader {
             let snapshot = self.upload_periods(population, index, has_data, &prefix)?;
             self.snapshots.insert(key.clone(), snapshot);
         }
-        let SharedSnapshot { id: snapshot_id, manifest, objects } = &self.snapshots[&key];
+        let SharedSnapshot { vm_count, manifest, objects } = &self.snapshots[&key];
         for (name, data) in objects {
             self.store.insert_object(&[prefix.as_str(), name].concat(), data.clone());
         }
+        // The record keeps only the last manifest.
+        let manifest = manifest.clone();
+        for vm_number in 1..=*vm_count {
+            if vm_number > 1 {
+                self.apply(Command::Resume(id.clone(), ResumeOptions::default()))?;
+            }
+            self.report_final_snapshot(id, vm_number, manifest.clone())?;
+        }
+        Ok(())
+    }
+
+    fn report_final_snapshot(
+        &mut self,
+        id: &SessionId,
+        vm_number: u64,
+        manifest: ManifestDigest,
+    ) -> Result<(), EnvironmentError> {
         let stored = StoredSnapshot {
-            id: *snapshot_id,
-            manifest: manifest.clone(),
-            parent: None,
+            id: get_snapshot_id(vm_number),
+            manifest,
+            parent: (vm_number > 1).then(|| get_snapshot_id(vm_number - 1)),
             basis: SnapshotBasis::Incremental,
             checkpoint: None,
             purpose: SnapshotPurpose::Exit,
@@ -193,10 +215,10 @@ impl Preloader {
             VmEvent::SnapshotStored(stored),
             VmEvent::Destroyed { was_found: true },
         ];
-        let (vm, epoch) = (FIRST_SNAPSHOT.vm, Epoch(FIRST_SNAPSHOT.vm.0));
+        let (vm, epoch) = (VmId(vm_number), Epoch(vm_number));
         self.apply(Command::Report {
             host: self.host.clone(),
-            incarnation: FIRST_SNAPSHOT.incarnation,
+            incarnation: INCARNATION,
             unix_millis: 0,
             reports: events.map(|event| VmReport { session: id.clone(), vm, epoch, event }).into(),
         })
@@ -225,16 +247,22 @@ impl Preloader {
         let initial_work = periods.next_if(|period| !period.is_resume);
         extents.extend(initial_work.iter().flat_map(|period| &period.writes));
 
-        let upload_extents = |id, extents: &[_], parent, hint| {
+        let upload_capture = |vm_number, capture, parent, hint| {
+            let id = get_snapshot_id(vm_number);
             let origin = SnapshotOrigin::Session { session: session.clone(), id };
-            let capture = GeneratedCapture::new(self.runtime.clone(), geometry, extents);
-            self.upload(origin, capture.into_incremental(), (template, parent), hint)
+            self.upload(origin, capture, (template, parent), hint)
         };
-        let (mut id, hint) = (FIRST_SNAPSHOT, initial_work.as_ref().map(create_hint));
-        let mut snapshot = upload_extents(id, &extents, None, hint.unwrap_or_default())?;
+        let capture_writes = |extents: &[_], writes: &[_]| {
+            GeneratedCapture::new(self.runtime.clone(), geometry, extents).into_incremental(writes)
+        };
+        let (mut vm_count, hint) = (1, initial_work.as_ref().map(create_hint).unwrap_or_default());
+        let mut snapshot =
+            upload_capture(vm_count, capture_writes(&extents, &extents), None, hint)?;
         for period in periods {
-            id.sequence += 1;
-            snapshot = upload_extents(id, &period.writes, Some(snapshot), create_hint(&period))?;
+            vm_count += 1;
+            extents.extend(&period.writes);
+            let capture = capture_writes(&extents, &period.writes);
+            snapshot = upload_capture(vm_count, capture, Some(snapshot), create_hint(&period))?;
         }
 
         let references = block_on(self.engine.read_references(&snapshot))?;
@@ -245,7 +273,7 @@ impl Preloader {
         for object in block_on(self.engine.list_session_objects(&session))? {
             self.store.remove_object(&object.key);
         }
-        Ok(SharedSnapshot { id, manifest: snapshot.manifest, objects })
+        Ok(SharedSnapshot { vm_count, manifest: snapshot.manifest, objects })
     }
 
     /// Writes the state to the disk of every replica, and gives it to the monitor.

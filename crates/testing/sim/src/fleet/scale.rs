@@ -7,9 +7,11 @@
 use std::time::Duration;
 
 use sandplane_lifecycle::{Capacity, CheckpointPolicy, VmSize};
-use sandplane_runtime_sim::{CpuConfig, DiskConfig, MachineConfig, NetworkConfig, StoreConfig};
+use sandplane_runtime_sim::{
+    CpuConfig, DiskConfig, MachineConfig, NetworkConfig, StoreConfig, StoreTransfer, TransferCost,
+};
 use sandplane_snapshot::EngineConfig;
-use sandplane_throttle::{ByteSize, Link, LinkLimits, StoreProfile};
+use sandplane_throttle::{ByteSize, Link, LinkLimits, RequestKind, StoreProfile};
 use sandplane_vm_sim::{Latencies, PageCosts};
 use sandplane_workload::DataScale;
 use sandplane_workload::file::{COORDINATOR_COUNT, Content};
@@ -205,11 +207,27 @@ impl<'a> Scale<'a> {
     /// Applies `profile` to the store, and charges each pack the cost of what it stands for.
     pub(super) fn charge_store(self, cluster: &Cluster, profile: &StoreProfile) {
         cluster.set_store_profile(profile.clone());
-        if self.is_scaled() {
-            let (world, workload) = (cluster.world(), &self.scenario.workload);
-            let mut model = PackCostModel::new(world, workload, profile, self.data.bytes_per_page);
-            cluster.store().set_cost_model(move |transfer| model.compute_cost(transfer));
-        }
+        let (world, workload) = (cluster.world(), &self.scenario.workload);
+        let mut model = PackCostModel::new(world, workload, profile, self.data.bytes_per_page);
+        let is_scaled = self.is_scaled();
+        cluster.store().set_cost_model(move |transfer| match is_scaled {
+            true => model.compute_cost(transfer),
+            false => TransferCost::from_bytes(transfer.range.len() as u64),
+        });
+    }
+
+    /// Gives the ranges of working sets their latency, from which the hosts learn their hedge
+    /// delays. All other transfers stay free.
+    pub(super) fn charge_warm_up(self, cluster: &Cluster) {
+        let latency = self.scenario.workload.store.get_latency;
+        let range_bytes = cluster.config().engine.range_bytes as usize;
+        let mut rng = cluster.world().create_rng("warm-up latencies");
+        cluster.store().set_cost_model(move |StoreTransfer { kind, key, range, .. }| {
+            let is_urgent = *kind == RequestKind::Read
+                && (range.len() <= range_bytes || key.ends_with(".manifest"));
+            let delay = if is_urgent { latency.sample(&mut rng) } else { Duration::ZERO };
+            TransferCost { delay, ..TransferCost::from_bytes(0) }
+        });
     }
 
     /// Charges each host's disk and VMs for the pages of their restores and uploads.
