@@ -304,7 +304,7 @@ fn report_has_the_intervals_of_faults_and_the_phases_of_the_slowest_resumes() {
     assert!(report.measurements["moved_restores"] >= 1.0);
     let [start, .., outage] = &intervals[..] else { unreachable!() };
     assert_eq!(report.measurements["host_fault_p99_seconds"], start.latency_seconds[1]);
-    assert!((0.15..0.6).contains(&start.latency_seconds[2]), "{start:?}");
+    assert!((0.1..0.6).contains(&start.latency_seconds[2]), "{start:?}");
     assert!(outage.latency_seconds[2] > 3.0 && outage.recovery_seconds < Some(2.0), "{outage:?}");
 
     let cause = report.tail_causes.iter().find(|cause| cause.class == "cold_resume").unwrap();

@@ -36,8 +36,7 @@ const FINE_SCALE: DataScale = DataScale {
     max_write_run_count: 8,
     initial_version_count: 256,
 };
-const COARSE_SCALE: DataScale =
-    DataScale { page_bytes: 8, max_write_run_count: 1, initial_version_count: 1024, ..FINE_SCALE };
+const COARSE_SCALE: DataScale = DataScale { page_bytes: 8, max_write_run_count: 1, ..FINE_SCALE };
 
 /// Converts between a scenario's sizes and the simulated ones.
 #[derive(Clone, Copy)]
