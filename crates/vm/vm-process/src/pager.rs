@@ -22,7 +22,7 @@ use crate::wire::{Command, Reply};
 
 /// Bounds the time for which one install occupies the VM's thread.
 const CHUNK_PAGES: usize = 64;
-/// Lets the agent stage a chunk and the VM allocate another while it writes a third.
+/// Lets the agent stage a chunk while the VM writes an earlier one.
 const CONCURRENT_CHUNKS: usize = 2;
 const MAX_IDLE_CHANNELS: usize = 10;
 

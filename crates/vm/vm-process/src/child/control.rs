@@ -1,22 +1,24 @@
 //! Applies a driver's commands to the guest.
 
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 use futures::future::{self, Either};
-use sandplane_vm::{CaptureInfo, Device, MissingPages, VmError};
+use rustix::buffer::spare_capacity;
+use sandplane_vm::{CaptureInfo, Device, MissingPages, PAGE_BYTES, VmError};
 use sandplane_vm_stand_in::{Area, CaptureNumber};
 use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
 
 use super::VmServer;
-use super::staging::prepare_install;
 use crate::shared_page::{LeasePage, SharedPage};
-use crate::wire::{CaptureReply, Command, CommandMessage, Frame, Reply, receive_frame, send_frame};
+use crate::wire::{
+    CaptureReply, Command, CommandMessage, Frame, Reply, check_length, receive_frame, send_frame,
+};
 
 /// Serves one connection. Its capture ends with it, so a dead agent leaves none open.
 pub(super) async fn serve_connection(server: Arc<VmServer>, mut stream: UnixStream) {
@@ -116,9 +118,7 @@ async fn apply_command(
             lock_control()?.install_pages(device, &pages, &payload)?;
         }
         Command::InstallStagedPages(device, pages) => {
-            let allocator = server.page_allocators[device as usize].as_ref();
-            let data = prepare_install(descriptors.pop(), &pages, allocator)
-                .await
+            let data = read_staged_pages(descriptors.pop(), pages.len())
                 .map_err(|error| VmError::Failed(format!("cannot read staged pages: {error}")))?;
             lock_control()?.install_pages(device, &pages, &data)?;
         }
@@ -149,6 +149,16 @@ async fn apply_command(
         }
     }
     Ok(Frame::new(Reply::Done, Bytes::new()))
+}
+
+fn read_staged_pages(descriptor: Option<OwnedFd>, page_count: u64) -> io::Result<Vec<u8>> {
+    let descriptor = descriptor.ok_or_else(|| io::Error::other("no descriptor"))?;
+    let length = check_length(page_count as usize * PAGE_BYTES as usize)?;
+    let mut data = Vec::with_capacity(length);
+    rustix::io::pread(descriptor, spare_capacity(&mut data), 0)?;
+    // The file can end with pages of an earlier install. The guest refuses a short read.
+    data.truncate(length);
+    Ok(data)
 }
 
 /// Runs `wait` until the driver closes `stream`.

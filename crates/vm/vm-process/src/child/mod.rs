@@ -3,7 +3,6 @@
 mod control;
 mod http;
 mod monitor;
-mod staging;
 mod storage;
 
 use std::fmt::Display;
@@ -23,7 +22,6 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::Notify;
 
 pub use self::monitor::{Monitor, MonitoredGuest, MonitoredVm, PausedGuest, ProcessGuest};
-use self::staging::PageAllocator;
 use self::storage::{FileStorage, MemoryBacking};
 use crate::directory::VmDirectory;
 use crate::identity::{Service, VmName, require_same_user};
@@ -65,8 +63,6 @@ struct VmServer {
     change_counter: Arc<SharedPage>,
     /// Notified after each command and request, which may have started background writes.
     activity: Notify,
-    /// Indexed by [`Device`].
-    page_allocators: [Option<Arc<PageAllocator>>; 2],
 }
 
 impl VmServer {
@@ -167,22 +163,15 @@ fn start_server(
     let directory = VmDirectory::new(data_dir, &name.key);
     let storage =
         FileStorage::create(&directory, geometry, memory_backing, change_counter.clone())?;
-    let files = Device::ALL.map(|it| &storage.files[Area::Live(it).index()].file);
-    let page_allocators = files.map(PageAllocator::create);
-    let [memory, disk] = files.map(fs::File::try_clone);
+    let [memory, disk] =
+        Device::ALL.map(|it| storage.files[Area::Live(it).index()].file.try_clone());
     let guest = Arc::new(Guest::new(ProcessPlatform::default(), storage, geometry));
     let monitor = start_monitor(MonitoredVm {
         guest: guest.clone(),
         files: [memory?, disk?],
         directory: directory.path,
     })?;
-    let server = Arc::new(VmServer {
-        guest,
-        monitor,
-        change_counter,
-        activity: Notify::new(),
-        page_allocators,
-    });
+    let server = Arc::new(VmServer { guest, monitor, change_counter, activity: Notify::new() });
     tokio::spawn(accept_connections(control_listener, server.clone(), control::serve_connection));
     tokio::spawn(accept_connections(guest_listener, server.clone(), http::serve_connection));
     Ok(server)
