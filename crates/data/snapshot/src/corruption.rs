@@ -123,7 +123,10 @@ impl Operation<'_> {
             return result.inspect_err(|_| self.engine.stats.lock().invalid_reads += 1).ok();
         }
         let cache = self.cache.filter(|it| it.contains_object(&target.key, target.range.end))?;
-        let reservation = self.reserve_target_buffer(target).await;
+        let mut reservation = self.reserve_target_buffer(target).await;
+        if let Some(limit) = &self.decode_limit {
+            reservation.decode_permit = Some(limit.acquire(self.class, target.output_bytes).await);
+        }
         let data = cache.read_range(self.class, &target.key, target.range.clone()).await?;
         let length = data.len() as u64;
         let result = self.decode_bytes(target, data, reservation, decode).await;
@@ -181,9 +184,6 @@ impl Operation<'_> {
         mut reservation: Reservation,
         decode: &Arc<impl Fn(&[u8]) -> Result<T, FormatError> + Send + Sync + 'static>,
     ) -> Result<(T, Reservation), ReadFailure> {
-        if let Some(limit) = &self.decode_limit {
-            reservation.decode_permit = Some(limit.acquire(self.class, target.output_bytes).await);
-        }
         let (decode, output_bytes) = (decode.clone(), target.output_bytes as usize);
         let job = move || {
             let output = decode(&data).map_err(|FormatError(cause)| ReadFailure {

@@ -25,8 +25,8 @@ use crate::io::{IoClass, PrioritySemaphore, Signal, hold_during_install};
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
 
-/// A background load decodes at most this many full-size reads ahead of its installs. More would
-/// only take cores from the guest's first requests.
+/// A background load decodes at most this many full-size cached reads ahead of its installs. More
+/// would only take cores from the guest's first requests.
 const MAX_DECODED_READS: u64 = 4;
 
 /// Which pages [`PageLoader::load_pages`] installs.
