@@ -63,6 +63,16 @@ pub async fn run_blocking<T: Send + 'static>(
     tokio::task::spawn_blocking(job).await?
 }
 
+fn read_range(file: &fs::File, offset: u64, length: usize) -> io::Result<Bytes> {
+    // Checked before allocating, because `length` can come from a corrupt file.
+    if length as u64 > file.metadata()?.len().saturating_sub(offset) {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    let mut data = vec![0; length];
+    file.read_exact_at(&mut data, offset)?;
+    Ok(data.into())
+}
+
 /// A [`Disk`] on a directory, which stays locked while the disk or one of its files is open.
 #[derive(Debug)]
 pub struct DirectoryDisk(Arc<DirectoryLock>);
@@ -105,6 +115,11 @@ impl Disk for DirectoryDisk {
             Ok(Arc::new(DirectoryFile { file: Arc::new(file), lock }) as _)
         })
         .await
+    }
+
+    async fn read_file_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Bytes> {
+        let path = self.resolve_name(name)?;
+        self.run_locked(move |_| read_range(&fs::File::open(path)?, offset, length)).await
     }
 
     async fn list(&self) -> io::Result<Vec<String>> {
@@ -176,16 +191,7 @@ impl File for DirectoryFile {
     }
 
     async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
-        self.run_locked(move |file| {
-            // Checked before allocating, because `length` can come from a corrupt file.
-            if length as u64 > file.metadata()?.len().saturating_sub(offset) {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-            let mut data = vec![0; length];
-            file.read_exact_at(&mut data, offset)?;
-            Ok(data.into())
-        })
-        .await
+        self.run_locked(move |file| read_range(file, offset, length)).await
     }
 
     async fn write_at(&self, offset: u64, data: Bytes) -> io::Result<()> {

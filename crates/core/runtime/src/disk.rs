@@ -11,6 +11,11 @@ use bytes::Bytes;
 pub trait Disk: Send + Sync {
     /// Opens the file `name`, and creates it empty if it does not exist.
     async fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Opens the file `name` and calls [`File::read_at`], in one step where that is faster. It may
+    /// create a missing file.
+    async fn read_file_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Bytes> {
+        self.open(name).await?.read_at(offset, length).await
+    }
     /// Returns the names of all files, sorted.
     async fn list(&self) -> io::Result<Vec<String>>;
     /// Atomically renames `from` to `to`, replacing `to`.

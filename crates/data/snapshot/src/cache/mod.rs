@@ -132,8 +132,10 @@ impl ObjectCache {
             true => None,
             false => Some(self.bulk_disk_slots.acquire(class, 1).await),
         };
-        let file = self.open_file(&name).await.ok()?;
-        file.read_at(range.start, (range.end - range.start) as usize).await.ok()
+        let length = (range.end - range.start) as usize;
+        let data = self.disk.read_file_at(&name, range.start, length).await;
+        // The read may have created a file that was evicted meanwhile.
+        self.remove_file(&name).await.and(data).ok()
     }
 
     /// Writes `data` at `offset` of the object `key`, in the background.
