@@ -7,6 +7,7 @@
 mod budget;
 mod class;
 mod congestion;
+pub(crate) mod experiment;
 mod semaphore;
 mod signal;
 mod window;
