@@ -103,7 +103,7 @@ impl CongestionWindow {
     }
 
     pub(super) fn get_size(&self) -> f64 {
-        super::experiment::FIXED_WINDOW.unwrap_or(self.size)
+        self.size
     }
 
     /// Returns the bytes that one connection transfers in the time until a first byte, if known.
@@ -154,10 +154,7 @@ impl CongestionWindow {
             compute_median(samples().map(|it| (it.first_byte_at - it.started_at).as_secs_f64()));
         let length = compute_median(samples().map(|it| it.length as f64));
         self.round_trip_bytes = Some(latency / byte_time).filter(|bytes| bytes.is_finite());
-        if latency + length * byte_time
-            > super::experiment::SLOWDOWN.unwrap_or(MAX_SLOWDOWN)
-                * (latency + length * self.baseline)
-        {
+        if latency + length * byte_time > MAX_SLOWDOWN * (latency + length * self.baseline) {
             self.decrease_size(byte_time, now);
             return;
         }
@@ -193,9 +190,7 @@ impl CongestionWindow {
     /// Records a 503 for a read of any class. It halves the request rate, unless the read started
     /// before the last such change.
     pub(super) fn record_throttling(&mut self, started_at: Instant, now: Instant) {
-        if super::experiment::IGNORE_503.is_none()
-            && self.throttling.is_none_or(|(throttled_at, _)| throttled_at <= started_at)
-        {
+        if self.throttling.is_none_or(|(throttled_at, _)| throttled_at <= started_at) {
             record_coverage("bulk_request_rate_reduced");
             let unpaced_interval = (now - started_at).div_f64(self.size.max(1.0));
             let interval = 2 * self.get_request_interval(now).max(unpaced_interval);

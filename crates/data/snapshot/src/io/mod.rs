@@ -7,7 +7,6 @@
 mod budget;
 mod class;
 mod congestion;
-pub(crate) mod experiment;
 mod semaphore;
 mod signal;
 mod window;

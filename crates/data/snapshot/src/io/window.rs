@@ -28,7 +28,7 @@ impl BulkQueue {
     /// Returns the multiple of the window that the queue may use.
     fn get_weight(self) -> f64 {
         match self {
-            Self::Elevated => super::experiment::WEIGHT.unwrap_or(4.0),
+            Self::Elevated => 4.0,
             Self::Background => 1.0,
         }
     }

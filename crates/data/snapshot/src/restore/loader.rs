@@ -132,9 +132,6 @@ impl PageLoader {
         if (!is_early || scope == LoadScope::All) && !self.claimed_pages.is_empty() {
             self.working_set_end.wait_until_set().await;
         }
-        if *crate::io::experiment::FIXED_WINDOW == Some(0.0) && scope == LoadScope::Session {
-            return future::pending().await;
-        }
         if self.has_started.swap(true, Ordering::Relaxed) || scope == LoadScope::All {
             self.refresh_missing_pages().await?;
         }
