@@ -12,7 +12,7 @@ A paused replica never answers. A resume or checkpoint can also take minutes. On
 | Long timeout | Each call that starts on a paused replica costs the whole timeout |
 | One retry loop per replica, started 1 s apart or after a failure (chosen) | A paused replica costs 1 s, once. The first attempt stays open, and its timeout doubles, so any finite operation ends. |
 
-The costs: an operation that takes over 2 s is proposed three times, and a hedged resume can arrive
+[retries.md](retries.md) describes the schedule that has replaced this one. Its costs were: an operation that takes over 2 s is proposed three times, and a hedged resume can arrive
 after the client has moved on, and wake a session that was evicted since. R7 allows that. The integration
 tests that assert `idle` therefore turn hedging off.
 
