@@ -1,0 +1,97 @@
+# Placement while machines fail
+
+## Problem
+
+The promises held through failures, but users waited. Placement knew only slots, the last host and the lease state.
+
+| Case | Before | Cause |
+|---|---|---|
+| 300 of 800 hosts partitioned (simulated) | cold p99 7.4 to 8.9 s | A silent host gets VMs until `suspect_timeout` |
+| One-way partition | 14.3 to 18.5 s | A host that only sends turns suspect after twice that |
+| Last host killed (processes) | 8 s | The same |
+| Host without the store (processes) | 68 s | It heartbeats, stays least loaded, and fails each restore only after the stall timeouts |
+
+## Roofline
+
+A moved resume costs detection, one commit and one cold resume. A cold resume's floor is 73 ms at p50 and 118 ms at p99.
+
+- A silent host cannot be told from a busy one in less than the scheduling delay of a loaded machine. The design allows 100 ms,
+  after 25 ms without an acknowledgement: about 200 / 245 ms in total.
+- A host without the store acknowledges, so only the lack of reads shows it. Asking before 150 ms would probe most healthy
+  resumes. With the same 100 ms for the answer, that is about 325 / 370 ms.
+- A VM that was activated cannot move (P3). A host that fails between its `Restored` report and the first answer, about 30 ms,
+  takes that resume with it. At 70 resumes a second and 300 of 800 hosts, that is 0.8 resumes for each failure. No protocol
+  removes this: the session is then an active one on a failed host.
+
+## Detecting a failed host
+
+The options without a measurement were rejected by reasoning.
+
+| Option | Verdict |
+|---|---|
+| A shorter `suspect_timeout` | It needs 20 heartbeats a second from each host, and misses a host without the store |
+| A timeout on the restore, and a blind second choice | With 37% of hosts cut, 14% of resumes fail twice and 5% three times, so the p99 has four timeouts. A slow store would move every restore until the resume fails. |
+| Restore on two hosts at once | Twice the store's traffic, and a second starting VM in every invariant |
+| Each host polls the store | 4,000 GET/s on one key at 8,000 hosts, of the 5,500 that a prefix allows |
+| **Probe the host and eight others, and compare** | Chosen. The target has just read from the store, and a general slowdown moves nothing. |
+
+The probe is a request of its own and not a stream message. It is rare, and a refused connection answers it at once.
+
+| Simulated, full size, seed 0, first 10 s of the partition | Cold p99 | Time on the abandoned host, slowest 1% |
+|---|---|---|
+| Before (whole run) | 7.4 to 8.9 s | |
+| Probes after 150 ms | 433 ms | 268 ms |
+| And after 25 ms without an acknowledgement | 355 ms | 183 to 265 ms; restores that the failure interrupts remain |
+
+The second run also had a costlier host model, which raised the healthy p50 from 117 to 148 ms.
+On real processes the slowest resume took 0.19 s after a kill of the last host, and 0.06 to 0.08 s once a closed stream counted.
+With a host without the store it took 0.28 to 0.32 s (three runs each, on a loaded machine).
+
+Health has to be in the log, because placement is computed during replay. It costs one commit for each change.
+
+## Caches
+
+The templates of a host are derived from its VMs. A report of the cache's contents would be more exact, but is replicated
+state that changes with every eviction from a cache. The derived set errs only on the safe side with a large cache.
+
+| Option | Result |
+|---|---|
+| A fixed bonus for a host with the template | Rejected by reasoning: 25 points put the first 16 VMs of a small cluster on one host |
+| A bonus relative to the lowest load | By reasoning, it spreads an empty cluster evenly, but 300 empty hosts get every resume, and each then fetches every template |
+| **That, and a budget of one rebalancing in eight placements** | Chosen |
+
+`crates/core/lifecycle/tests/machines/placement.rs` compares both rule versions. With 41 templates on 40 hosts, the pairs of
+host and template fall to less than a quarter. After 30 empty hosts join 50, 200 placements create at most 60 new pairs, against over 150.
+
+In `hosts-return-empty --reduced`, seeds 0 and 1, with only the choice of host changed (two builds a few commits apart):
+
+| Templates and cache | Choice | Cold p50, ms | Cold p99, ms | Downloaded, GB |
+|---|---|---|---|---|
+| 20, 200 GB | Before | 199, 214 | 304, 306 | 419, 357 |
+| | Now | 144, 177 | 251, 254 | 360, 305 |
+| 200, 10 GiB | Before | 169, 212 | 305, 313 | 379, 383 |
+| | Now | 161, 180 | 257, 255 | 357, 361 |
+
+The gain in bytes is small in the second case, because a host no longer copies a template that its cache does not admit.
+The cost is slower balancing: at 70 resumes a second, nine go to empty hosts by choice.
+
+## What the trace found
+
+The report splits the slowest 1% of resumes into phases. In order of size:
+
+| Phase | Cause | Action |
+|---|---|---|
+| `restore`, 60 s, eager restores | With the budget spent, 41 sessions queued on their common last host. This design had introduced that. | A cached host is given up at four more restores in flight. No miss remained. |
+| `request`, 60 s | A client's old binding names a drained host that has lost power | The connect timeout ends it after 2.5 s (reduced size: 13 misses, then none and at most 2.8 s). `hosts-return-empty` now restarts its hosts at once, to measure placement. |
+| `restore`, up to 32 s, after a partition | The returned host's report waited behind a batch on stalled streams | See below |
+| `restore`, 10 s | Reads that began without the store hung after it returned | Gone with the new hedging of store reads |
+| `reply`, 2.5 s, lost replies | The activation reached the host only with its next heartbeat | Gone with the streams |
+| `reply`, whole partition | A host that can only send reports `Restored`, and never hears of its activation | It now pings first, which costs one round trip and shrinks that window from 100 ms to 5 ms |
+| `request`, 1.5 to 2.2 s after all replicas restart | A starting replica answers 503, and `Retry-After` is at least 1 s, plus jitter | Left |
+
+A wrong guess: I blamed the third row on the growing hedge delay, and restarted the batch when heartbeats resumed. A test of that
+passed without the change, and so did the scenario once connects had a timeout (0.40 to 0.49 s against 0.38 to 0.47 s on four reduced
+seeds). The change was dropped.
+
+A p99 over a whole run hides a short failure: `host-faults` had 10 s outliers in four intervals while its p99 was 0.41 s.
+So the bounds apply to each interval.
