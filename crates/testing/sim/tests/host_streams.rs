@@ -89,6 +89,20 @@ fn every_replica_answers_a_resume_and_a_return_before_the_binding_is_logged() {
 }
 
 #[test]
+fn frequent_checkpoints_do_not_keep_a_binding_out_of_the_log() {
+    run_test(0, async |cluster, idle| {
+        let client = create_client(cluster, Node::Leader);
+        let session = resume_and_write(&client, cluster, &idle).await.0;
+        for _ in 0..10 {
+            resume_and_write(&client, cluster, &idle).await;
+            client.checkpoint_session(&session.id, session.epoch).await.unwrap();
+            cluster.world().sleep(SECOND / 5).await;
+        }
+        assert!(is_binding_logged(cluster, &session));
+    });
+}
+
+#[test]
 fn each_assignment_of_a_cycle_is_sent_once() {
     run_test(0, async |cluster, idle| {
         let intents = Arc::new(Mutex::new(Vec::new()));
