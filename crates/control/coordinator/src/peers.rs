@@ -15,6 +15,7 @@ use sandplane_protocol::rpc::{Message, Rpc, RpcError};
 use serde::{Deserialize, Serialize};
 
 use crate::history::TimedEvent;
+use crate::hosts::batches::Batch;
 use crate::hosts::bindings::GetAppliedEpoch;
 use crate::node::Node;
 
@@ -65,7 +66,7 @@ impl PeerQuery for GetStatus {
 pub(crate) fn create_router(node: &Arc<Node>) -> Router {
     Router::new()
         .route(ListEvents::PATH, post(answer_query::<ListEvents>))
-        .route(GetAppliedEpoch::PATH, post(answer_query::<GetAppliedEpoch>))
+        .route(GetAppliedEpoch::PATH, post(answer_query::<Batch<GetAppliedEpoch>>))
         .route(GetStatus::PATH, post(answer_query::<GetStatus>))
         .route_layer(from_fn_with_state(node.config.replica.node_tokens.clone(), require_token))
         .with_state(node.clone())

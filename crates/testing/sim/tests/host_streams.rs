@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sandplane_client::{Client, ClientConfig, Device};
-use sandplane_lifecycle::{Intent, LogIndex, SessionState};
+use sandplane_lifecycle::{Intent, LeaseState, LogIndex, SessionState};
 use sandplane_protocol::Token;
 use sandplane_protocol::api::{ResumeSession, Session};
 use sandplane_protocol::host_stream::{
@@ -173,6 +173,41 @@ fn failed_leader_costs_no_connection_to_the_other_replicas() {
             cluster.world().sleep(30 * SECOND).await;
         });
     }
+}
+
+#[test]
+fn hosts_that_reach_only_slow_followers_keep_their_leases_through_few_requests() {
+    const HOST_COUNT: usize = 200;
+    let config = ClusterConfig { host_count: HOST_COUNT, ..ClusterConfig::default() };
+    let simulation = ClusterSimulation::new(0, config, &RunOptions::default()).unwrap();
+    let report = simulation.run(async |cluster| {
+        cluster.wait_until_ready(10 * SECOND).await;
+        let (network, leader) = (cluster.world().network(), cluster.resolve_node(Node::Leader));
+        for host in (1..=HOST_COUNT).map(Node::Host) {
+            network.partition(cluster.get_machine(host), cluster.get_machine(leader));
+        }
+        // The number of open requests, and its maximum.
+        let counts = Arc::new(Mutex::new((0, 0)));
+        let recorded = counts.clone();
+        network.set_filter(move |message| {
+            let (open_count, max_count) = &mut *recorded.lock();
+            if message.path != "/node/v2/forwarded-heartbeat" {
+                return None;
+            }
+            *open_count += if message.is_response { -1 } else { 1 };
+            *max_count = (*open_count).max(*max_count);
+            (!message.is_response).then_some(MessageAction::Delay(2 * SECOND))
+        });
+        for _ in 0..30 {
+            cluster.world().sleep(SECOND).await;
+            cluster.read_committed_state(|state| {
+                assert!(state.hosts().all(|host| host.lease().state == LeaseState::Live));
+            });
+        }
+        // One request for each heartbeat would keep 160 open.
+        assert!((1..=50).contains(&counts.lock().1), "{counts:?}");
+    });
+    assert_eq!(report.violations, []);
 }
 
 #[test]

@@ -14,6 +14,7 @@ use sandplane_runtime::Backoff;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use serde::{Deserialize, Serialize};
 
+use super::batches::Batch;
 use crate::node::Node;
 use crate::peers::{PeerQuery, QUERY_TIMEOUT};
 
@@ -30,12 +31,14 @@ impl Rpc for GetAppliedEpoch {
     type Reply = Option<Epoch>;
 }
 
-impl PeerQuery for GetAppliedEpoch {
-    fn answer(&self, node: &Node) -> Option<Epoch> {
-        node.read(|state| {
-            let session = state.get_session(&self.0)?;
-            node.host_streams.is_binding_applied(state, &session).then(|| session.epoch())
-        })
+impl PeerQuery for Batch<GetAppliedEpoch> {
+    fn answer(&self, node: &Node) -> Vec<Option<Epoch>> {
+        let state = node.read(Clone::clone);
+        let find_epoch = |GetAppliedEpoch(id): &GetAppliedEpoch| {
+            let session = state.get_session(id)?;
+            node.host_streams.is_binding_applied(&state, &session).then(|| session.epoch())
+        };
+        self.0.iter().map(find_epoch).collect()
     }
 }
 
@@ -76,7 +79,7 @@ impl<'a> BindingWatch<'a> {
         loop {
             backoff.wait(&node.runtime).await;
             let query = GetAppliedEpoch(self.id.clone());
-            let reply = node.create_replica_client().call(url, &query, QUERY_TIMEOUT).await;
+            let reply = node.host_streams.epoch_queries.call(node, url, query, QUERY_TIMEOUT).await;
             if let Ok(Some(epoch)) = reply {
                 record_coverage("applied_epoch_relayed");
                 let mut relayed_epoch = self.relayed_epoch.lock();

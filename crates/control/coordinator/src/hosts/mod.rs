@@ -4,6 +4,7 @@
 //! connection. The leader pushes assignments. Another replica does so only for a host that does not
 //! reach the leader.
 
+pub(crate) mod batches;
 pub(crate) mod bindings;
 pub(crate) mod push;
 mod registration;
@@ -29,7 +30,7 @@ use crate::node::{Node, get_cluster_id};
 pub(crate) fn create_router(node: &Arc<Node>) -> Router {
     let tokens = &node.config.replica.node_tokens;
     let replica_routes = Router::new()
-        .route(requests::ForwardedHeartbeat::PATH, post(requests::answer_forwarded_heartbeat))
+        .route(requests::ForwardedHeartbeat::PATH, post(requests::answer_forwarded_heartbeats))
         .route(push::RelayAssignments::PATH, post(push::relay_assignments))
         .route_layer(from_fn_with_state(tokens.clone(), require_token));
     Router::new()

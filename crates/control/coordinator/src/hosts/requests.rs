@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
+use futures::future::join_all;
 use futures::{FutureExt, select_biased};
 use sandplane_lifecycle::{
     ClusterState, Command, DeadReason, LogIndex, RecoveryPhase, Refusal, SessionId, VmReport,
@@ -16,6 +17,7 @@ use sandplane_protocol::rpc::{Message, Rpc};
 use sandplane_protocol::{ApiError, ErrorCode};
 use serde::{Deserialize, Serialize};
 
+use super::batches::Batch;
 use super::stream::OpenStream;
 use super::{find_sender, propose_host_command};
 use crate::leases::{Heartbeat, grant_lease};
@@ -30,11 +32,11 @@ impl Rpc for ForwardedHeartbeat {
     type Reply = Result<HeartbeatReply, RequestFailure>;
 }
 
-pub(super) async fn answer_forwarded_heartbeat(
+pub(super) async fn answer_forwarded_heartbeats(
     State(node): State<Arc<Node>>,
-    Message(ForwardedHeartbeat(heartbeat)): Message<ForwardedHeartbeat>,
-) -> Message<Result<HeartbeatReply, RequestFailure>> {
-    Message(grant_lease(&node, &heartbeat).await)
+    Message(Batch(heartbeats)): Message<Batch<ForwardedHeartbeat>>,
+) -> Message<Vec<Result<HeartbeatReply, RequestFailure>>> {
+    Message(join_all(heartbeats.iter().map(|heartbeat| grant_lease(&node, &heartbeat.0))).await)
 }
 
 pub(super) async fn answer_request(
@@ -77,9 +79,9 @@ async fn answer_heartbeat(
     let lease_duration: Option<Duration> =
         node.read(|state| Some(state.get_host(&heartbeat.sender.host)?.lease().duration));
     let timeout = lease_duration.unwrap_or(node.config.timeouts.lease_duration);
-    let (client, request) = (node.create_replica_client(), ForwardedHeartbeat(heartbeat));
+    let (calls, request) = (&node.host_streams.forwarded_heartbeats, ForwardedHeartbeat(heartbeat));
     let cause = select_biased! {
-        reply = client.call(url, &request, timeout).fuse() => match reply {
+        reply = calls.call(node, url, request, timeout).fuse() => match reply {
             Ok(reply) => return reply,
             Err(error) => format!("cannot reach the leader: {error}"),
         },

@@ -7,7 +7,10 @@ use parking_lot::Mutex;
 use sandplane_lifecycle::{ClusterState, Epoch, HostHealth, HostId, LogIndex, Session, SessionId};
 use sandplane_runtime::{Runtime, Task};
 
+use super::batches::BatchedCalls;
+use super::bindings::GetAppliedEpoch;
 use super::find_sender;
+use super::requests::ForwardedHeartbeat;
 use super::stream::OpenStream;
 use crate::changes::WorkSet;
 
@@ -41,12 +44,20 @@ pub(crate) struct HostStreams {
     tasks: Arc<Mutex<StreamTasks>>,
     /// The hosts for which this replica, as the leader, has had a change at this index.
     pub(super) expected_acknowledgements: WorkSet<(HostId, LogIndex)>,
+    pub(super) forwarded_heartbeats: BatchedCalls<ForwardedHeartbeat>,
+    pub(super) epoch_queries: BatchedCalls<GetAppliedEpoch>,
 }
 
 impl HostStreams {
     pub(crate) fn new() -> Self {
         let (hosts, tasks) = Default::default();
-        Self { hosts, tasks, expected_acknowledgements: WorkSet::new() }
+        Self {
+            hosts,
+            tasks,
+            expected_acknowledgements: WorkSet::new(),
+            forwarded_heartbeats: BatchedCalls::new(),
+            epoch_queries: BatchedCalls::new(),
+        }
     }
 
     /// Returns `None` if `host` has opened no stream since this replica started.

@@ -95,6 +95,8 @@ pub const EXPECTED_COVERAGE: &[&str] = &[
     "raft_snapshot_installed",
     "raft_started_below_floor",
     "raft_vote_withheld",
+    "replica_calls_batched",
+    "replica_calls_wait_for_batch",
     "replica_left_dead",
     "restore_moved",
     "report_commit_queued",
