@@ -46,9 +46,11 @@ use crate::{Cluster, ClusterSimulation, Invariant, RunOptions, RunReport};
 /// Start of the id of each of the workload's sessions.
 const SESSION_PREFIX: &str = "s";
 
-/// Bytes of memory that a run needs for each session and for each VM, measured with some margin.
-const BYTES_PER_SESSION: u64 = 12 << 10;
-const BYTES_PER_VM: u64 = 24 << 10;
+/// Bytes of memory that a run needs for each session, each VM and each page of a VM's devices,
+/// measured with some margin.
+const BYTES_PER_SESSION: u64 = 16 << 10;
+const BYTES_PER_VM: u64 = 36 << 10;
+const MIN_BYTES_PER_PAGE: u64 = 20;
 
 impl Scenario {
     /// Runs the scenario. `seed` is added to the file's.
@@ -97,17 +99,21 @@ impl Scenario {
 
     /// Returns an estimate of one run's peak memory in bytes.
     pub fn estimate_memory_bytes(&self) -> u64 {
-        let scale = Scale::new(self);
+        let scale = Scale::new(self).get_data_scale();
         let slot_count = u64::from(self.workload.cluster.host_count.get())
             * u64::from(self.workload.host.max_vms.get());
         let class_bytes = self.workload.classes.iter().map(|class| {
             let (session_count, sandbox) = (u64::from(class.session_count.get()), &class.sandbox);
-            let data_bytes = scale.to_simulated_bytes(sandbox.memory_size.0 + sandbox.disk_size.0);
+            let page_count = (sandbox.memory_size.0 + sandbox.disk_size.0) / scale.bytes_per_page;
+            let data_bytes = page_count * MIN_BYTES_PER_PAGE.max(scale.page_bytes.into());
             let vm_count = session_count.min(slot_count);
-            session_count * (BYTES_PER_SESSION + data_bytes / 4)
+            session_count * BYTES_PER_SESSION
+                + session_count.min(scale.initial_version_count) * data_bytes / 4
                 + vm_count * (BYTES_PER_VM + data_bytes)
         });
-        class_bytes.fold(0, u64::saturating_add)
+        let detailed = self.settings.detailed.as_ref().and_then(|_| self.to_detailed().ok());
+        let detailed_bytes = detailed.map_or(0, |scenario| scenario.estimate_memory_bytes());
+        class_bytes.fold(0, u64::saturating_add).max(detailed_bytes)
     }
 
     async fn run_phases(

@@ -71,7 +71,7 @@ impl<'a> Scale<'a> {
         self.data
     }
 
-    pub(super) fn to_simulated_bytes(self, byte_count: u64) -> u64 {
+    fn to_simulated_bytes(self, byte_count: u64) -> u64 {
         byte_count / self.factor
     }
 
