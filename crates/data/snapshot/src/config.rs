@@ -65,6 +65,9 @@ pub struct EngineConfig {
     pub prefetch_concurrency: usize,
     /// Maximum uncompressed size of the pages of one background read.
     pub prefetch_read_bytes: u32,
+    /// Whether a background read of a pack's first frame includes the pack's index, so that the next
+    /// upload finds it in the cache. Turn it off only where an index is about as long as its pages.
+    pub prefetches_indexes: bool,
     /// Delay before the first retry of a failed request.
     pub initial_retry_delay: Duration,
     /// Maximum delay between retries.
@@ -97,6 +100,7 @@ impl Default for EngineConfig {
             prefetch_buffer_bytes: 256 << 20,
             prefetch_concurrency: 64,
             prefetch_read_bytes: 8 << 20,
+            prefetches_indexes: true,
             initial_retry_delay: Duration::from_millis(50),
             max_retry_delay: Duration::from_secs(2),
             stall_timeout: Duration::from_secs(30),

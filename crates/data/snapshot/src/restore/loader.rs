@@ -202,7 +202,9 @@ impl PageLoader {
             let batches: Vec<_> = batches.filter_map(|pages| pack.select_pages(&pages)).collect();
             // The next upload compares its pages only with cached indexes.
             let reads = operation.plan_reads(&batches).map(|(_, read)| match operation.cache {
-                Some(_) if operation.class == IoClass::Session => read.include_adjacent_index(),
+                Some(_) if operation.class == IoClass::Session && config.prefetches_indexes => {
+                    read.include_adjacent_index()
+                }
                 _ => read,
             });
             reads.map(|read| (tier, index, read)).collect::<Vec<_>>()

@@ -168,6 +168,8 @@ impl<'a> Scale<'a> {
             // A VM shares its install rate among its chunks, so smaller ones would only add events.
             install_chunk_bytes: u32::MAX,
             prefetch_read_bytes: scale_size(defaults.prefetch_read_bytes),
+            // An index does not shrink, so a read with one would seem faster per byte than others.
+            prefetches_indexes: false,
             working_set_bytes: scale_size(defaults.working_set_bytes),
             working_set_slack_bytes: scale_size(defaults.working_set_slack_bytes),
             ..defaults
