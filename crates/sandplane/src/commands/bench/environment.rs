@@ -21,6 +21,7 @@ use super::counters::{CounterSample, CounterSources, Counters};
 use super::images::build_template_with;
 use super::machine::choose_temporary_directory;
 use crate::commands::template::upload_template;
+use crate::output::print_diagnostic;
 
 pub(super) struct RealEnvironment<'a> {
     pub(super) arguments: &'a BenchArguments,
@@ -209,6 +210,7 @@ impl Environment for RealEnvironment<'_> {
 
     async fn begin_load(&self) {
         self.sample_counters(0).await;
+        print_diagnostic("The setup is complete; the load and the timeline start.");
     }
 
     async fn end_load(&self) {
