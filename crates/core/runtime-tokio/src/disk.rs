@@ -151,6 +151,10 @@ impl Disk for DirectoryDisk {
         self.run_locked(|lock| lock.directory.sync_all()).await
     }
 
+    fn is_congested(&self) -> bool {
+        crate::writeback::is_writeback_congested()
+    }
+
     async fn get_space(&self) -> io::Result<DiskSpace> {
         let status = self.run_locked(|lock| Ok(rustix::fs::fstatvfs(&lock.directory)?)).await?;
         // A file system without a limit, such as ramfs, reports no blocks.

@@ -19,6 +19,7 @@ mod socket;
 mod spare_connections;
 mod tls;
 mod transport;
+mod writeback;
 
 use std::sync::Arc;
 

@@ -26,6 +26,8 @@ pub trait Disk: Send + Sync {
     async fn sync_directory(&self) -> io::Result<()>;
     /// Measures the file system that holds the directory, which other programs may share.
     async fn get_space(&self) -> io::Result<DiskSpace>;
+    /// Returns whether so much data is unwritten that more writes would soon block every writer.
+    fn is_congested(&self) -> bool;
 }
 
 /// The size of a file system.

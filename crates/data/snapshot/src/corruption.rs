@@ -123,6 +123,7 @@ impl Operation<'_> {
             return result.inspect_err(|_| self.engine.stats.lock().invalid_reads += 1).ok();
         }
         let cache = self.cache.filter(|it| it.contains_object(&target.key, target.range.end))?;
+        self.wait_for_disk().await;
         let mut reservation = self.reserve_target_buffer(target).await;
         if let Some(limit) = &self.decode_limit {
             reservation.decode_permit = Some(limit.acquire(self.class, target.output_bytes).await);

@@ -229,6 +229,11 @@ impl Disk for SimDisk {
         Ok(())
     }
 
+    /// Each write waits for its own transfer, so unwritten data accumulates only while syncs stall.
+    fn is_congested(&self) -> bool {
+        self.state.lock().stalled_until_nanos > self.executor.now_nanos()
+    }
+
     async fn get_space(&self) -> io::Result<DiskSpace> {
         let available_bytes = self.check_space().map_or(0, |()| DISK_BYTES);
         Ok(DiskSpace { total_bytes: DISK_BYTES, available_bytes })

@@ -100,6 +100,11 @@ impl ObjectCache {
         Ok(())
     }
 
+    /// See [`Disk::is_congested`].
+    pub(crate) fn is_disk_congested(&self) -> bool {
+        self.disk.is_congested()
+    }
+
     /// Returns the sum of the lengths of the cached files.
     pub fn get_used_bytes(&self) -> u64 {
         self.index.lock().get_total_bytes()

@@ -7,6 +7,7 @@
 mod budget;
 mod class;
 mod congestion;
+mod disk;
 mod semaphore;
 mod signal;
 mod window;
@@ -16,6 +17,7 @@ use sandplane_runtime::{CpuWork, Runtime};
 pub(crate) use self::budget::{Budget, INSTALL_TIMEOUT, Reservation, hold_during_install};
 pub(crate) use self::class::IoClass;
 pub(crate) use self::congestion::ReadSample;
+use self::disk::DiskGate;
 pub(crate) use self::semaphore::{Permit, PrioritySemaphore};
 pub(crate) use self::signal::Signal;
 use self::window::BulkWindow;
@@ -32,6 +34,7 @@ pub(crate) struct IoScheduler {
     runtime: Runtime,
     frame_bytes: u64,
     pub(crate) window: BulkWindow,
+    pub(crate) disk_gate: DiskGate,
     /// One unit for each promoted VM.
     pub(crate) promotions: PrioritySemaphore,
     /// A holder of this budget may wait for `restore_budget`, but never the reverse.
@@ -50,6 +53,7 @@ impl IoScheduler {
         let reserved_count = core_count.div_ceil(CORES_PER_RESERVED_CORE);
         Self {
             window: BulkWindow::new(runtime.clone(), config),
+            disk_gate: DiskGate::default(),
             promotions: PrioritySemaphore::new(MAX_PROMOTED_VMS),
             working_set_budget: create_budget(config.restore_buffer_bytes),
             restore_budget: create_budget(config.restore_buffer_bytes),

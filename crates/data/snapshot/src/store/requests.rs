@@ -92,12 +92,24 @@ impl<'a> Operation<'a> {
         self.engine.io.reserve_buffer(self.class, bytes).await
     }
 
+    /// Delays a background read while the disk is congested, unless its VM is promoted.
+    pub(crate) async fn wait_for_disk(&self) {
+        let is_background = matches!(self.class, IoClass::Session | IoClass::Template);
+        if let Some(cache) =
+            self.engine.cache.as_ref().filter(|it| is_background && it.is_disk_congested())
+        {
+            let wait = pin!(self.engine.io.disk_gate.wait_for_disk(&self.engine.runtime, cache));
+            select(pin!(self.promotion.wait_until_set()), wait).await;
+        }
+    }
+
     /// Waits until the bulk window admits a read of `range`, if the operation's class is bulk.
     pub(crate) async fn acquire_bulk_slot(&self, range: &Range<u64>) -> Option<BulkSlot<'a>> {
         if !self.class.is_bulk() {
             return None;
         }
         let _admission = self.window_admission.lock().await;
+        self.wait_for_disk().await;
         let (window, length) = (&self.engine.io.window, range.end - range.start);
         let acquire_slot = |queue| window.acquire_slot(queue, self.class, length);
         if self.class != IoClass::Predicted {

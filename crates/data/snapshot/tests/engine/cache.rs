@@ -78,6 +78,10 @@ impl Disk for TestDisk {
         self.inner.sync_directory().await
     }
 
+    fn is_congested(&self) -> bool {
+        self.inner.is_congested()
+    }
+
     async fn get_space(&self) -> io::Result<DiskSpace> {
         let mut state = self.state.lock();
         state.space_query_count += 1;

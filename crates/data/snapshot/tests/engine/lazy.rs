@@ -368,3 +368,26 @@ fn restore_is_cached_only_on_the_host_that_saved_the_snapshot() {
         }
     });
 }
+
+#[test]
+fn congested_disk_slows_a_background_load_and_not_a_resume() {
+    let measure_load = |stall_duration| {
+        let mut durations = [Duration::ZERO; 2];
+        run_lazy_test(async |host| {
+            let (engine, runtime) = (host.start_engine(0, 0).await, &host.fixture.runtime);
+            host.disk.stall_syncs(stall_duration);
+            let started_at = runtime.now();
+            let (pager, loader) = host.restore_lazily(&engine).await;
+            durations[0] = runtime.now() - started_at;
+            loader.load_pages(LoadScope::Session).await.unwrap();
+            durations[1] = runtime.now() - started_at;
+            assert!(pager.check_contents(&host.session)[0].is_empty());
+        });
+        durations
+    };
+    let (idle, congested) = (measure_load(Duration::ZERO), measure_load(Duration::from_secs(600)));
+    assert_eq!(congested[0], idle[0]);
+    let is_slowed =
+        (idle[1] + Duration::from_secs(2)..Duration::from_secs(60)).contains(&congested[1]);
+    assert!(is_slowed, "{idle:?} and {congested:?}");
+}
