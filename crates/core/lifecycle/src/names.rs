@@ -39,16 +39,17 @@ fn validate_name(kind: &'static str, value: &str) -> Result<(), InvalidName> {
 #[derive(Clone)]
 struct Text {
     /// The first bytes in big-endian order, padded with zeros, which no name contains.
-    prefix: u64,
+    prefix: [u64; 2],
     text: Arc<str>,
 }
 
 impl Text {
-    const PREFIX_LENGTH: usize = size_of::<u64>();
+    const PREFIX_LENGTH: usize = size_of::<[u64; 2]>();
 
     fn new(text: &str) -> Self {
         let bytes = std::array::from_fn(|index| text.as_bytes().get(index).copied().unwrap_or(0));
-        Self { prefix: u64::from_be_bytes(bytes), text: text.into() }
+        let prefix = u128::from_be_bytes(bytes);
+        Self { prefix: [(prefix >> 64) as u64, prefix as u64], text: text.into() }
     }
 
     fn get_suffix(&self) -> &[u8] {
@@ -59,7 +60,11 @@ impl Text {
 impl Ord for Text {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        self.prefix.cmp(&other.prefix).then_with(|| self.get_suffix().cmp(other.get_suffix()))
+        self.prefix.cmp(&other.prefix).then_with(|| match (self.get_suffix(), other.get_suffix()) {
+            ([], []) => Ordering::Equal,
+            (left, right) if std::ptr::eq(left, right) => Ordering::Equal,
+            (left, right) => left.cmp(right),
+        })
     }
 }
 
