@@ -25,7 +25,7 @@ const MAX_ENTRIES_PER_LOCK: usize = 64;
 const MAX_ENTRIES_PER_BATCH: usize = 4096;
 /// The log gains at least one entry for this many bytes of a snapshot before the next is written.
 /// Snapshots then take a fixed share of the CPU, and replaying the log less time than loading one.
-const SNAPSHOT_BYTES_PER_ENTRY: u64 = 1024;
+const SNAPSHOT_BYTES_PER_ENTRY: u64 = 2048;
 /// A leader keeps this many times as many entries for a peer that lags.
 const LAGGING_PEER_FACTOR: u64 = 3;
 

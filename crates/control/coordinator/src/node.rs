@@ -56,8 +56,14 @@ impl StateMachine for ReplicatedState {
 
     fn encode_in_parts(self) -> impl Iterator<Item = Vec<u8>> + Send + 'static {
         let (header, groups) = self.0.split_for_encoding(SESSIONS_PER_SNAPSHOT_PART);
-        let encode_group =
-            |group: Vec<_>| group.iter().map(encode_message).collect::<Vec<_>>().concat();
+        let encode_group = |group: Vec<_>| {
+            let mut bytes = Vec::new();
+            for record in &group {
+                postcard::to_extend(record, &mut bytes)
+                    .expect("records have infallible serializers");
+            }
+            bytes
+        };
         std::iter::once_with(move || encode_message(&header)).chain(groups.map(encode_group))
     }
 }

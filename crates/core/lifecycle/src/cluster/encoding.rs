@@ -10,11 +10,13 @@ use imbl::{OrdMap, OrdSet};
 use serde::de::{self, DeserializeSeed, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::extension::SessionExtension;
 use super::placement::{AvailableHosts, RebalancingBudget};
+use super::records::StoredRecord;
 use super::tombstones::Removals;
 use super::{ClusterState, Host, RecoveryPhase, RulesVersion, Session, Template, TemplateDamage};
-use crate::{ClusterId, HostHealth, HostId, Intent, LogIndex, SnapshotOrigin, TemplateName};
+use crate::{
+    ClusterId, HostHealth, HostId, Intent, LogIndex, SessionId, SnapshotOrigin, TemplateName,
+};
 
 /// The first field of the state, which selects the encoding of the sessions. Format version 2 has
 /// an `Option<ClusterId>` there, which has the encoding of the first two variants.
@@ -39,17 +41,6 @@ struct PlacementFacts {
     rebalancing_budget: RebalancingBudget,
 }
 
-/// A session in format version 3.
-#[derive(Serialize, Deserialize)]
-struct ExtendedSession<S>(S, Option<Arc<SessionExtension>>);
-
-impl ExtendedSession<Arc<Session>> {
-    fn new(session: Arc<Session>) -> Self {
-        let extension = session.extension.clone();
-        Self(session, extension)
-    }
-}
-
 #[derive(Serialize, Deserialize)]
 struct Header {
     preamble: Preamble,
@@ -71,9 +62,9 @@ impl ClusterState {
         let header = (self.to_header(), self.sessions.len());
         let mut cursor = None;
         let groups = std::iter::from_fn(move || {
-            let sessions = self.sessions.list_after(cursor.clone());
-            let group: Vec<_> = sessions.take(group_length).map(ExtendedSession::new).collect();
-            cursor = Some(group.last()?.0.id.clone());
+            let records = self.sessions.list_stored_after(cursor.clone()).take(group_length);
+            let (ids, group): (Vec<_>, Vec<_>) = records.unzip();
+            cursor = Some(SessionId::clone(ids.last()?));
             Some(group)
         });
         (header, groups)
@@ -201,7 +192,7 @@ impl Serialize for ClusterState {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         (
             self.to_header(),
-            self.sessions.list_after(None).map(ExtendedSession::new).collect::<Vec<_>>(),
+            self.sessions.list_stored_after(None).map(|(_, record)| record).collect::<Vec<_>>(),
         )
             .serialize(serializer)
     }
@@ -225,10 +216,10 @@ impl<'de> Visitor<'de> for StateVisitor {
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<ClusterState, A::Error> {
         let header: Header =
             fields.next_element()?.ok_or_else(|| de::Error::invalid_length(0, &self))?;
-        let has_extensions = matches!(header.preamble, Preamble::Version3(..));
+        let is_version2 = !matches!(header.preamble, Preamble::Version3(..));
         let mut state = ClusterState::from_header(header);
         let sessions =
-            fields.next_element_seed(SessionLoader { state: &mut state, has_extensions })?;
+            fields.next_element_seed(SessionLoader { state: &mut state, is_version2 })?;
         sessions.ok_or_else(|| de::Error::invalid_length(1, &self))?;
         state.rebuild_assignments().map_err(de::Error::custom)?;
         Ok(state)
@@ -238,7 +229,7 @@ impl<'de> Visitor<'de> for StateVisitor {
 /// Inserts each session as soon as it is decoded.
 struct SessionLoader<'a> {
     state: &'a mut ClusterState,
-    has_extensions: bool,
+    is_version2: bool,
 }
 
 impl<'de> DeserializeSeed<'de> for SessionLoader<'_> {
@@ -257,15 +248,27 @@ impl<'de> Visitor<'de> for SessionLoader<'_> {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut sessions: A) -> Result<(), A::Error> {
-        let mut decode_session = || {
-            if !self.has_extensions {
-                return sessions.next_element();
+        let state = self.state;
+        if self.is_version2 {
+            while let Some(session) = sessions.next_element()? {
+                state.insert_decoded_session(session);
             }
-            let extended = sessions.next_element()?;
-            Ok(extended.map(|ExtendedSession(session, extension)| Session { extension, ..session }))
-        };
-        while let Some(session) = decode_session()? {
-            self.state.insert_decoded_session(session);
+            return Ok(());
+        }
+        while let Some(record) = sessions.next_element()? {
+            match record {
+                StoredRecord::Decoded(session, extension) => {
+                    state.insert_decoded_session(Session {
+                        extension,
+                        ..Arc::unwrap_or_clone(session)
+                    });
+                }
+                StoredRecord::Unindexed(id, spec, bytes) => {
+                    let spec = state.shared_specs.share_spec(spec, &state.templates);
+                    state.sessions.insert_encoded(id, spec, bytes);
+                    state.idle_count += 1;
+                }
+            }
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::extension::SessionExtension;
 use super::{Integrity, SavedSnapshot, Session, SessionSpec, StartFailure};
@@ -27,13 +27,41 @@ pub(super) struct SessionRecords(OrdMap<SessionId, Record>);
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Record {
     Decoded(Arc<Session>),
-    /// The bytes are [`EncodedFields`]. They are never stored or sent.
-    Encoded(Arc<SessionSpec>, Arc<[u8]>),
+    Encoded(Arc<SessionSpec>, EncodedBytes),
 }
 
-/// A session without a VM, except for its id and its spec.
+/// A record in format version 3.
+#[derive(Serialize, Deserialize)]
+pub(super) enum StoredRecord {
+    Decoded(Arc<Session>, Option<Arc<SessionExtension>>),
+    /// A session that is in no index. Its bytes are copied to and from the snapshot.
+    Unindexed(SessionId, Arc<SessionSpec>, EncodedBytes),
+}
+
+/// The encoding of [`EncodedFields`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct EncodedBytes(Arc<[u8]>);
+
+impl Serialize for EncodedBytes {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for EncodedBytes {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = <&[u8]>::deserialize(deserializer)?;
+        postcard::from_bytes_exact::<EncodedFields<ManifestDigest>>(bytes)
+            .map_err(de::Error::custom)?;
+        Ok(Self(bytes.into()))
+    }
+}
+
+/// A session without a VM, except for its id and its spec. Part of format version 3.
 #[derive(Serialize, Deserialize)]
 struct EncodedFields<Manifest> {
+    /// The first byte.
+    is_unindexed: bool,
     epoch: Epoch,
     attempt: Attempt,
     idle_timeout: Option<Duration>,
@@ -59,6 +87,7 @@ impl Record {
             return Self::Decoded(Arc::new(session));
         }
         let fields = EncodedFields {
+            is_unindexed: session.is_unindexed(),
             epoch: session.epoch,
             attempt: session.attempt,
             idle_timeout: session.idle_timeout,
@@ -79,7 +108,20 @@ impl Record {
         };
         let mut bytes = Vec::with_capacity(ENCODING_CAPACITY);
         postcard::to_extend(&fields, &mut bytes).expect("the fields have infallible serializers");
-        Self::Encoded(session.spec, bytes.into())
+        Self::Encoded(session.spec, EncodedBytes(bytes.into()))
+    }
+
+    fn to_stored(&self, id: &SessionId) -> StoredRecord {
+        match self {
+            Self::Encoded(spec, bytes) if bytes.0.first() == Some(&1) => {
+                StoredRecord::Unindexed(id.clone(), spec.clone(), bytes.clone())
+            }
+            _ => {
+                let session = self.decode(id);
+                let extension = session.extension.clone();
+                StoredRecord::Decoded(session, extension)
+            }
+        }
     }
 
     fn decode(&self, id: &SessionId) -> Arc<Session> {
@@ -87,8 +129,8 @@ impl Record {
             Self::Decoded(session) => return session.clone(),
             Self::Encoded(spec, bytes) => (spec, bytes),
         };
-        let fields: EncodedFields<ManifestDigest> =
-            postcard::from_bytes_exact(bytes).expect("this process encoded the record");
+        let fields: EncodedFields<ManifestDigest> = postcard::from_bytes_exact(&bytes.0)
+            .expect("the bytes were encoded or checked by this process");
         let saved =
             fields.saved.map(|(saved_id, manifest, unix_millis, covered_index, integrity)| {
                 let origin = SnapshotOrigin::Session { session: id.clone(), id: saved_id };
@@ -134,6 +176,15 @@ impl SessionRecords {
         self.0.insert(session.id.clone(), Record::new(session));
     }
 
+    pub(super) fn insert_encoded(
+        &mut self,
+        id: SessionId,
+        spec: Arc<SessionSpec>,
+        bytes: EncodedBytes,
+    ) {
+        self.0.insert(id, Record::Encoded(spec, bytes));
+    }
+
     pub(super) fn remove(&mut self, id: &SessionId) {
         self.0.remove(id);
     }
@@ -148,6 +199,15 @@ impl SessionRecords {
 
     pub(super) fn ids(&self) -> impl Iterator<Item = &SessionId> {
         self.0.keys()
+    }
+
+    /// Like [`Self::list_after`], in the stored form.
+    pub(super) fn list_stored_after(
+        &self,
+        cursor: Option<SessionId>,
+    ) -> impl Iterator<Item = (&SessionId, StoredRecord)> {
+        let start = cursor.map_or(Bound::Unbounded, Bound::Excluded);
+        self.0.range((start, Bound::Unbounded)).map(|(id, record)| (id, record.to_stored(id)))
     }
 
     /// Returns the records after `cursor`, or all.

@@ -121,6 +121,17 @@ impl<'a> Transaction<'a> {
     }
 }
 
+impl Session {
+    /// Returns whether [`ClusterState::update_indexes`] only counts it as idle.
+    pub(super) fn is_unindexed(&self) -> bool {
+        self.exists()
+            && self.state() == SessionState::Idle
+            && self.placements().next().is_none()
+            && self.get_verification_key().is_none()
+            && !self.has_epoch_alarm()
+    }
+}
+
 impl ClusterState {
     /// Returns a copy of a record, for a change.
     pub(super) fn copy_record(&self, id: &SessionId) -> Option<Session> {
