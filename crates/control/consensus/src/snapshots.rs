@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use sandplane_runtime::{CpuWork, Disk, Runtime};
 
 use crate::image::Snapshot;
-use crate::log::read_file;
+use crate::log::{read_file, try_open_file};
 use crate::types::Position;
 use crate::{FormatError, StartError, StateMachine};
 
@@ -20,6 +21,7 @@ const TEMPORARY_FILE_NAME: &str = "snapshot.tmp";
 /// A snapshot is encoded in blocks of about this length. The file is synced after each, because a
 /// sync of the log can have to wait for all the dirty data of its file system.
 const BLOCK_BYTES: usize = 4 << 20;
+const OPEN_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 type Parts = Box<dyn Iterator<Item = Vec<u8>> + Send>;
 
@@ -111,7 +113,12 @@ impl SnapshotStore {
             return Ok(());
         }
         let mut blocks = self.encode(snapshot);
-        let file = disk.open(TEMPORARY_FILE_NAME).await?;
+        let file = loop {
+            match try_open_file(&**disk, TEMPORARY_FILE_NAME).await? {
+                Some(file) => break file,
+                None => self.runtime.sleep(OPEN_RETRY_DELAY).await,
+            }
+        };
         file.set_length(0).await?;
         while let Some((offset, block)) = blocks.next().await {
             file.write_at(offset, block).await?;

@@ -24,6 +24,14 @@ pub fn get_connection_limit() -> usize {
     usize::try_from(quarter).unwrap_or(usize::MAX).clamp(1, MAX_CONNECTION_COUNT)
 }
 
+/// Returns the lowest descriptor that an accepted connection must not keep.
+///
+/// Connections with open requests or streams are not limited otherwise. The kernel assigns the lowest
+/// free descriptor, so this leaves a sixteenth of them for the node's files and its own requests.
+pub(crate) fn get_first_reserved_descriptor() -> u64 {
+    getrlimit(Resource::Nofile).current.map_or(u64::MAX, |limit| limit - limit / 16)
+}
+
 /// When a connection last received a request.
 #[derive(Clone, Default)]
 pub(crate) struct LastUse(Arc<AtomicU64>);

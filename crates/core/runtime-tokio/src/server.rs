@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +22,9 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tower::ServiceExt;
 
-use crate::connections::{ConnectionTable, LastUse, get_connection_limit};
+use crate::connections::{
+    ConnectionTable, LastUse, get_connection_limit, get_first_reserved_descriptor,
+};
 use crate::request_body::TimedBody;
 use crate::socket::{SharedStream, SocketHandle};
 use crate::tls::{ServerCertificate, is_node_client_hello};
@@ -105,6 +108,7 @@ pub async fn serve_with_options(
 ) {
     let options = Arc::new(options);
     let mut table = ConnectionTable::new(get_connection_limit());
+    let first_reserved_descriptor = get_first_reserved_descriptor();
     let mut connections = JoinSet::new();
     let mut shutdown = pin!(shutdown);
     // Builds the route table once instead of for each request.
@@ -116,6 +120,10 @@ pub async fn serve_with_options(
             Some(_) = connections.join_next() => continue,
             () = &mut shutdown => break,
         };
+        if stream.as_raw_fd() as u64 >= first_reserved_descriptor {
+            tracing::debug!("closing a new connection at the limit on open files");
+            continue;
+        }
         let (last_use, close_signal) = table.add_connection();
         let connection =
             Connection { router: router.clone(), options: options.clone(), last_use, close_signal };

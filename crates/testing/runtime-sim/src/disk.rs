@@ -80,6 +80,7 @@ struct DiskState {
     durable: Directory,
     unsynced: VecDeque<DirectoryChange>,
     is_full: bool,
+    is_at_file_limit: bool,
     busy_until_nanos: u64,
     stalled_until_nanos: u64,
 }
@@ -93,10 +94,16 @@ impl SimDisk {
             durable: Directory::new(),
             unsynced: VecDeque::new(),
             is_full: false,
+            is_at_file_limit: false,
             busy_until_nanos: 0,
             stalled_until_nanos: 0,
         };
         Self { executor, state: Arc::new(Mutex::new(state)) }
+    }
+
+    /// While the process is at its limit on open files, opening one fails with `EMFILE`.
+    pub fn set_at_file_limit(&self, is_at_file_limit: bool) {
+        self.state.lock().is_at_file_limit = is_at_file_limit;
     }
 
     /// While the disk is full, creating or growing a file fails, a write after a random prefix.
@@ -194,6 +201,10 @@ fn draw_latency(mean: Duration, rng: &mut ChaCha8Rng) -> u64 {
 impl Disk for SimDisk {
     async fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.wait_for_transfer(0).await;
+        const EMFILE: i32 = 24;
+        if self.state.lock().is_at_file_limit {
+            return Err(io::Error::from_raw_os_error(EMFILE));
+        }
         if self.find_inode(name).is_err() {
             self.check_space()?;
             self.change_directory(None, Some((name, SharedInode::default())));

@@ -17,6 +17,20 @@ pub(crate) async fn read_file(file: &dyn File) -> io::Result<bytes::Bytes> {
     file.read_at(0, file.get_length().await?.try_into().map_err(io::Error::other)?).await
 }
 
+/// Opens `name`, or returns `None` at the limit on open files. That is no fault of the disk, and it
+/// would stop all replicas of an overloaded cluster.
+pub(crate) async fn try_open_file(
+    disk: &dyn Disk,
+    name: &str,
+) -> io::Result<Option<Arc<dyn File>>> {
+    const ENFILE: i32 = 23;
+    const EMFILE: i32 = 24;
+    match disk.open(name).await {
+        Err(error) if matches!(error.raw_os_error(), Some(ENFILE | EMFILE)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 struct SegmentInfo {
     number: u64,
     /// The highest index that was ever appended to the segment.
@@ -130,9 +144,13 @@ impl SegmentFiles {
 
     /// Closes a full segment and removes purged ones. `metadata` must be the durable metadata.
     pub(super) async fn compact(&mut self, metadata: Metadata) -> io::Result<()> {
-        if self.length >= self.segment_bytes {
-            let next = SegmentInfo { number: self.current.number + 1, max_index: 0 };
-            self.file = self.disk.open(&segment::format_name(next.number)).await?;
+        let next = SegmentInfo { number: self.current.number + 1, max_index: 0 };
+        // Without a free descriptor, the current segment grows until a later call.
+        if self.length >= self.segment_bytes
+            && let Some(file) =
+                try_open_file(&*self.disk, &segment::format_name(next.number)).await?
+        {
+            self.file = file;
             self.closed.push_back(std::mem::replace(&mut self.current, next));
             self.length = 0;
             self.write_first_frame(metadata).await?;

@@ -21,7 +21,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use self::contents::{Contents, Metadata};
 use self::files::SegmentFiles;
-pub(crate) use self::files::read_file;
+pub(crate) use self::files::{read_file, try_open_file};
 use self::segment::{Record, StoredVote};
 pub(crate) use self::storage::{LogStorage, MAX_BATCH_BYTES};
 use crate::StartError;

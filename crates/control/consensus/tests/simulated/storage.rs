@@ -38,6 +38,23 @@ fn a_disk_error_stops_the_replica_before_it_acknowledges() {
 }
 
 #[test]
+fn the_limit_on_open_files_only_postpones_new_segments_and_snapshots() {
+    let (mut cluster, _) = create_stopped_cluster(69);
+    cluster.start(0);
+    cluster.wait_until_ready();
+    let disk = cluster.machines[0].disk();
+    disk.set_at_file_limit(true);
+    let old_snapshot = disk.take_image().files["snapshot"].clone();
+    cluster.append(0, 100);
+    disk.set_at_file_limit(false);
+    cluster.simulation.run_for(SECOND);
+    assert_ne!(disk.take_image().files["snapshot"], old_snapshot);
+    cluster.lose_power(0);
+    cluster.start(0);
+    cluster.check_convergence();
+}
+
+#[test]
 fn a_missing_file_other_than_the_newest_segment_is_refused() {
     let (mut cluster, image) = create_stopped_cluster(69);
     let newest_segment = image.files.keys().rfind(|name| name.starts_with("log-"));
