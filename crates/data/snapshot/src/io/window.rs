@@ -41,6 +41,8 @@ pub(crate) struct BulkWindow {
     /// Indexed by [`BulkQueue`].
     queues: [PrioritySemaphore; 2],
     state: Mutex<State>,
+    /// The earliest start of the next read in [`Self::pace_repeated_fault`].
+    next_fault_start: tokio::sync::Mutex<Instant>,
 }
 
 struct State {
@@ -84,6 +86,7 @@ impl BulkWindow {
             range_bytes: config.range_bytes.max(1).into(),
             queues: BulkQueue::ALL.map(|_| PrioritySemaphore::new(0)),
             state: Mutex::new(state),
+            next_fault_start: tokio::sync::Mutex::default(),
         };
         window.update_state(|_| {});
         window
@@ -150,6 +153,18 @@ impl BulkWindow {
         }
         *next_start = now + state.congestion.get_request_interval(now).div_f64(queue.get_weight());
         None
+    }
+
+    /// Waits while 503s limit the request rate, for the read of a VM that has faulted repeatedly.
+    /// Such VMs would otherwise take every request that the bulk reads leave to the working sets.
+    pub(crate) async fn pace_repeated_fault(&self) {
+        let mut next_start = self.next_fault_start.lock().await;
+        if self.runtime.now() < *next_start {
+            self.runtime.sleep_until(*next_start).await;
+        }
+        let now = self.runtime.now();
+        let interval = self.state.lock().congestion.get_request_interval(now);
+        *next_start = now + interval.div_f64(BulkQueue::Elevated.get_weight());
     }
 
     /// Holds back bulk reads while a read of a working set is in flight.

@@ -45,8 +45,9 @@ impl PageLoader {
         if self.load_cached_range(&operation, &pack, &frame).await? {
             return Ok(ServedFault::Cache);
         }
-        if self.store_fault_count.fetch_add(1, Ordering::Relaxed) + 1 == PROMOTION_FAULT_COUNT {
+        if self.store_fault_count.fetch_add(1, Ordering::Relaxed) >= PROMOTION_FAULT_COUNT - 1 {
             self.promote();
+            self.engine.io.window.pace_repeated_fault().await;
         }
         let read = self.plan_read_around(&pack, address);
         match self.load_range(&operation, &pack, &read, None).await {

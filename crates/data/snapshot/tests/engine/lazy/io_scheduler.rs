@@ -302,6 +302,28 @@ fn bulk_reads_back_off_under_a_request_limit_and_recover_without_it() {
 }
 
 #[test]
+fn repeated_faults_leave_requests_to_a_resume_under_a_request_limit() {
+    run_fleet_test(async |fleet| {
+        let (host, idle_host) = (fleet.add_host(<_>::default()), fleet.add_host(<_>::default()));
+        let restore_vm = async || idle_host.restore_vm(Duration::ZERO).await;
+        let time_alone = fleet.measure_mean(restore_vm).await;
+        let vms = join_all((0..20).map(|_| host.restore_vm(Duration::ZERO))).await;
+        fleet.configure_store(|profile| profile.prefix_get_rate = Some(100));
+        let raise_faults = |(_, loader): (_, Arc<PageLoader>)| {
+            fleet.runtime.spawn(async move {
+                for page in (0..DEVICE_PAGES).step_by(8) {
+                    loader.serve_fault(PageFault { device: Device::Disk, page }).await.unwrap();
+                }
+            })
+        };
+        let _guests: Vec<_> = vms.into_iter().map(raise_faults).collect();
+        fleet.runtime.sleep(3 * SECOND).await;
+        let time = fleet.measure_mean(restore_vm).await;
+        assert!(time < time_alone.mul_f64(1.3), "{time:?} against {time_alone:?}");
+    });
+}
+
+#[test]
 fn only_two_faulting_vms_are_promoted_at_a_time() {
     run_fleet_test(async |fleet| {
         fleet.limit_store(2.0);
