@@ -228,3 +228,22 @@ fn keys_use_32_prefixes_and_parse_only_in_their_cluster() {
     }
     assert_eq!(prefixes.len(), 32);
 }
+
+#[test]
+fn read_includes_the_index_only_if_that_is_adjacent() {
+    let mut plain = vec![0; 8 * 4096];
+    blake3::Hasher::new().finalize_xof().fill(&mut plain);
+    let page_bytes = 4096;
+    for (first_page, is_included) in [(0, true), (4, false)] {
+        let contents: Vec<_> = (0..8)
+            .zip(plain.chunks(page_bytes))
+            .map(|(index, page)| (index, [0; 16], page))
+            .collect();
+        let (pack, data) = encode_pack(&contents, page_bytes as u32, 2, 1);
+        let read =
+            pack.plan_reads(&(first_page..8).collect(), 0).remove(0).include_adjacent_index();
+        assert_eq!(read.byte_range.start == 0, is_included);
+        let pages = pack.decode_frames(&read, &data[read.byte_range.start as usize..]).unwrap();
+        assert_eq!(pages, plain[first_page as usize * page_bytes..8 * page_bytes]);
+    }
+}
