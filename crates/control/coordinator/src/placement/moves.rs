@@ -216,10 +216,13 @@ impl Mover<'_> {
         let targets = search.list_targets();
         let command = Command::MoveRestore { session: session.clone(), vm: *vm, targets };
         // A move that fails is repeated by the next check.
-        let _ = futures::join!(
+        let (outcome, (), ()) = futures::join!(
             node.propose(command),
             record_health(node, host, health),
             search.record_unhealthy_hosts(),
         );
+        if let Ok(Ok(_)) = outcome {
+            record_coverage("restore_moved");
+        }
     }
 }

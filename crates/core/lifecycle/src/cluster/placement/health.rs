@@ -3,7 +3,7 @@
 //! Health affects placement only (rule R26). Neither command reads or changes a lease or an
 //! activated VM, so a wrong observation costs time and nothing else.
 
-use sandplane_testpoint::{is_bug_planted, record_coverage};
+use sandplane_testpoint::is_bug_planted;
 
 use super::choice::HostSearch;
 use super::create_placement;
@@ -113,7 +113,6 @@ impl Transaction<'_> {
             let excluded = &session.list_excluded_hosts();
             let search = HostSearch { state: transaction.state, session, excluded, seed: 0 };
             let host = search.choose_among(targets).ok_or(Refusal::NoCapacity)?;
-            record_coverage("restore_moved");
             let mut vm = session.retire_starting_vm().expect("the VM is movable");
             vm.placement = create_placement(session, host);
             session.starting = Some(vm);
