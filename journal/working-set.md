@@ -1,5 +1,7 @@
 # Working-set packs
 
+[prediction.md](prediction.md) has the later changes to what is predicted.
+
 ## Problem
 
 A first answer reads about 24 MiB in some 190 runs, spread over most of a session's packs. Fetched
