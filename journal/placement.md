@@ -84,10 +84,12 @@ The report splits the slowest 1% of resumes into phases. In order of size:
 | `restore`, 60 s, eager restores | With the budget spent, 41 sessions queued on their common last host. This design had introduced that. | A cached host is given up at four more restores in flight. No miss remained. |
 | `request`, 60 s | A client's old binding names a drained host that has lost power | The connect timeout ends it after 2.5 s (reduced size: 13 misses, then none and at most 2.8 s). `hosts-return-empty` now restarts its hosts at once, to measure placement. |
 | `restore`, up to 32 s, after a partition | The returned host's report waited behind a batch on stalled streams | See below |
-| `restore`, 10 s | Reads that began without the store hung after it returned | Gone with the new hedging of store reads |
+| `restore`, 10 s | Reads that began without the store hung after it returned | Left: about one in each failure. The host answers probes again, while the simulated store never retransmits and fails those reads only at its stall timeout. |
 | `reply`, 2.5 s, lost replies | The activation reached the host only with its next heartbeat | Gone with the streams |
 | `reply`, whole partition | A host that can only send reports `Restored`, and never hears of its activation | It now pings first, which costs one round trip and shrinks that window from 100 ms to 5 ms |
-| `request`, 1.5 to 2.2 s after all replicas restart | A starting replica answers 503, and `Retry-After` is at least 1 s, plus jitter | Left |
+| `reply` or `answer`, the whole fault | The host fails just after the activation | Left; see the roofline |
+| `request`, the whole partition | A return to a VM that is uploading on a partitioned host | Left: the host must apply the new epoch (R25) |
+| `request`, 1.8 to 2.4 s after all replicas restart | A starting replica answers 503, and `Retry-After` is at least 1 s, plus jitter | Left |
 
 A wrong guess: I blamed the third row on the growing hedge delay, and restarted the batch when heartbeats resumed. A test of that
 passed without the change, and so did the scenario once connects had a timeout (0.40 to 0.49 s against 0.38 to 0.47 s on four reduced
@@ -95,3 +97,16 @@ seeds). The change was dropped.
 
 A p99 over a whole run hides a short failure: `host-faults` had 10 s outliers in four intervals while its p99 was 0.41 s.
 So the bounds apply to each interval.
+
+## Bounds
+
+The files assert the targets where they are met: 0.5 s for each interval of a host fault, and 1.5 s after a leader failure or lost replies.
+The worst case, hosts without the store, takes 0.43 to 0.48 s against a roofline of 0.37 s. The scaled model's healthy p50 is 130 to 150 ms, not 73.
+
+| Bound above the target, or raised | Cause |
+|---|---|
+| `coordinator-faults`: 2.6 s after all replicas return | Start and election take 0.55 s, which is the roofline. A client that asks just before their end waits up to 1.5 s. |
+| `combined`: 0.75 s in a host fault | The partition begins 5 s into a drain and an idle wave, which slow every restore |
+| `heartbeat-partition-store-eager`: p99 of 41 to 44 s | An eager restore installs everything: 8 to 11 s at p50 with the measured install rate. The tail was not traced. |
+| `heartbeat-partition-store`: 147 to 178 blocked requests, from at most 61 missed | Inferred: VMs depend on the store for longer, with a limited background load and templates read on demand |
+| Past the lease: about 550 more missed resumes; past the lost timeout, about 2,000 | Inferred: the load now counts returns to unreachable sessions as resumes. Missed resumes and requests together are within their earlier range. |
