@@ -212,7 +212,9 @@ impl<M: StateMachine> RaftSnapshotBuilder<Types> for Applier<M> {
     async fn build_snapshot(&mut self) -> io::Result<RaftSnapshot<M>> {
         let snapshot = self.0.clone_state();
         let snapshot = snapshot.ok_or_else(|| io::Error::other("no entry has been applied"))?;
-        self.0.snapshots.save(snapshot.clone()).await?;
-        Ok(to_raft_snapshot(snapshot))
+        // The library uses only the position. A clone would keep every value that is replaced meanwhile.
+        let description = Snapshot { state: M::default(), ..snapshot.clone() };
+        self.0.snapshots.save(snapshot).await?;
+        Ok(to_raft_snapshot(description))
     }
 }

@@ -1,7 +1,7 @@
 //! The serialized form of the state: a header, and then the sessions.
 //!
 //! It omits the indexes and the assignments, which follow from the sessions. Decoding shares equal
-//! names and parameters again, so a state takes no more memory after a restart than before.
+//! parameters again, so a state takes no more memory after a restart than before.
 
 use std::fmt;
 use std::sync::Arc;
@@ -14,9 +14,7 @@ use super::placement::{AvailableHosts, RebalancingBudget};
 use super::records::StoredRecord;
 use super::tombstones::Removals;
 use super::{ClusterState, Host, RecoveryPhase, RulesVersion, Session, Template, TemplateDamage};
-use crate::{
-    ClusterId, HostHealth, HostId, Intent, LogIndex, SessionId, SnapshotOrigin, TemplateName,
-};
+use crate::{ClusterId, HostHealth, HostId, Intent, LogIndex, SessionId, TemplateName};
 
 /// The first field of the state, which selects the encoding of the sessions. Format version 2 has
 /// an `Option<ClusterId>` there, which has the encoding of the first two variants.
@@ -146,20 +144,6 @@ impl ClusterState {
 
     fn insert_decoded_session(&mut self, mut session: Session) {
         session.spec = self.shared_specs.share_spec(session.spec, &self.templates);
-        // A record without a VM is encoded, and shares no name.
-        if session.placements().next().is_some()
-            && let Some((id, _)) =
-                session.last_host.as_ref().and_then(|it| self.hosts.get_key_value(it))
-        {
-            session.last_host = Some(id.clone());
-        }
-        if let Some(saved) = &mut session.saved
-            && let SnapshotOrigin::Session { session: id, .. } =
-                &mut Arc::make_mut(saved).snapshot.origin
-            && *id == session.id
-        {
-            *id = session.id.clone();
-        }
         self.update_indexes(None, &session);
         self.sessions.insert(session);
     }

@@ -1,7 +1,7 @@
 //! The map of session records.
 //!
-//! Most sessions have no VM. Such a record is kept as one encoded allocation, which takes less than
-//! half of the memory, and is decoded for each access. See `journal/replica-memory.md`.
+//! Most sessions have no VM, or one that just serves. Such a record is kept as one encoded allocation,
+//! which takes less than half of the memory, and is decoded for each access. See `journal/replica-memory.md`.
 
 use std::ops::Bound;
 use std::sync::Arc;
@@ -38,7 +38,7 @@ pub(super) enum StoredRecord {
     Unindexed(SessionId, Arc<SessionSpec>, EncodedBytes),
 }
 
-/// The encoding of [`EncodedFields`].
+/// The encoding of [`EncodedFields`], and then that of the activated VM if there is one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct EncodedBytes(Arc<[u8]>);
 
@@ -57,7 +57,7 @@ impl<'de> Deserialize<'de> for EncodedBytes {
     }
 }
 
-/// A session without a VM, except for its id and its spec. Part of format version 3.
+/// A session, except for its id, its spec and its VMs. Part of format version 3.
 #[derive(Serialize, Deserialize)]
 struct EncodedFields<Manifest> {
     /// The first byte.
@@ -81,7 +81,12 @@ struct EncodedFields<Manifest> {
 impl Record {
     fn new(session: Session) -> Self {
         let get_own_origin = |id| SnapshotOrigin::Session { session: session.id.clone(), id };
-        if session.placements().next().is_some()
+        let is_settled = match session.activated {
+            Some(_) => session.is_binding_confirmed(),
+            None => session.starting.is_none(),
+        };
+        if !is_settled
+            || !session.retired.is_empty()
             || session.saved().is_some_and(|it| it.snapshot.origin != get_own_origin(it.id))
         {
             return Self::Decoded(Arc::new(session));
@@ -108,6 +113,9 @@ impl Record {
         };
         let mut bytes = Vec::with_capacity(ENCODING_CAPACITY);
         postcard::to_extend(&fields, &mut bytes).expect("the fields have infallible serializers");
+        if let Some(vm) = &session.activated {
+            postcard::to_extend(vm, &mut bytes).expect("the fields have infallible serializers");
+        }
         Self::Encoded(session.spec, EncodedBytes(bytes.into()))
     }
 
@@ -129,8 +137,11 @@ impl Record {
             Self::Decoded(session) => return session.clone(),
             Self::Encoded(spec, bytes) => (spec, bytes),
         };
-        let fields: EncodedFields<ManifestDigest> = postcard::from_bytes_exact(&bytes.0)
-            .expect("the bytes were encoded or checked by this process");
+        const VALIDITY: &str = "the bytes were encoded or checked by this process";
+        let (fields, vm_bytes): (EncodedFields<ManifestDigest>, _) =
+            postcard::take_from_bytes(&bytes.0).expect(VALIDITY);
+        let activated =
+            (!vm_bytes.is_empty()).then(|| postcard::from_bytes_exact(vm_bytes).expect(VALIDITY));
         let saved =
             fields.saved.map(|(saved_id, manifest, unix_millis, covered_index, integrity)| {
                 let origin = SnapshotOrigin::Session { session: id.clone(), id: saved_id };
@@ -151,7 +162,7 @@ impl Record {
             idle_timeout: fields.idle_timeout,
             saved,
             starting: None,
-            activated: None,
+            activated,
             retired: Vec::new(),
             last_host: fields.last_host,
             was_activated: fields.was_activated,
