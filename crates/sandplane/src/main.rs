@@ -120,7 +120,10 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
         Command::Session(arguments) => run(Box::pin(session::run_session_command(arguments))),
         Command::Fleet(arguments) => run(Box::pin(fleet::run_fleet_command(arguments))),
         Command::Template(arguments) => run(Box::pin(template::run_template_command(arguments))),
-        Command::Coordinator(arguments) => run(Box::pin(coordinator::run_coordinator(arguments))),
+        Command::Coordinator(arguments) => {
+            coordinator::configure_allocator();
+            run(Box::pin(coordinator::run_coordinator(arguments)))
+        }
         Command::Host(arguments) => run(Box::pin(host::run_host(arguments))),
         Command::E2b(arguments) => run(Box::pin(e2b::run_adapter(arguments))),
         Command::Store(arguments) => run(Box::pin(store::run_store(arguments))),

@@ -1,6 +1,7 @@
 //! `sandplane coordinator`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::c_long;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -74,6 +75,20 @@ pub(crate) struct CoordinatorArguments {
     tokens: CoordinatorTokenArguments,
     #[command(flatten)]
     network: NetworkArguments,
+}
+
+/// Makes the allocator return freed memory sooner and in smaller parts, which saves a sixth of a large
+/// replica's memory; see `journal/replica-memory.md`. It must be called before any thread starts.
+pub(crate) fn configure_allocator() {
+    use mimalloc::sys;
+    const PURGE_DELAY_MILLIS: c_long = 100;
+    const MIN_PURGE_KIB: c_long = 64;
+    // SAFETY: `mi_option_set` takes no pointers, and no other thread reads the options yet.
+    unsafe {
+        sys::mi_option_set(sys::mi_option_purge_delay, PURGE_DELAY_MILLIS);
+        sys::mi_option_set(sys::mi_option_arena_purge_min_size, MIN_PURGE_KIB);
+        sys::mi_option_set(sys::mi_option_page_reclaim_on_free, 1);
+    }
 }
 
 pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::Result<()> {
