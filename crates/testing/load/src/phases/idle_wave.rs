@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use rand::RngExt;
 use sandplane_lifecycle::SessionState;
 use sandplane_runtime::Instant;
 
@@ -37,7 +38,9 @@ impl Load {
                 if load.runtime.now() > measurement_start {
                     return Err(LoadError::PreparationTimeout(preparation_time));
                 }
-                let deadline = wave_start + spread.mul_f64(number as f64 / count as f64);
+                // A timeout is whole seconds. With deadlines in the order of the requests, the wave
+                // would come in bursts of several times its rate.
+                let deadline = wave_start + spread.mul_f64(load.runtime.create_rng().random());
                 let seconds = (deadline - load.runtime.now()).as_secs_f64().round().max(1.0) as u64;
                 client.replace_idle_timeout(&id, generation, Some(seconds)).await?;
                 if number % EVICTIONS_PER_SAMPLE == 0 {
