@@ -59,7 +59,8 @@ pub struct EngineConfig {
     pub hedge_percent: u32,
     /// Uncompressed size of the pages that one page fault loads, unless faults are sequential.
     pub read_around_bytes: u32,
-    /// Memory for the page data that all running VMs load in the background.
+    /// Memory for the page data that all running VMs load in the background. Their compressed
+    /// downloads can take as much again.
     pub prefetch_buffer_bytes: u32,
     /// Maximum number of ranges that one VM loads in the background at a time.
     pub prefetch_concurrency: usize,

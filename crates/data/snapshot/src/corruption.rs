@@ -124,10 +124,7 @@ impl Operation<'_> {
         }
         let cache = self.cache.filter(|it| it.contains_object(&target.key, target.range.end))?;
         self.wait_for_disk().await;
-        let mut reservation = self.reserve_target_buffer(target).await;
-        if let Some(limit) = &self.decode_limit {
-            reservation.decode_permit = Some(limit.acquire(self.class, target.output_bytes).await);
-        }
+        let reservation = self.reserve_decode_buffer(target).await;
         let data = cache.read_range(self.class, &target.key, target.range.clone()).await?;
         let length = data.len() as u64;
         let result = self.decode_bytes(target, data, reservation, decode).await;
@@ -141,13 +138,27 @@ impl Operation<'_> {
         self.reserve_read_buffer(target.range.end - target.range.start + target.output_bytes).await
     }
 
+    /// Like [`Self::reserve_target_buffer`], and also waits for the operation's `decode_limit`.
+    async fn reserve_decode_buffer(&self, target: &ReadTarget) -> Reservation {
+        let mut reservation = self.reserve_target_buffer(target).await;
+        if let Some(limit) = &self.decode_limit {
+            reservation.decode_permit = Some(limit.acquire(self.class, target.output_bytes).await);
+        }
+        reservation
+    }
+
     async fn read_once<T: Send + 'static>(
         &self,
         target: &ReadTarget,
         decode: &Arc<impl Fn(&[u8]) -> Result<T, FormatError> + Send + Sync + 'static>,
     ) -> Result<(T, Reservation), ReadFailure> {
+        let (io, length) = (&self.engine.io, target.range.end - target.range.start);
         let slot = self.acquire_bulk_slot(&target.range).await;
-        let reservation = self.reserve_target_buffer(target).await;
+        let is_decode_deferred = self.class.is_bulk() && self.decode_limit.is_some();
+        let mut reservation = match is_decode_deferred {
+            true => io.download_budget.reserve(self.class, length).await,
+            false => self.reserve_target_buffer(target).await,
+        };
         let result = self.get_range(&target.key, target.range.clone()).await;
         drop(slot);
         let data = result.map_err(|error| {
@@ -155,9 +166,15 @@ impl Operation<'_> {
             let defect = is_incomplete.then_some(Defect::Incomplete);
             ReadFailure { defect, cause: error.to_string() }
         })?;
-        if data.len() as u64 != target.range.end - target.range.start {
+        if data.len() as u64 != length {
             let cause = format!("read {} bytes of the range {:?}", data.len(), target.range);
             return Err(ReadFailure { defect: Some(Defect::Incomplete), cause });
+        }
+        if is_decode_deferred {
+            let ReadTarget { key, range, .. } = target;
+            let download = io.downloads.add_download(key, range.start, data.clone(), reservation);
+            reservation = self.reserve_decode_buffer(target).await;
+            reservation.download = Some(download);
         }
         self.decode_download(target, data, reservation, decode).await
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use sandplane_runtime::Runtime;
 use sandplane_testpoint::is_bug_planted;
 
-use super::{IoClass, Permit, PrioritySemaphore};
+use super::{DownloadGuard, IoClass, Permit, PrioritySemaphore};
 
 /// A VM that accepts no pages for this long is treated as stopped, and loses its reservations.
 pub(crate) const INSTALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -24,6 +24,8 @@ pub(crate) struct Reservation {
     min_charge: u64,
     /// A share of one VM's limit on decoded pages, for the same buffer.
     pub(crate) decode_permit: Option<Permit>,
+    /// The download from which the buffer was decoded.
+    pub(crate) download: Option<DownloadGuard>,
 }
 
 impl Budget {
@@ -35,7 +37,7 @@ impl Budget {
     /// Waits for `bytes`. A request above the capacity waits for the whole budget.
     pub(crate) async fn reserve(&self, class: IoClass, bytes: u64) -> Reservation {
         let permit = self.semaphore.acquire(class, bytes.max(self.min_charge)).await;
-        Reservation { permit, min_charge: self.min_charge, decode_permit: None }
+        Reservation { permit, min_charge: self.min_charge, decode_permit: None, download: None }
     }
 }
 

@@ -8,6 +8,7 @@ mod budget;
 mod class;
 mod congestion;
 mod disk;
+mod downloads;
 mod semaphore;
 mod signal;
 mod window;
@@ -18,6 +19,7 @@ pub(crate) use self::budget::{Budget, INSTALL_TIMEOUT, Reservation, hold_during_
 pub(crate) use self::class::IoClass;
 pub(crate) use self::congestion::ReadSample;
 use self::disk::DiskGate;
+use self::downloads::{DownloadGuard, DownloadTable};
 pub(crate) use self::semaphore::{Permit, PrioritySemaphore};
 pub(crate) use self::signal::Signal;
 use self::window::BulkWindow;
@@ -40,6 +42,9 @@ pub(crate) struct IoScheduler {
     /// A holder of this budget may wait for `restore_budget`, but never the reverse.
     pub(crate) working_set_budget: Budget,
     restore_budget: Budget,
+    /// For `downloads`. A holder of this budget may wait for `prefetch_budget`, but never the reverse.
+    pub(crate) download_budget: Budget,
+    pub(crate) downloads: DownloadTable,
     prefetch_budget: Budget,
     upload_read_budget: Budget,
     urgent_cores: PrioritySemaphore,
@@ -57,6 +62,8 @@ impl IoScheduler {
             promotions: PrioritySemaphore::new(MAX_PROMOTED_VMS),
             working_set_budget: create_budget(config.restore_buffer_bytes),
             restore_budget: create_budget(config.restore_buffer_bytes),
+            download_budget: create_budget(config.prefetch_buffer_bytes),
+            downloads: DownloadTable::default(),
             prefetch_budget: create_budget(config.prefetch_buffer_bytes),
             upload_read_budget: create_budget(config.upload_buffer_bytes / 4),
             urgent_cores: PrioritySemaphore::new(core_count as u64),

@@ -26,7 +26,8 @@ pub(super) struct ReadAround {
 /// Where the page of a fault came from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ServedFault {
-    /// The cache. Only the page's frame was installed; see [`PageLoader::read_ahead`].
+    /// The cache, or a download that waits for its install. Only the page's frame was installed; see
+    /// [`PageLoader::read_ahead`].
     #[default]
     Cache,
     /// The store. The missing pages around it came in the same read.

@@ -189,7 +189,8 @@ impl Operation<'_> {
         self.read_fetched(target, fetched_data, move |data| pack.decode_frames(&read, data)).await
     }
 
-    /// Like [`Self::read_pages`], but returns `None` unless the cache holds the range intact.
+    /// Like [`Self::read_pages`], but returns `None` unless the cache, or a download that waits for
+    /// its install, holds the range intact.
     pub(crate) async fn read_cached_pages(
         &self,
         source: &PackPages,
@@ -198,7 +199,8 @@ impl Operation<'_> {
         let target = self.create_read_target(source, read);
         let (pack, read) = (source.pack.clone(), read.clone());
         let decode = Arc::new(move |data: &[u8]| pack.decode_frames(&read, data));
-        self.read_local_copy(&target, None, &decode).await
+        let download = self.engine.io.downloads.find_range(&target.key, &target.range);
+        self.read_local_copy(&target, download, &decode).await
     }
 
     pub(crate) fn create_read_target(&self, source: &PackPages, read: &FrameRead) -> ReadTarget {

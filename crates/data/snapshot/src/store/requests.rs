@@ -43,8 +43,7 @@ pub(crate) struct Operation<'a> {
     pub(crate) class: IoClass,
     /// Once it is set, bulk reads use the elevated queue.
     pub(crate) promotion: Arc<Signal>,
-    /// Limits the bytes that are read from the cache and not yet installed. A download is decoded at
-    /// once, because only then is it cached, and a fault on its pages served from there.
+    /// Set for a VM's background load. Limits the bytes that are decoded and not yet installed.
     pub(crate) decode_limit: Option<Arc<PrioritySemaphore>>,
     /// The cache through which it reads.
     pub(crate) cache: Option<&'a Arc<ObjectCache>>,

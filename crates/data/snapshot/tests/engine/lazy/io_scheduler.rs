@@ -422,3 +422,24 @@ fn fault_waits_for_at_most_two_chunks_of_bulk_installs() {
     let page_time = Duration::from_millis(10);
     assert!(measure_fault_wait(CpuConfig::default(), page_time) <= 16 * page_time);
 }
+
+#[test]
+fn fault_on_a_downloaded_page_does_not_wait_for_the_store() {
+    run_fleet_test(async |fleet| {
+        let host = fleet.add_host(CpuConfig::default());
+        let (pager, loader) = host.restore_vm(Duration::from_millis(2)).await;
+        let load = fleet.runtime.spawn(load_session(loader.clone()));
+        fleet.runtime.sleep(2 * SECOND).await;
+        let is_missing = async || {
+            let missing = pager.get_missing_pages().await.unwrap();
+            missing.pages[LAST_PAGE.device as usize].contains(LAST_PAGE.page)
+        };
+        assert!(is_missing().await);
+        fleet.configure_store(|profile| profile.get_latency = Latency::Constant(10 * SECOND));
+        let fault = async { loader.serve_fault(LAST_PAGE).await.unwrap() };
+        let fault_time = fleet.measure_time(fault).await;
+        assert!(fault_time < SECOND, "{fault_time:?}");
+        assert!(!is_missing().await);
+        load.await;
+    });
+}
