@@ -53,8 +53,10 @@ impl ReadSample {
 pub(super) struct CongestionWindow {
     size: f64,
     max_size: f64,
-    /// The least median body time of any round, in seconds per byte.
+    /// The least median body time that two consecutive rounds reached, in seconds per byte.
     baseline: f64,
+    /// The median body time of the latest round, or 0 before the first.
+    last_byte_time: f64,
     /// The latest round's latency divided by its body time per byte.
     round_trip_bytes: Option<f64>,
     round: Round,
@@ -91,6 +93,7 @@ impl CongestionWindow {
             size: 1.0,
             max_size,
             baseline: f64::INFINITY,
+            last_byte_time: 0.0,
             round_trip_bytes: None,
             round: Round::default(),
             growth_count: u32::MAX,
@@ -147,7 +150,10 @@ impl CongestionWindow {
         let samples = || round.samples.iter();
         let byte_time =
             compute_median(samples().map(|it| it.get_body_seconds() / it.length as f64));
-        self.baseline = self.baseline.min(byte_time);
+        // A busy agent sees first bytes late, so the bodies of one round can appear faster than the
+        // connection is. Against such a baseline every later round would be congested.
+        self.baseline = self.baseline.min(byte_time.max(self.last_byte_time));
+        self.last_byte_time = byte_time;
         // The latency only weights the body time, so that jitter in bodies that are short beside it
         // is ignored. It is the same in both terms, and a slow first byte is thus no signal.
         let latency =
@@ -196,5 +202,36 @@ impl CongestionWindow {
             let interval = 2 * self.get_request_interval(now).max(unpaced_interval);
             self.throttling = Some((now, interval.min(MAX_REQUEST_INTERVAL)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Records one round for each of `body_millis`, and returns the size after each.
+    fn run_rounds(body_millis: &[u64]) -> Vec<f64> {
+        let (mut window, mut now) = (CongestionWindow::new(128), Instant::default());
+        let run_round = |millis: &u64| {
+            let first_byte_at = now + Duration::from_millis(25);
+            let ended_at = first_byte_at + Duration::from_millis(*millis);
+            let sample = ReadSample { length: 2 << 20, started_at: now, first_byte_at, ended_at };
+            for _ in 0..MIN_ROUND_READS.max(window.get_size() as usize) {
+                window.record_read(sample, true);
+            }
+            now = ended_at;
+            window.get_size()
+        };
+        body_millis.iter().map(run_round).collect()
+    }
+
+    #[test]
+    fn one_fast_round_does_not_set_the_baseline() {
+        assert_eq!(run_rounds(&[24, 8, 24, 24]), [2.0, 4.0, 8.0, 16.0]);
+    }
+
+    #[test]
+    fn two_fast_rounds_set_the_baseline() {
+        assert_eq!(run_rounds(&[24, 8, 8, 16]), [2.0, 4.0, 8.0, 4.0]);
     }
 }
