@@ -31,8 +31,8 @@ pub struct FaultInterval {
     pub miss_count: usize,
     /// Their p50, p99 and maximum.
     pub latency_seconds: [f64; 3],
-    /// For an outage of the control path: the longest time that a resume took beyond the failure of
-    /// the leader, or beyond the end of any other outage. `None` for a fault of hosts.
+    /// For an outage of the control path: the longest time that an answered resume took beyond the
+    /// failure of the leader, or beyond the end of any other outage. `None` for a fault of hosts.
     pub recovery_seconds: Option<f64>,
 }
 
@@ -139,6 +139,7 @@ impl Scenario {
             let recovery = interval.recoverable_at.and_then(|time| {
                 members
                     .iter()
+                    .filter(|it| it.measured.latency.is_some())
                     .map(|it| it.get_end().saturating_sub(it.start.max(origin + time)))
                     .max()
             });
