@@ -8,12 +8,14 @@ use sandplane_lifecycle::HostId;
 
 use crate::support::{MIB, Sandbox, TestCluster, copy_directory, wait_until};
 
-/// Returns whether a file under `path` contains some of the incompressible disk of `sandbox`.
+/// Returns whether a file under `path` contains some of the incompressible memory or disk of
+/// `sandbox`.
 fn contains_data(path: &Path, sandbox: &Sandbox) -> bool {
-    let marker = &sandbox.contents[Device::Disk as usize][4 * MIB + 100..][..32];
+    let markers = [(Device::Memory, MIB / 2), (Device::Disk, 4 * MIB)]
+        .map(|(device, offset)| &sandbox.contents[device as usize][offset + 100..][..32]);
     match fs::read_dir(path) {
         Ok(entries) => entries.flatten().any(|entry| contains_data(&entry.path(), sandbox)),
-        Err(_) => fs::read(path).is_ok_and(|data| data.windows(32).any(|it| it == marker)),
+        Err(_) => fs::read(path).is_ok_and(|data| data.windows(32).any(|it| markers.contains(&it))),
     }
 }
 

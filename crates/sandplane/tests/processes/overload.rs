@@ -81,6 +81,7 @@ async fn nodes_at_their_request_limits_answer_429_and_keep_leases_and_evictions_
             open_requests.extend((0..limit).map(|_| open_request(&node.url, "POST", path, token)));
             assert_overloaded(&node.url, &format!("POST {path}"), token, cause).await;
         }
+        assert_overloaded(&node.url, "GET /v1/hosts", token, "operator requests").await;
     }
     cluster.continue_node("store").unwrap();
     wait_until("the eviction is recorded and its VM destroyed", async || {

@@ -159,6 +159,9 @@ fn failed_leader_stalls_a_wave_for_at_most_a_second() {
             .enumerate()
             .any(|(index, (_, replica))| index != leader_index && replica.is_leader());
         assert!(has_new_leader, "seed {seed} had no election");
+        // Only a paused leader is replaced after an election timeout.
+        let min_stall_ms = if seed % 2 == 0 { 0.0 } else { 350.0 };
+        assert!(report.operations["resume"].max_ms >= min_stall_ms, "seed {seed} had no stall");
         fixture.assert_population();
     }
 }

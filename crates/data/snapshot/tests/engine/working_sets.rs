@@ -228,11 +228,15 @@ fn working_set_and_manifest_stay_bounded_over_200_evictions() {
     // The manifest grows from 3.4 KB at the second eviction to at most 13.6 KB. Its access history
     // adds 2 bytes for each of 64 + 124 pages in 4 periods.
     const MAX_MANIFEST_BYTES: u64 = 14_000 + 2 * (64 + 124) * 4;
-    for change_share in [0.0, 0.2] {
+    // The changing working set is as large as the writes, so the default `copy_percent` cannot keep
+    // it in its own packs. That case bounds only the manifest.
+    let default_percent = EngineConfig::default().copy_percent;
+    for (change_share, copy_percent, is_copied) in
+        [(0.0, default_percent, true), (0.2, 200, true), (0.2, default_percent, false)]
+    {
         run_test(0, async |fixture| {
             let mut rng = fixture.runtime.create_rng();
-            // The changing working set is as large as the writes, which the default does not copy.
-            let config = EngineConfig { copy_percent: 200, ..create_small_config() };
+            let config = EngineConfig { copy_percent, ..create_small_config() };
             let mut sandbox = Sandbox::with_config(&fixture, config);
             sandbox.save().await;
             let mut first_answer: Vec<u32> = create_scattered_pages().iter().collect();
@@ -254,6 +258,9 @@ fn working_set_and_manifest_stay_bounded_over_200_evictions() {
                     "the manifest has {manifest_length} bytes at eviction {eviction}"
                 );
                 manifest_lengths.push(manifest_length);
+                if !is_copied {
+                    continue;
+                }
                 let (pack_count, page_count) = sandbox.check_working_set(&pages);
                 // At most 64 pages of the first answer and 6 last writes are needed.
                 assert!(pack_count <= 6, "{pack_count} packs at eviction {eviction}");

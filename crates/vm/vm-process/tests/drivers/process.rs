@@ -78,6 +78,14 @@ async fn files_are_sparse_and_private_and_destroy_leaves_nothing() {
     assert!(metadata.blocks() * 512 <= 4 << 20);
     assert!(!directory.join("memory").exists(), "memory must not wait for the disk");
     let pid = machine.find_pid(&key).unwrap().as_raw_pid();
+    let is_memory = |path: &std::path::PathBuf| {
+        fs::read_link(path).is_ok_and(|it| it.to_string_lossy().contains("sandplane-memory"))
+    };
+    let mut descriptors =
+        fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten().map(|it| it.path());
+    let metadata = fs::metadata(descriptors.find(is_memory).unwrap()).unwrap();
+    assert_eq!(metadata.len(), 2 << 30);
+    assert!(metadata.blocks() * 512 <= 4 << 20);
     destroy_vm(&*driver, &key).await;
     assert!(!directory.exists());
     assert!(!Path::new(&format!("/proc/{pid}")).exists(), "the process is a zombie");
