@@ -8,9 +8,10 @@ const SMOKE: &str = include_str!("../../../../../workloads/smoke.toml");
 #[test]
 fn shipped_workloads_are_valid() {
     let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../workloads");
-    let entries = ["", "/resume"].map(|it| std::fs::read_dir(format!("{directory}{it}")).unwrap());
+    let entries = ["", "/profiles", "/resume"]
+        .map(|it| std::fs::read_dir(format!("{directory}{it}")).unwrap());
     let paths = entries.into_iter().flatten().map(|entry| entry.unwrap().path());
-    let paths: Vec<_> = paths.filter(|path| path.is_file()).collect();
+    let paths: Vec<_> = paths.filter(|path| path.extension() == Some("toml".as_ref())).collect();
     assert!(!paths.is_empty());
     for path in paths {
         let result = std::fs::read_to_string(&path).unwrap().parse::<Workload>();
