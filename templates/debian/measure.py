@@ -120,7 +120,8 @@ def take_sample(host: Any, command: str) -> list[float]:
         first_answer_millis,
         *command_millis,
         change["restore_cache_fault_seconds_count"] + change["restore_store_fault_seconds_count"],
-        (change["restore_cache_fault_seconds_sum"] + change["restore_store_fault_seconds_sum"]) * 1000,
+        (change["restore_cache_fault_seconds_sum"] + change["restore_store_fault_seconds_sum"])
+        * 1000,
         first_answer_memory,
         *reads,
         change["captured_bytes_total"] / MIB,
