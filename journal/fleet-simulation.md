@@ -1,6 +1,6 @@
 # Simulating the whole fleet
 
-`docs/scenarios.md` describes the result. All figures are simulated, except times and memory of the
+`docs/scenarios.md` describes the result, and [the calibration](simulator-calibration.md) has replaced this cost model. All figures are simulated, except times and memory of the
 simulator itself. Those were measured on a 32-core virtual machine at a load average of 30 to 100, where
 most runs got half of a hardware thread, so CPU times are inflated and wall times are up to twice the CPU
 times. No figure in this file was taken on an idle machine.
