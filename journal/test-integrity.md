@@ -1,11 +1,77 @@
-# Review of the test changes after release 0dd6cdd
+# Reviews of test changes
+
+## The resume path: 3d6628c to b780ead
+
+A model that wrote none of these changes read the diff of every existing test, monitor check, planted bug and scenario
+file. It wrote the restorations below, which had no second review. The restored tests pass. It ran no full-size scenario,
+so a verdict on a bound rests on the published figures.
+
+### Weaker, and restored
+
+| Change | Restoration |
+|---|---|
+| The 200-eviction test ran only with `copy_percent: 200` | The stable case uses the default again, and a third case bounds the manifest of a changing set with the default |
+| The adoption test loaded `All` in place of `Session` | It checks both |
+| The sparse-file test dropped memory | It checks the memfd's size and blocks |
+| The delete test searched for disk contents in place of memory | It searches for both |
+| The overload test dropped `GET /v1/hosts` | It is refused again |
+| A failed leader only had to be replaced, and no longer to stall a resume for 350 ms | Required again for a paused leader. A killed one needs no timeout. |
+| The token test lacked two new routes | Added |
+| The two long partitions allowed 580 and 1,700 more missed resumes, as reclassified requests, and no fewer missed requests | Those bounds fell by 600 and 1,700, to 6% and 3% above the published figures |
+
+### Weaker, because the product is worse or misses its target
+
+| Change | Verdict |
+|---|---|
+| `heartbeat-partition-store`: 220 blocked and 280 missed requests in place of 80 and 90; reduced, 30 and 40 in place of 12 and 14 | **A regression that the bound accepts.** Its cause is inferred, not isolated. |
+| `hosts-return-empty`, which is new, restarts its hosts at once. They were off for 30 s until it failed. | **The workload was eased.** The first file now misses nothing, but its reduced cold p99 is 2.7 s for a bound of 0.5 (seed 0). No scenario covers that case. |
+| `fleet-roll-congested` may last 3,650 s in place of 3,520 | No cause is recorded |
+| A VM no longer installs a template that the cache evicts or cannot hold: two tests replaced, one assertion removed | As strict for the new behavior, which depends on the store for longer |
+| Unchanged pages are deduplicated only with cached indexes: two tests got a cache, and one counts 40 requests in place of 39 | Changed after they failed. The [cost](upload-path.md) is recorded, and the counts are exact. |
+| A changing working set as large as the writes stays in its own packs only with `copy_percent: 200` | Follows from the budget on copies, which has its own test |
+
+### Weaker, with a reason
+
+| Change | Reason |
+|---|---|
+| Cold p99 of `idle-wave` and `idle-wave-full`: 0.255 and 0.26 s in place of 0.19 and 0.21. Cold p50 of `fleet-roll-full`: 0.16 in place of 0.135. | The model charges installs and connections, and a slower guest |
+| `fleet-roll-congested`: 9,500 missed cold resumes in place of 810, and 12,800 missed resumes in place of 11,100. `fleet-roll-full`: 4,950 missed resumes in place of 2,460. | A miss now counts in its own class. With missed requests, the bounds fell by 6% and 8%. |
+| At the reduced size, `fleet-roll-full` allows 5.6% more misses in total, and the long partitions 1 to 1.5% | The same reclassification, but the bounds on missed requests were not lowered. For the first, seeds 0 to 3 would allow 5,950 in place of 6,300. |
+| In `idle-wave` and `fleet-roll`, `cold_resume` covers three quarters of the sessions | The others have a changing working set, which the detailed run bounds |
+| The drain of `fleet-roll-full` starts 30 s later, and three store-partition tests start their returns 3 s earlier | Changed after failures of their preconditions: a lone upload, and a VM that is still loading. Both are still asserted. |
+| The manifest may have 1,504 more bytes | The access history |
+| `retry_after_is_honored_for_each_replica` needs 6 requests to one replica and 21 in all, in place of 11 to one | Sustained 429s delay every replica. The spacing is checked as before. |
+| A first resume is predicted to need the last written page, and no longer the last 16 | Reads now predict it. The limit on pages is tighter. |
+| Simulated Raft appends are no longer duplicated or reordered singly | They travel on a TCP stream. Host messages keep those faults. |
+| Another host's token closes a stream, where it got 403 | The host's own token must succeed on the same call |
+| A VM's environment holds `MIMALLOC_ALLOW_THP=0` | The comparison is still exact |
+
+Four new tests were loosened by their authors: a fault may wait for two install chunks in place of one, fine pages may
+differ from real ones by 25% in place of 20%, a moved restore may take as little as 0.1 s in place of 0.15, and
+`outage_recovery_seconds` omits misses, which have their own bounds. The setup of the window's floor test changed twice, and its
+bound did not. The reduced `host-faults` allows 10.5 s in an interval, so only its bound on the whole run is tight.
+
+### As strict or stricter
+
+| Change | Verdict |
+|---|---|
+| The cold p99 of `combined`, `replica-race`, both uncongested rolls and six partitions, and most of their bounds on misses | Stricter |
+| The monitor compares installed pages by runs, reads encoded records, and checks R25 | Stricter |
+| `r8_working_set_copies_obsolete_pages` became `r8_compaction_drops_unread_pages` | As strict: the old code is gone, and another bug covers its check. No existing `seed_bound` changed. |
+| Fault selectors, ordering scripts, heartbeat and fuzz tests ported to streams; revocation of an open stream | As strict; the last is stricter |
+| The hosts' hedging test was deleted with its subject | Replaced by those of the shared module and `host_streams.rs` |
+| The count of three hedged requests moved from a resume to a checkpoint | As strict: a resume is now repeated, which has its own test |
+| Four bad reads are injected until four were seen; the later format version is 4; a cached fault installs its frame first; truncation at the working set's limit; limits by class; overwritten files; disk charges | As strict |
+| Renamed stages and fields, the history's ring, smaller simulated pages, a download limit in the contract stores | As strict |
+
+## After release 0dd6cdd
 
 Several fault tests of that release had been changed after they failed. They were restored, and the fixes
 that followed changed others. A model that wrote none of these changes read each of them, and asked whether
 the test is as strict as before, or an intended change of behavior requires it. It wrote only the manifest
 limit below, which had no second review. The last reviewed commit is e8e60a8.
 
-## Restored
+### Restored
 
 | Test | Verdict |
 |---|---|
@@ -16,7 +82,7 @@ limit below, which had no second review. The last reviewed commit is e8e60a8.
 | The last write in the first answer, the refusal of an earlier epoch, `r15_full_capture_lacks_pages`, a damaged snapshot in the default mode, background checkpoints in process tests | Restored |
 | Manifest size over 200 evictions | Was missing. It now has a limit of 14 KB, for a measured 13.6 KB, and a name that says what it checks. |
 
-## Changed
+### Changed
 
 | Change | Verdict |
 |---|---|
@@ -37,7 +103,7 @@ limit below, which had no second review. The last reviewed commit is e8e60a8.
 | QEMU: a power-off reboots, a truncated device state fails the restore, and a freeze waits for a blocked memory access | Required by the driver's fixes |
 | The [promise check](promise-check.md) resumes an idle session of a damaged template before it expects `dead` | Accepted from its description: documented behavior, and no data is lost. |
 
-## Runs
+### Runs
 
 | Commit | Run | Result |
 |---|---|---|
@@ -46,7 +112,7 @@ limit below, which had no second review. The last reviewed commit is e8e60a8.
 | f277dde | `.ci/readme`, `.ci/scenarios` and the step runner of `.ci/run`, each with a failing stub | Each fails |
 | e8e60a8 | `.ci/scenarios` | All 14 pass |
 
-## Remaining gaps
+### Remaining gaps
 
 - The shared client of the process tests and that of the E2B tests still never hedge, because a late duplicate
   of a resume can wake a session. Tests that never evict do not need that. The CLI, `chaos` and `swarm` hedge.
