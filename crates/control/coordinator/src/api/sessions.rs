@@ -13,7 +13,7 @@ use sandplane_protocol::{ApiError, ErrorCode, api};
 use super::commit;
 use super::conversions::{read_session, to_api_error, to_api_session};
 use super::resume::wait_for_binding;
-use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
+use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, describe_removal, wait_for_session};
 use crate::node::Node;
 use crate::recovery::read_recovered_state;
 use crate::tombstones::propose_creation;
@@ -121,7 +121,11 @@ pub(super) async fn evict_session(
     JsonBody(request): JsonBody<api::ExpectedEpoch>,
 ) -> Result<(StatusCode, Json<api::Session>), ApiError> {
     commit(&node, Command::Evict(id.clone(), request.epoch)).await?;
-    Ok((StatusCode::ACCEPTED, Json(node.read(|state| read_session(&node, state, &id))?)))
+    Ok((StatusCode::ACCEPTED, Json(read_after_commit(&node, &id)?)))
+}
+
+fn read_after_commit(node: &Node, id: &SessionId) -> Result<api::Session, ApiError> {
+    node.read(|state| read_session(node, state, id)).map_err(|_| describe_removal(id))
 }
 
 /// Save every write that was acknowledged before this call.
@@ -186,7 +190,7 @@ pub(super) async fn set_idle_timeout(
         Err(Refusal::StaleGeneration { .. }) if request.generation.is_none() => {}
         outcome => _ = outcome.map_err(to_api_error)?,
     }
-    node.read(|state| read_session(&node, state, &id)).map(Json)
+    read_after_commit(&node, &id).map(Json)
 }
 
 /// Delete a session for good. Returns once its VM can no longer answer.

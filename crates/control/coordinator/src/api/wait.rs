@@ -5,11 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use sandplane_lifecycle::{ClusterState, Refusal, Session, SessionId};
+use sandplane_lifecycle::{ClusterState, Session, SessionId};
 use sandplane_protocol::{ApiError, ErrorCode};
 
 use super::admission::release_permit;
-use super::conversions::to_api_error;
 use crate::node::Node;
 
 /// Limit on waiting for a host to answer a message.
@@ -28,6 +27,13 @@ pub(crate) async fn watch_quorum(node: Arc<Node>) {
             node.changes.notify_all_sessions();
         }
     }
+}
+
+/// Returns the error for a record that was removed after the request's commit. A 404 would claim
+/// that nothing was applied.
+pub(super) fn describe_removal(id: &SessionId) -> ApiError {
+    ErrorCode::Unavailable
+        .with_message(format_args!("session {id} was deleted and removed during the request"))
 }
 
 /// Calls `check` after each change of the session until it returns `Some`.
@@ -51,7 +57,7 @@ pub(super) async fn wait_for_session<T>(
             let change = watch.wait_for_change();
             let result = node.read(|state| match state.get_record(id) {
                 Some(session) => check(state, &session),
-                None => Some(Err(to_api_error(Refusal::UnknownSession(id.clone())))),
+                None => Some(Err(describe_removal(id))),
             });
             if let Some(result) = result {
                 return result;
