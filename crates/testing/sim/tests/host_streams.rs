@@ -264,3 +264,25 @@ fn heartbeat_overtakes_more_reports_than_a_stream_accepts() {
         assert!(matches!(first_success, HostReply::Heartbeat(reply) if reply.is_granted));
     });
 }
+
+#[test]
+fn agent_registers_within_seconds_after_a_long_loss_of_its_requests() {
+    for loss_seconds in [70, 85, 100] {
+        run_test(0, async |cluster, _| {
+            let (world, host) = (cluster.world(), cluster.get_host_id(1));
+            let get_incarnation =
+                || cluster.read_committed_state(|it| it.get_host(&host).unwrap().incarnation());
+            let previous = get_incarnation();
+            world.network().set_filter(|message| {
+                (message.path == "/node/v2/register").then_some(MessageAction::Drop)
+            });
+            cluster.kill_node(HOST);
+            cluster.start_node(HOST);
+            world.sleep(loss_seconds * SECOND).await;
+            assert_eq!(get_incarnation(), previous);
+            world.network().set_filter(|_| None);
+            world.sleep(5 * SECOND).await;
+            assert!(get_incarnation() > previous, "after a loss of {loss_seconds} s");
+        });
+    }
+}

@@ -160,7 +160,8 @@ impl<'a, T, E> HedgedCall<'a, T, E> {
         let delay = match (is_repeat, self.is_over_budget) {
             (true, _) if !config.replaces_attempts => return None,
             (_, true) => {
-                config.repeat_delay.max((newest_start - self.started_at) / 2).max(self.hedge_delay)
+                let age_delay = ((newest_start - self.started_at) / 2).min(config.max_repeat_delay);
+                config.repeat_delay.max(age_delay).max(self.hedge_delay)
             }
             (true, false) => config.repeat_delay,
             (false, false) => self.hedge_delay,

@@ -38,6 +38,8 @@ pub struct HedgeConfig {
     /// See `replaces_attempts`. Without budget, a hedge also waits this long, or half of the call's
     /// age if that is longer. The attempts of a call then grow with the logarithm of its duration.
     pub repeat_delay: Duration,
+    /// Upper bound of that half of the call's age. A call without a deadline needs one.
+    pub max_repeat_delay: Duration,
     /// Upper bound of the backoff of a target whose attempts fail.
     pub max_backoff: Duration,
 }
@@ -53,6 +55,7 @@ impl Default for HedgeConfig {
             max_open_attempts: 3,
             replaces_attempts: true,
             repeat_delay: Duration::from_secs(1),
+            max_repeat_delay: Duration::MAX,
             max_backoff: Duration::from_secs(1),
         }
     }

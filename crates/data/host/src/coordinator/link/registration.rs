@@ -11,6 +11,8 @@ use sandplane_runtime::{HedgeConfig, HedgePolicy, HedgedCall, Runtime};
 use crate::AgentError;
 
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Bounds the time to register after an outage of any length in which messages were lost.
+const MAX_REPEAT_DELAY: Duration = Duration::from_secs(2);
 /// Only every this many failed attempts is logged.
 const LOGGED_FAILURE_INTERVAL: u64 = 60;
 
@@ -72,8 +74,11 @@ async fn call_until_answered(
 ) -> (usize, RegisterReply) {
     // Only the reply has the cluster's own value.
     let timeout = Timeouts::default().lease_duration;
-    let policy =
-        HedgePolicy::new(HedgeConfig { max_backoff: MAX_RETRY_DELAY, ..HedgeConfig::default() });
+    let policy = HedgePolicy::new(HedgeConfig {
+        max_backoff: MAX_RETRY_DELAY,
+        max_repeat_delay: MAX_REPEAT_DELAY,
+        ..HedgeConfig::default()
+    });
     let get_index = |target: usize| (first_index + target) % urls.len();
     let start_attempt = |target| rpc.call(&urls[get_index(target)], request, timeout);
     let mut call = HedgedCall::new(runtime, &policy, urls.len());
