@@ -1,6 +1,6 @@
 # Reviews of test changes
 
-## The resume path: 3d6628c to b780ead
+## The resume path: 3d6628c to 2b660f3
 
 A model that wrote none of these changes read the diff of every existing test, monitor check, planted bug and scenario
 file. It wrote the restorations below, which had no second review. The restored tests pass. It ran no full-size scenario,
@@ -38,6 +38,7 @@ so a verdict on a bound rests on the published figures.
 | `fleet-roll-congested`: 9,500 missed cold resumes in place of 810, and 12,800 missed resumes in place of 11,100. `fleet-roll-full`: 4,950 missed resumes in place of 2,460. | A miss now counts in its own class. With missed requests, the bounds fell by 6% and 8%. |
 | At the reduced size, `fleet-roll-full` allows 5.6% more misses in total, and the long partitions 1 to 1.5% | The same reclassification, but the bounds on missed requests were not lowered. For the first, seeds 0 to 3 would allow 5,950 in place of 6,300. |
 | In `idle-wave` and `fleet-roll`, `cold_resume` covers three quarters of the sessions | The others have a changing working set, which the detailed run bounds |
+| In those two, a session has one work period before its first resume | A real one has too, but it makes that row easier. It had no bound before. |
 | The drain of `fleet-roll-full` starts 30 s later, and three store-partition tests start their returns 3 s earlier | Changed after failures of their preconditions: a lone upload, and a VM that is still loading. Both are still asserted. |
 | The manifest may have 1,504 more bytes | The access history |
 | `retry_after_is_honored_for_each_replica` needs 6 requests to one replica and 21 in all, in place of 11 to one | Sustained 429s delay every replica. The spacing is checked as before. |
