@@ -41,6 +41,10 @@ by 15% within minutes, so only such neighbours compare.
 - Five layers, each of which clones those below it, became two.
 - Every poll of a timeout took a global lock.
 
+The final build and the start, alternated later in the same way: 69,000 and 73,000 against 61,000 and 67,000
+with 2,048 clients, and 87,500 and 80,700 against 67,900 and 77,100 with 3,600. That is 5 to 29% more. At 8,000
+hosts the final build's 55,000 is within the start's 45,000 to 61,000.
+
 These four were not measured one by one. **Pipelining gained no throughput**, at 8,000 hosts either (53,000/s
 before and after, alternated): batches already hid the round trip. In the simulator it removes the wait for
 the previous append, and the stream's end is what detects a dead leader. Forwards and snapshots stay
@@ -69,7 +73,7 @@ and each host's task must still wake. Hosts defer their reports instead; see `ho
 | 3, final | No figure: the run had not restored its population when it was ended, 78 s after its start. Leader at 3,187 MiB. | |
 
 **The bursts were the generator's.** A timeout is whole seconds, and deadlines rose in the order of the
-requests that set them. Four runs blamed snapshots and the network first.
+requests that set them. Snapshots and the network were suspected first.
 
 **Replicas stopped at the limit on open files.** Late heartbeats were forwarded on a connection each, and
 the next log segment could not be opened. Forwarding is now bounded, a server keeps a reserve of
@@ -94,7 +98,10 @@ Admission that follows the commit latency was not built. No host turned suspect.
 | Half the timeouts | 260 to 350 ms | Not built: probes of a loaded cluster took 180 to 500 ms, and idle traffic would double |
 | **Both followers find the leader's port closed** | Below 100 ms in 50 simulated seeds | Chosen |
 
-Under `commit` on 8,000 hosts the longest request fell from 758 to 460 ms with it. Later builds were worse:
-in the wave the longest resume is 2.4 s whether the leader is killed or paused (3.8 s before), so the election
+At 800 hosts a kill now costs 0.19 s under `commit` and 0.31 s in the wave. One run had 1.8 s: the successor was
+elected so soon that the driver script took it for the leader, and killed it too.
+
+Under `commit` on 8,000 hosts the longest request fell from 758 to 460 ms with it. The final build has 4.7 s there,
+and in the wave the longest resume is 2.4 s whether the leader is killed or paused (3.8 s before), so the election
 is no longer the cause. The cause is not established. Every host resends its reports and a heartbeat to the new
 leader at once, with a third of the CPU gone, and a 429 costs a client 1 to 3 s.
