@@ -72,6 +72,9 @@ The evicting class first wrote the reference dirty set, 370 MB/s of guest reques
 link: requests took 150 ms at p50 and 6.9 s at p99. It now writes the compressed size as random data, which gives
 the same uploads, and requests took 53 ms and 4.2 s. That omits the compression of those bytes, about 0.2 cores of a host's 16.
 
+On one 32-core machine the file gave 1,124 stable cold resumes in 548 s, of which the setup took 47 s, and used 11 cores
+on average.
+
 Wrong guesses:
 
 - A `return_burst` of as many sessions as the class has does not start them all: a session that is already evicted
