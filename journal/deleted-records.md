@@ -37,7 +37,7 @@ not on the resume path, so it was left out.
 ## Limits
 
 - `swarm` does not shorten `deleted_retention`, because its history checker expects `dead` for good.
-  Removal is covered by scripted tests only, and the lookup during a restore by none.
+  Removal is covered by scripted tests and one [promise check](promise-check.md) only, and the lookup during a restore by none.
 - The delay is kept in memory, so replicas that all restart more often than every 12 hours remove nothing.
 - A PUT that arrives after the removal is never collected.
 - The invisible record of a failed create stays.

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
 use sandplane_client::Device;
 use sandplane_lifecycle::{SessionId, SessionState};
 use sandplane_protocol::ErrorCode;
@@ -15,8 +16,15 @@ const SECOND: Duration = Duration::from_secs(1);
 const RETENTION: Duration = Duration::from_secs(10);
 
 fn run_cluster(planted_bug: Option<&str>, steps: impl AsyncFnOnce(&Cluster)) {
-    let config =
-        ClusterConfig { host_count: 1, deleted_retention: RETENTION, ..ClusterConfig::default() };
+    run_cluster_with_retention(RETENTION, planted_bug, steps);
+}
+
+fn run_cluster_with_retention(
+    deleted_retention: Duration,
+    planted_bug: Option<&str>,
+    steps: impl AsyncFnOnce(&Cluster),
+) {
+    let config = ClusterConfig { host_count: 1, deleted_retention, ..ClusterConfig::default() };
     let options = RunOptions { planted_bug: planted_bug.map(Into::into), ..RunOptions::default() };
     let report = ClusterSimulation::new(0, config, &options).unwrap().run(async |cluster| {
         cluster.wait_until_ready(60 * SECOND).await;
@@ -58,6 +66,40 @@ fn is_late_creation_refused(planted_bug: Option<&str>) -> bool {
 fn record_of_a_deleted_session_is_removed_and_its_id_stays_taken() {
     assert!(is_late_creation_refused(None));
     assert!(!is_late_creation_refused(Some("r7_ignores_tombstone")));
+}
+
+#[test]
+fn applied_delete_is_not_refused_when_its_replica_lags_behind_the_removal() {
+    run_cluster_with_retention(SECOND / 4, None, async |cluster| {
+        let (runtime, config) = (cluster.client_runtime(), cluster.create_client_config());
+        let creation = create_request("deleted");
+        cluster.create_client(runtime.clone()).create_session(&creation).await.unwrap();
+        let (world, follower) = (cluster.world(), cluster.resolve_node(Node::Follower(1)));
+        let (network, host) = (world.network(), cluster.get_machine(Node::Host(1)));
+        // The delete commits, and then waits for the host.
+        network.set_isolated(host, true);
+        let request = http::Request::delete(format!("{}/v1/sessions/deleted", follower.to_url()))
+            .header(http::header::AUTHORIZATION, config.api_token.to_header_value());
+        let delay_follower = async {
+            world.sleep(SECOND / 10).await;
+            for peer in cluster.list_replicas().filter(|&node| node != follower) {
+                network.partition(cluster.get_machine(follower), cluster.get_machine(peer));
+            }
+            // The append streams time out, so the follower gets all later entries in one append.
+            world.sleep(3 * SECOND / 2).await;
+            network.set_isolated(host, false);
+            while cluster.read_committed_state(|state| state.get_record(&creation.id)).is_some() {
+                world.sleep(SECOND / 10).await;
+            }
+            network.heal();
+        };
+        let (response, ()) =
+            futures::join!(runtime.send(request.body(Body::empty()).unwrap()), delay_follower);
+        let response = response.unwrap();
+        assert_eq!(response.status(), ErrorCode::Unavailable.status());
+        let body = response.into_body().into_data_stream().next().await.unwrap().unwrap();
+        assert!(String::from_utf8_lossy(&body).contains("removed during the request"), "{body:?}");
+    });
 }
 
 #[test]
