@@ -232,3 +232,44 @@ added as a case.
 
 **Not checked:** full disks, old disks, power loss, clock faults, default timeouts, full-size sandboxes, damaged
 objects under QEMU, and the E2B adapter's options, batch names and `pause` ordering.
+
+## Check of the rebuilt resume and control paths
+
+A model that wrote none of that code ran its own Python clients and checker against a loopback cluster of 3
+coordinators and 4 hosts. Ten sandboxes of 48 MiB, half of them from a template, and a stream of short sessions got
+writes, reads, digests, evictions, checkpoints, pinned and unpinned resumes, deletes and late duplicates for 120 s.
+Leases took 8 s, `--deleted-retention` was 2 s, downloads had 40 MB/s, and every third seed had `--max-requests 12`.
+
+Faults overlapped: kills, pauses, two-way and one-way partitions, refused connections, empty and old disks, killed
+VMs, corrupt reads, drains, and a store that was killed, paused, slow or failing. At the end every host was erased
+and every page read again.
+
+| Promise | Rule |
+|---|---|
+| P1 | A rollback keeps every write before a checkpoint or a clean `idle`. Empty hosts restore every page. |
+| P2, P4 | Each reported loss follows a fault of that session's host. All sessions settle, and no VM remains. |
+| P3 | Epochs never fall, each has one binding, and an older one neither answers nor evicts nor deletes. |
+| P5 | Each page is that of the latest write at its `write_sequence`. A 4xx write never appears. |
+| R25 | A returned binding answers, unless an eviction, a delete or a fault of its host or the quorum intervened. |
+| R7 | A deleted id never answers and is never created, also after its record is removed. |
+
+| Commit | Runs | Requests | Faults | Violations |
+|---|---|---|---|---|
+| f4bcddd | 7 | 99,748 | 405 | 0 |
+| 5688a94 | 3 | 58,225 | 189 | 1 |
+| 2ffd36f | 4 | 70,886 | 264 | 0 |
+
+**The violation.** A delete was applied and answered 404: its replica lagged for longer than the retention, and then
+found no record. That cannot happen at the default of 12 h. Since 2ffd36f the answer is 503.
+
+**Two answers that are now documented.** A guest request through a coordinator can get a 4xx after its resume woke the
+session. And after a host returns with an empty disk, a resume returns the old binding, which answers `not_serving`,
+until the old lease expires; 3d6628c does the same.
+
+**The checker can fail.** Each run falsifies its record in eight ways. A binary with `r25_answers_before_host_applies`,
+`r7_ignores_tombstone` and `r8_compaction_drops_unread_pages` broke the rules R25, R7 and P5 in one run. The checker was
+also wrong three times, and was corrected: it took an id that was never created for a deleted one, expected a loss
+within 25 s although each election restarts the timers, and blamed the previous host for a VM that no client had seen.
+
+**Not checked:** QEMU, power loss, clocks, full disks, default timeouts, Raft snapshots, restores from a backup, and
+displaced waiters. P2 is seen only by its effects.
