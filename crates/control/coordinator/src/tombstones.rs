@@ -60,12 +60,15 @@ pub(crate) async fn propose_creation(
     request: NewSession,
 ) -> Result<Outcome, ApiError> {
     for _ in 0..MAX_LOOKUP_COUNT {
-        let command = match node.read(|state| state.get_required_lookup(&request.id)) {
+        let id = &request.id;
+        let (is_lookup_needed, removal_index) =
+            node.read(|state| (state.may_have_tombstone(id), state.get_required_lookup(id)));
+        if is_lookup_needed && has_tombstone(node, id).await? {
+            return Ok(Err(Refusal::Dead(DeadReason::Deleted)));
+        }
+        let command = match removal_index {
             None => Command::CreateSession(request.clone()),
-            Some(_) if has_tombstone(node, &request.id).await? => {
-                return Ok(Err(Refusal::Dead(DeadReason::Deleted)));
-            }
-            Some(removal_index) => Command::CreateUnusedSession(request.clone(), removal_index),
+            Some(index) => Command::CreateUnusedSession(request.clone(), index),
         };
         match node.propose(command).await? {
             Err(Refusal::StaleObservation) => {}

@@ -124,7 +124,7 @@ pub(super) async fn evict_session(
     Ok((StatusCode::ACCEPTED, Json(read_after_commit(&node, &id)?)))
 }
 
-fn read_after_commit(node: &Node, id: &SessionId) -> Result<api::Session, ApiError> {
+pub(super) fn read_after_commit(node: &Node, id: &SessionId) -> Result<api::Session, ApiError> {
     node.read(|state| read_session(node, state, id)).map_err(|_| describe_removal(id))
 }
 

@@ -11,7 +11,7 @@ use sandplane_protocol::json::Checked;
 use sandplane_protocol::{ApiError, api};
 
 use super::commit;
-use super::conversions::read_session;
+use super::sessions::read_after_commit;
 use super::wait::{TRANSFER_TIMEOUT, wait_for_session};
 use crate::node::Node;
 
@@ -25,7 +25,7 @@ pub(super) async fn verify_session(
     Checked(Path(id)): Checked<Path<SessionId>>,
 ) -> Result<Json<api::Session>, ApiError> {
     verify_saved_snapshot(&node, &id).await?;
-    node.read(|state| read_session(&node, state, &id)).map(Json)
+    read_after_commit(&node, &id).map(Json)
 }
 
 /// Report a damaged object of a template. Until a coordinator finds the template intact, each of its

@@ -37,6 +37,14 @@ impl ClusterState {
         self.removals.last_index.filter(|_| !self.sessions.contains(id))
     }
 
+    /// Returns whether a create of `id` must look for a tombstone. A state from a backup knows
+    /// nothing of later removals, and a session with a tombstone would be deleted by a later recovery.
+    pub fn may_have_tombstone(&self, id: &SessionId) -> bool {
+        let was_restored = self.counter_floor > 0;
+        (was_restored || self.removals.last_index.is_some())
+            && !self.get_record(id).is_some_and(|session| session.exists())
+    }
+
     /// Fails unless a lookup that followed the removal at `lookup_index` shows that `id` is unused.
     pub(super) fn check_lookup(
         &self,
