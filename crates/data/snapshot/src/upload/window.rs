@@ -11,7 +11,8 @@ const INITIAL_SIZE: u32 = 16;
 /// A PUT is slow if it takes longer than this, and [`SLOW_PUT_FACTOR`] times its baseline.
 const MIN_SLOW_PUT_DURATION: Duration = Duration::from_secs(1);
 const SLOW_PUT_FACTOR: u32 = 4;
-/// A baseline rises by this fraction with each slower PUT, so it follows a store that stays slower.
+/// A baseline rises by this fraction of each slower PUT's duration, so it follows a store that stays
+/// slower. A host that has seen the idle store then catches up with hosts that have seen only congestion.
 const BASELINE_DECAY_DIVISOR: u32 = 256;
 /// Slow PUTs do not reduce the window below this. Only failures do.
 const MIN_CONGESTED_SIZE: u32 = 4;
@@ -73,7 +74,7 @@ impl Window {
         request_count: u32,
     ) {
         let baseline = &mut self.baselines[length.max(1).ilog2().min(31) as usize];
-        *baseline = duration.min(baseline.saturating_add(*baseline / BASELINE_DECAY_DIVISOR));
+        *baseline = duration.min(baseline.saturating_add(duration / BASELINE_DECAY_DIVISOR));
         let is_slow = duration > MIN_SLOW_PUT_DURATION.max(*baseline * SLOW_PUT_FACTOR);
         if is_slow && self.size >= MIN_CONGESTED_SIZE {
             self.decrease(generation, (self.size.min(request_count) / 2).max(MIN_CONGESTED_SIZE));
@@ -87,6 +88,30 @@ impl Window {
         if generation == self.generation {
             record_coverage("upload_window_reduced");
             (self.size, self.generation) = (size, generation + 1);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the number of congested PUTs after which the window exceeds its initial size.
+    fn count_puts_until_growth(idle_duration: Duration) -> usize {
+        let (mut window, length) = (Window::new(128), 8 << 20);
+        window.record_success(0, length, idle_duration, 1);
+        let has_grown = |_: &usize| {
+            window.record_success(window.generation, length, Duration::from_secs(20), window.size);
+            window.size > INITIAL_SIZE
+        };
+        (1..10_000).find(has_grown).expect("the window grows")
+    }
+
+    #[test]
+    fn time_at_the_floor_does_not_depend_on_how_fast_the_idle_store_was() {
+        for idle_millis in [5, 100, 1000] {
+            let put_count = count_puts_until_growth(Duration::from_millis(idle_millis));
+            assert!((50..100).contains(&put_count), "{put_count} PUTs after {idle_millis} ms");
         }
     }
 }
