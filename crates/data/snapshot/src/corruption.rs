@@ -99,6 +99,7 @@ impl Operation<'_> {
                     record_coverage("snapshot_object_corrupt");
                     // Only the caller knows whether the snapshot is still the saved one.
                     let key = &target.key;
+                    self.engine.damaged_objects.add_object(key, self.engine.runtime.now());
                     tracing::warn!(key, cause, "snapshot object is damaged or was collected");
                     return Err(RestoreError::from_corruption(&target.writer, key, &cause));
                 }

@@ -1,10 +1,33 @@
-//! The sessions and templates of which a read has shown a defect that is not confirmed yet.
+//! Defects that reads have found, and of which the host may not have learned yet.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use sandplane_runtime::Instant;
 
-/// The number of such reads, by the key prefix of the owner.
+/// How long a confirmed defect is remembered. The load that found it has reported it by then.
+const DAMAGE_RETENTION: Duration = Duration::from_secs(10);
+
+/// The time of the latest confirmed defect of each object, by key.
+#[derive(Default)]
+pub(crate) struct DamagedObjects(Mutex<BTreeMap<String, Instant>>);
+
+impl DamagedObjects {
+    pub(crate) fn add_object(&self, key: &str, now: Instant) {
+        let mut times = self.0.lock();
+        times.retain(|_, time| now - *time < DAMAGE_RETENTION);
+        times.insert(key.to_owned(), now);
+    }
+
+    pub(crate) fn list_keys(&self, now: Instant) -> Vec<String> {
+        let times = self.0.lock();
+        let recent = times.iter().filter(|(_, time)| now - **time < DAMAGE_RETENTION);
+        recent.map(|(key, _)| key.clone()).collect()
+    }
+}
+
+/// The number of reads that have shown a defect and have no verdict yet, by the key prefix of the owner.
 #[derive(Default)]
 pub(crate) struct SuspectOwners(Mutex<BTreeMap<String, usize>>);
 

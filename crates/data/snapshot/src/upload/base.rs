@@ -254,6 +254,23 @@ impl Upload<'_> {
         self.operation.run_concurrently(jobs).await.map(drop)
     }
 
+    /// Fails if an ordinary incremental upload would inherit a pack that a read has just found damaged.
+    pub(super) fn check_known_damage(&self, base: &Base) -> Result<(), RestoreError> {
+        let engine = self.operation.engine;
+        let damaged_keys = engine.damaged_objects.list_keys(engine.runtime.now());
+        if damaged_keys.is_empty() || self.rewrite.is_some() || !base.is_incremental {
+            return Ok(());
+        }
+        for Candidate { source, .. } in &base.candidates {
+            let key = self.operation.format_pack_key(source);
+            if damaged_keys.contains(&key) {
+                let cause = "a read has found it damaged";
+                return Err(RestoreError::from_corruption(&source.writer, &key, cause));
+            }
+        }
+        Ok(())
+    }
+
     /// Reads the template's manifest from the store. The base may have it from the cache, and the new
     /// snapshot cannot be restored without it.
     pub(super) async fn verify_template_manifest(&self, base: &Base) -> Result<(), AttemptError> {

@@ -212,6 +212,7 @@ impl Upload<'_> {
         }
         self.wait_for_suspect_reads().await;
         let base = self.load_base().await?;
+        self.check_known_damage(&base)?;
         // Indexes download meanwhile. The upload waits for them only after one has shown a defect,
         // because the VM can still replace a damaged pack.
         let write = pin!(try_join(self.write_objects(&base), self.verify_template_manifest(&base)));
@@ -240,7 +241,7 @@ impl Upload<'_> {
     }
 
     /// Lets such reads reach their verdict, so that an eviction does not destroy a VM that could
-    /// have replaced a damaged pack. The host turns the upload into a rewrite if they confirm it.
+    /// have replaced a damaged pack.
     async fn wait_for_suspect_reads(&self) {
         let engine = self.operation.engine;
         let deadline = engine.runtime.now() + VERDICT_TIMEOUT;

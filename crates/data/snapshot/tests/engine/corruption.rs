@@ -257,3 +257,23 @@ fn restore_reports_an_unsuitable_destination() {
         assert_eq!(fixture.engine.stats().restores_in_flight, 0);
     });
 }
+
+#[test]
+fn upload_does_not_inherit_a_pack_in_which_a_concurrent_read_finds_damage() {
+    for delay_millis in [100, 500, 3000] {
+        run_test(0, async |fixture| {
+            let mut session = Session::with_packs("alice", 1);
+            let snapshot = fixture.save_session(&mut session, true).await;
+            let key = Damage::Zero.apply(&fixture, "/1-1-1/", ".pack");
+            let expected = session.vm.clone();
+            session.vm.write(Device::Disk, 0..1, 2);
+            let upload = async {
+                fixture.runtime.sleep(std::time::Duration::from_millis(delay_millis)).await;
+                fixture.engine.upload(session.create_request(true)).await
+            };
+            let (_, result) = futures::join!(fixture.check_restore(&snapshot, &expected), upload);
+            let Err(UploadError::ParentCorrupt(message)) = result else { panic!("{result:?}") };
+            assert!(message.contains(&key), "{message}");
+        });
+    }
+}
