@@ -35,6 +35,9 @@ use self::report_queue::ReportQueue;
 pub use self::report_queue::VmReports;
 use self::stream::ReplicaStream;
 
+/// Bounds the time until a registration or report is sent again, after an outage of any length.
+const MAX_REPEAT_DELAY: Duration = Duration::from_secs(2);
+
 /// Lower bound of the time without a reply after which a stream is replaced.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(500);
 

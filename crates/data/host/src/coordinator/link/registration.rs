@@ -8,11 +8,10 @@ use sandplane_protocol::node::{HostIdentity, Register, RegisterReply};
 use sandplane_protocol::rpc::RpcClient;
 use sandplane_runtime::{HedgeConfig, HedgePolicy, HedgedCall, Runtime};
 
+use super::MAX_REPEAT_DELAY;
 use crate::AgentError;
 
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// Bounds the time to register after an outage of any length in which messages were lost.
-const MAX_REPEAT_DELAY: Duration = Duration::from_secs(2);
 /// Only every this many failed attempts is logged.
 const LOGGED_FAILURE_INTERVAL: u64 = 60;
 

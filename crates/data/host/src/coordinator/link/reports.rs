@@ -22,6 +22,7 @@ pub(super) async fn send_reports(link: Arc<CoordinatorLink>) -> Fenced {
     let policy = HedgePolicy::new(HedgeConfig {
         max_delay: MAX_HEDGE_DELAY,
         max_backoff: MAX_RETRY_DELAY,
+        max_repeat_delay: super::MAX_REPEAT_DELAY,
         ..HedgeConfig::default()
     });
     loop {
