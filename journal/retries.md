@@ -51,3 +51,11 @@ They cannot be hedged (R7). Two cases are safe:
 
 - A resume that waits for a drain is repeated every second while its client has budget, and each repeat is proposed again.
 - A repeat that cancels an attempt makes the call's outcome unknown, even if every other attempt is refused.
+
+## Calls without a deadline
+
+Without budget, a hedge waits for half of the call's age. That suits a client that waits for a drain, but an
+agent's registration and its reports have no deadline: after 40 s of lost messages the next attempt came 20 s
+later, and could go to a dead replica. Two of 250,000 `swarm` seeds left a host unregistered at the settling
+bound (40044761, 40110880). We capped the delay at 2 s for registration only, and guessed that reports were safe
+because their stream retransmits. Seed 41088793 of the next sweep showed that they are not. Both have the cap now.

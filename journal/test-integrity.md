@@ -118,8 +118,8 @@ limit below, which had no second review. The last reviewed commit is e8e60a8.
 - The shared client of the process tests and that of the E2B tests still never hedge, because a late duplicate
   of a resume can wake a session. Tests that never evict do not need that. The CLI, `chaos` and `swarm` hedge.
 - CI runs two README commands with an added flag: `cargo test --no-fail-fast` and `examples/e2b/run --test`.
-- Of the full-size bounds, CI checks only those of `fleet-roll`. Reduced `fleet-roll-full` misses no resume, and
-  the full size about 2,270.
+- CI checks no full-size bound. It ran `fleet-roll` at full size until that took 12 minutes, and now runs its
+  detailed size.
 - The load of `.ci/cpu-load` is lighter than the one that reproduced `needless_loss`. Under a much heavier one,
   [a run](leases.md#chaos-under-cpu-load) still fails with `not_settled`.
 - `swarm` never gives a coordinator persistent corrupt reads. The guarantees now assume their absence.

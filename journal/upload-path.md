@@ -74,3 +74,10 @@ On a fast disk the memfd is 6 to 13 ms slower at p50, which we did not explain. 
 hypervisor's memory is not a file either, and did not measure the pacing without it. The last two rows use
 a generator whose content costs more CPU, and returns there overlap the previous write, so compare only
 within a pair. An earlier set of runs had the coordinators' log on the hosts' disk, and measured its `fsync`.
+
+## A race that the faster upload exposed
+
+The test of a damaged pack failed again under load. The upload had waited for the read's verdict, but the host
+hears of damage only when the whole load has failed, after it has tried each frame alone. The eviction ended
+in between, and the session became `idle` instead of `dead`. The engine now remembers a confirmed defect for
+10 s, and an ordinary upload that would inherit that pack fails by itself, which makes the host take a rewrite.

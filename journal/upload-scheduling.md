@@ -52,3 +52,19 @@ minute, and end within 5 s of the outage.
 
 A batch whose capture does not answer releases its slot after 1 s. Otherwise one hung VM would stop
 every upload of a host whose window is 1.
+
+## One host that lags in a long wave
+
+In 1 of 9 seeds `fleet-roll-full` took 3,587 s instead of 3,270 s, and failed its bound. We infer the cause from
+the code: the host that made the lone upload before the wave knows the idle store's latency, while the others first
+measure a congested one. They grow their windows to 128, and it stays at 4 until its baseline has risen by 1/256
+for each PUT, which takes most of the wave. The baseline now rises by 1/256 of each PUT's *duration*, so the
+window grows after 50 to 100 PUTs whatever the host saw before.
+
+| `wave_seconds` at the reduced size | Before | After |
+|---|---|---|
+| `fleet-roll-full`, the two slow seeds of 0 to 5 | 3,416; 3,438 | 3,370; 3,361 |
+| Its other four | 3,339 to 3,344 | 3,339 to 3,344 |
+| `fleet-roll-congested`, seeds 0 to 9 | 3,042 to 3,511; mean 3,293 | 3,329 to 3,558; mean 3,437 |
+
+**The congested roll got 4% longer**, with the same misses. We did not establish why.

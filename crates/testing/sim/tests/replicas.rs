@@ -117,3 +117,21 @@ fn replica_that_has_not_caught_up_refuses_at_once() {
         assert_eq!(response.await.unwrap().unwrap().status(), ErrorCode::Unavailable.status());
     });
 }
+
+#[test]
+fn id_with_a_tombstone_stays_taken_after_a_restore_from_an_older_backup() {
+    run_cluster(None, async |cluster| {
+        let client = cluster.create_client(cluster.client_runtime());
+        let (backup, request) = (client.export_backup().await.unwrap(), create_request("deleted"));
+        client.create_session(&request).await.unwrap();
+        client.delete_session(&request.id, None).await.unwrap();
+        cluster.world().sleep(3 * RETENTION).await;
+        assert_eq!(cluster.read_committed_state(|state| state.get_record(&request.id)), None);
+
+        cluster.restore_backup(backup);
+        cluster.wait_until_ready(600 * SECOND).await;
+        let error = client.create_session(&request).await.unwrap_err();
+        assert_eq!(error.code(), Some(ErrorCode::SessionDead));
+        client.create_session(&create_request("new")).await.unwrap();
+    });
+}
