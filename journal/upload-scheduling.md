@@ -67,4 +67,5 @@ window grows after 50 to 100 PUTs whatever the host saw before.
 | Its other four | 3,339 to 3,344 | 3,339 to 3,344 |
 | `fleet-roll-congested`, seeds 0 to 9 | 3,042 to 3,511; mean 3,293 | 3,329 to 3,558; mean 3,437 |
 
-**The congested roll got 4% longer**, with the same misses. We did not establish why.
+**The congested roll got 4% longer**, with the same misses. We did not establish why. At full size it now
+takes 3,471 to 3,495 s on six seeds, and `fleet-roll-full` takes 3,268 to 3,270 s on all of ten.
