@@ -18,10 +18,7 @@ use sandplane_vm_stand_in::{CaptureNumber, read_page_runs};
 
 use crate::connection::Connection;
 use crate::shared_page::SharedPage;
-use crate::wire::{Command, FileStamp, Frame, Reply};
-
-/// Bounds the time for which one read occupies the VM's thread.
-const CHUNK_PAGES: usize = 64;
+use crate::wire::{CHUNK_PAGES, Command, FileStamp, Frame, Reply};
 
 /// Ends a capture in the VM when it is dropped.
 struct CaptureGuard {

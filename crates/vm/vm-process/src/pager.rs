@@ -18,10 +18,8 @@ use sandplane_vm::{Device, MissingPages, PAGE_BYTES, PageFault, Pager, RoaringBi
 use tokio::net::UnixStream;
 
 use crate::connection::Connection;
-use crate::wire::{Command, Reply};
+use crate::wire::{CHUNK_PAGES, Command, Reply};
 
-/// Bounds the time for which one install occupies the VM's thread.
-const CHUNK_PAGES: usize = 64;
 /// Lets the agent stage a chunk while the VM writes an earlier one.
 const CONCURRENT_CHUNKS: usize = 2;
 const MAX_IDLE_CHANNELS: usize = 10;

@@ -32,6 +32,10 @@ const MAX_PART_BYTES: usize = 256 << 20;
 const MAX_PREALLOCATED_BYTES: usize = 1 << 20;
 const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(3));
 
+/// Pages in one install or one read of a capture. It bounds the time for which a command occupies
+/// the VM's thread.
+pub(crate) const CHUNK_PAGES: usize = 64;
+
 /// Response header by which a VM refuses a guest request without applying it.
 pub const FROZEN_HEADER: &str = "sandplane-vm-frozen";
 

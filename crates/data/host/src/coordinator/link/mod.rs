@@ -26,7 +26,7 @@ use sandplane_protocol::host_stream::{
 };
 use sandplane_protocol::node::{Fenced, HostIdentity};
 use sandplane_protocol::rpc::RpcClient;
-use sandplane_runtime::{Backoff, Runtime};
+use sandplane_runtime::{Backoff, HedgeConfig, Runtime};
 use sandplane_testpoint::{buggify, publish_event, record_coverage};
 use tokio::sync::Notify;
 
@@ -34,9 +34,6 @@ pub use self::registration::{Registration, register_incarnation};
 use self::report_queue::ReportQueue;
 pub use self::report_queue::VmReports;
 use self::stream::ReplicaStream;
-
-/// Bounds the time until a registration or report is sent again, after an outage of any length.
-const MAX_REPEAT_DELAY: Duration = Duration::from_secs(2);
 
 /// Lower bound of the time without a reply after which a stream is replaced.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -111,6 +108,16 @@ impl LinkState {
 
     fn get_stall_timeout(&self) -> Duration {
         self.timeouts.heartbeat_interval().max(MIN_STALL_TIMEOUT)
+    }
+}
+
+/// Returns the settings of registrations and reports, which are repeated without a deadline.
+fn create_hedge_config() -> HedgeConfig {
+    HedgeConfig {
+        max_backoff: Duration::from_millis(500),
+        // Bounds the time until the next attempt, after an outage of any length.
+        max_repeat_delay: Duration::from_secs(2),
+        ..HedgeConfig::default()
     }
 }
 

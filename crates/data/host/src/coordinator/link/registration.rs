@@ -1,17 +1,14 @@
 //! Committing a new incarnation.
 
-use std::time::Duration;
-
 use sandplane_lifecycle::{AssignmentUpdate, Timeouts};
 use sandplane_protocol::TokenSet;
 use sandplane_protocol::node::{HostIdentity, Register, RegisterReply};
 use sandplane_protocol::rpc::RpcClient;
-use sandplane_runtime::{HedgeConfig, HedgePolicy, HedgedCall, Runtime};
+use sandplane_runtime::{HedgePolicy, HedgedCall, Runtime};
 
-use super::MAX_REPEAT_DELAY;
+use super::create_hedge_config;
 use crate::AgentError;
 
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Only every this many failed attempts is logged.
 const LOGGED_FAILURE_INTERVAL: u64 = 60;
 
@@ -73,11 +70,7 @@ async fn call_until_answered(
 ) -> (usize, RegisterReply) {
     // Only the reply has the cluster's own value.
     let timeout = Timeouts::default().lease_duration;
-    let policy = HedgePolicy::new(HedgeConfig {
-        max_backoff: MAX_RETRY_DELAY,
-        max_repeat_delay: MAX_REPEAT_DELAY,
-        ..HedgeConfig::default()
-    });
+    let policy = HedgePolicy::new(create_hedge_config());
     let get_index = |target: usize| (first_index + target) % urls.len();
     let start_attempt = |target| rpc.call(&urls[get_index(target)], request, timeout);
     let mut call = HedgedCall::new(runtime, &policy, urls.len());

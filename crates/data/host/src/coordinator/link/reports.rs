@@ -14,16 +14,13 @@ use super::CoordinatorLink;
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// See [`confirm_reception`].
 const MAX_SILENCE_BEFORE_ACTIVATION: Duration = Duration::from_millis(5);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Sends reports until the coordinators fence this incarnation.
 pub(super) async fn send_reports(link: Arc<CoordinatorLink>) -> Fenced {
     let (runtime, queue) = (&link.runtime, &link.reports);
     let policy = HedgePolicy::new(HedgeConfig {
         max_delay: MAX_HEDGE_DELAY,
-        max_backoff: MAX_RETRY_DELAY,
-        max_repeat_delay: super::MAX_REPEAT_DELAY,
-        ..HedgeConfig::default()
+        ..super::create_hedge_config()
     });
     loop {
         let (now, change) = (runtime.now(), queue.signal.notified());
