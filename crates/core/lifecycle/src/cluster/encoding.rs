@@ -10,6 +10,7 @@ use imbl::{OrdMap, OrdSet};
 use serde::de::{self, DeserializeSeed, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::extension::{Version4ClusterFields, Version4HostFields};
 use super::placement::{AvailableHosts, RebalancingBudget};
 use super::records::StoredRecord;
 use super::tombstones::Removals;
@@ -22,14 +23,17 @@ use crate::{ClusterId, HostHealth, HostId, Intent, LogIndex, SessionId, Template
 enum Preamble {
     Version2Uninitialized,
     Version2(ClusterId),
-    Version3(
-        Option<ClusterId>,
-        RulesVersion,
-        OrdMap<TemplateName, TemplateDamage>,
-        PlacementFacts,
-        Removals,
-    ),
+    Version3(Version3Preamble),
+    Version4(Version3Preamble, Version4ClusterFields, Vec<(HostId, Version4HostFields)>),
 }
+
+type Version3Preamble = (
+    Option<ClusterId>,
+    RulesVersion,
+    OrdMap<TemplateName, TemplateDamage>,
+    PlacementFacts,
+    Removals,
+);
 
 /// What placement knows from format version 3 on.
 #[derive(Default, Serialize, Deserialize)]
@@ -82,6 +86,7 @@ impl ClusterState {
             removals,
             rebalancing_budget,
             unhealthy_hosts,
+            version4,
             host_ring: _,
             template_hosts: _,
             sessions: _,
@@ -94,8 +99,9 @@ impl ClusterState {
         let health = self.hosts().map(|host| (host.id.clone(), host.health));
         let health = health.filter(|(_, health)| *health != HostHealth::Healthy).collect();
         let placement = PlacementFacts { health, unhealthy_hosts, rebalancing_budget };
-        let preamble =
-            Preamble::Version3(id, rules_version, damaged_templates, placement, removals);
+        let version3 = (id, rules_version, damaged_templates, placement, removals);
+        let host_fields = self.hosts().map(|host| (host.id.clone(), host.version4.clone()));
+        let preamble = Preamble::Version4(version3, version4, host_fields.collect());
         Header {
             preamble,
             hosts,
@@ -113,13 +119,18 @@ impl ClusterState {
         let create_version2 = |id| {
             (id, RulesVersion::Version2, OrdMap::new(), Default::default(), Default::default())
         };
-        let (id, rules_version, damaged_templates, placement, removals) = match preamble {
-            Preamble::Version2Uninitialized => create_version2(None),
-            Preamble::Version2(id) => create_version2(Some(id)),
-            Preamble::Version3(id, version, templates, facts, removals) => {
-                (id, version, templates, facts, removals)
-            }
+        let (version3, (version4, host_fields)) = match preamble {
+            Preamble::Version2Uninitialized => (create_version2(None), Default::default()),
+            Preamble::Version2(id) => (create_version2(Some(id)), Default::default()),
+            Preamble::Version3(version3) => (version3, Default::default()),
+            Preamble::Version4(version3, fields, host_fields) => (version3, (fields, host_fields)),
         };
+        let (id, rules_version, damaged_templates, placement, removals) = version3;
+        for (id, fields) in host_fields {
+            if let Some(host) = hosts.get_mut(&id) {
+                Arc::make_mut(host).version4 = fields;
+            }
+        }
         for (id, health) in placement.health {
             if let Some(host) = hosts.get_mut(&id) {
                 Arc::make_mut(host).health = health;
@@ -138,6 +149,7 @@ impl ClusterState {
             recovery_phase,
             counter_floor,
             removals,
+            version4,
             ..Self::default()
         }
     }
@@ -200,7 +212,8 @@ impl<'de> Visitor<'de> for StateVisitor {
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<ClusterState, A::Error> {
         let header: Header =
             fields.next_element()?.ok_or_else(|| de::Error::invalid_length(0, &self))?;
-        let is_version2 = !matches!(header.preamble, Preamble::Version3(..));
+        let is_version2 =
+            matches!(header.preamble, Preamble::Version2Uninitialized | Preamble::Version2(_));
         let mut state = ClusterState::from_header(header);
         let sessions =
             fields.next_element_seed(SessionLoader { state: &mut state, is_version2 })?;
@@ -243,7 +256,7 @@ impl<'de> Visitor<'de> for SessionLoader<'_> {
             match record {
                 StoredRecord::Decoded(session, extension) => {
                     state.insert_decoded_session(Session {
-                        extension,
+                        extension: extension.into(),
                         ..Arc::unwrap_or_clone(session)
                     });
                 }

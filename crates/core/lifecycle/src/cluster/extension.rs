@@ -1,5 +1,7 @@
-//! The fields of a session that format version 2 lacks. They are allocated and stored only for
-//! the sessions that use one.
+//! The fields that format version 2 lacks. A session's are allocated and stored only if it uses one.
+//!
+//! The encoding is positional, so a type that a release has stored never gains a field. The fields
+//! of format version 4 are in the three `Version4` types.
 
 use std::sync::{Arc, LazyLock};
 
@@ -20,6 +22,56 @@ pub(super) struct SessionExtension {
     /// Number of guest reboots in all VMs of the session.
     pub(super) reboot_count: u64,
     pub(super) last_vm: VmStatus,
+    /// Encoded by [`StoredExtension::Version4`].
+    #[serde(skip)]
+    pub(super) version4: Version4SessionFields,
+}
+
+/// The fields of a session that format version 4 adds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Version4SessionFields {}
+
+/// The fields of a host that format version 4 adds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Version4HostFields {}
+
+/// The fields of the cluster that format version 4 adds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Version4ClusterFields {}
+
+/// The encoding of a session's extension. Format version 3 has an `Option` in its place, which has
+/// the encoding of the first two variants.
+#[derive(Serialize, Deserialize)]
+pub(super) enum StoredExtension {
+    None,
+    Version3(Arc<SessionExtension>),
+    Version4(Arc<SessionExtension>, Box<Version4SessionFields>),
+}
+
+impl From<Option<Arc<SessionExtension>>> for StoredExtension {
+    fn from(extension: Option<Arc<SessionExtension>>) -> Self {
+        match extension {
+            None => Self::None,
+            Some(it) if it.version4 == Version4SessionFields::default() => Self::Version3(it),
+            Some(it) => {
+                let version4 = Box::new(it.version4.clone());
+                Self::Version4(it, version4)
+            }
+        }
+    }
+}
+
+impl From<StoredExtension> for Option<Arc<SessionExtension>> {
+    fn from(stored: StoredExtension) -> Self {
+        match stored {
+            StoredExtension::None => None,
+            StoredExtension::Version3(extension) => Some(extension),
+            StoredExtension::Version4(mut extension, version4) => {
+                Arc::make_mut(&mut extension).version4 = *version4;
+                Some(extension)
+            }
+        }
+    }
 }
 
 /// What hosts reported about the latest activated VM.

@@ -9,6 +9,7 @@ use imbl::{OrdMap, OrdSet};
 use sandplane_testpoint::is_bug_planted;
 use serde::{Deserialize, Serialize};
 
+use super::extension::Version4HostFields;
 use super::placement::HostLoad;
 use crate::{
     Assignment, AssignmentUpdate, Capacity, Generation, HostHealth, HostId, HostState, Incarnation,
@@ -85,6 +86,9 @@ pub struct Host {
     /// Encoded in the state's preamble, from format version 3 on.
     #[serde(skip)]
     pub(super) health: HostHealth,
+    /// Encoded in the state's preamble.
+    #[serde(skip)]
+    pub(super) version4: Version4HostFields,
 }
 
 impl Host {

@@ -55,6 +55,7 @@ impl Transaction<'_> {
             lease_index: self.index(),
             used: VmSize { memory_bytes: 0, disk_bytes: 0 },
             restore_count: 0,
+            version4: Default::default(),
             health: HostHealth::Healthy,
         };
         let Some(previous) = previous else {

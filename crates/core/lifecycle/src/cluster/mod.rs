@@ -30,6 +30,7 @@ use imbl::{OrdMap, OrdSet};
 pub use self::command::{
     Accepted, Command, Effect, NewSession, Outcome, Refusal, Registration, ResumeOptions,
 };
+use self::extension::Version4ClusterFields;
 pub use self::history::SessionEvent;
 pub use self::host::{Host, Lease, LeaseId, LeaseState};
 pub use self::integrity::Integrity;
@@ -77,6 +78,7 @@ pub struct ClusterState {
     /// Above every epoch and incarnation that was issued before the latest restore, or 0.
     counter_floor: u64,
     removals: Removals,
+    version4: Version4ClusterFields,
 }
 
 impl ClusterState {

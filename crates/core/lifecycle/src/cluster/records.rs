@@ -10,7 +10,7 @@ use std::time::Duration;
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::extension::SessionExtension;
+use super::extension::StoredExtension;
 use super::{Integrity, SavedSnapshot, Session, SessionSpec, StartFailure};
 use crate::{
     Attempt, Epoch, HostId, LogIndex, ManifestDigest, SessionId, SnapshotId, SnapshotOrigin,
@@ -33,7 +33,7 @@ enum Record {
 /// A record in format version 3.
 #[derive(Serialize, Deserialize)]
 pub(super) enum StoredRecord {
-    Decoded(Arc<Session>, Option<Arc<SessionExtension>>),
+    Decoded(Arc<Session>, StoredExtension),
     /// A session that is in no index. Its bytes are copied to and from the snapshot.
     Unindexed(SessionId, Arc<SessionSpec>, EncodedBytes),
 }
@@ -75,7 +75,7 @@ struct EncodedFields<Manifest> {
     alarm_epoch: Option<Epoch>,
     is_unverified: bool,
     first_epoch: Epoch,
-    extension: Option<Arc<SessionExtension>>,
+    extension: StoredExtension,
 }
 
 impl Record {
@@ -109,7 +109,7 @@ impl Record {
             alarm_epoch: session.alarm_epoch,
             is_unverified: session.is_unverified,
             first_epoch: session.first_epoch,
-            extension: session.extension,
+            extension: session.extension.into(),
         };
         let mut bytes = Vec::with_capacity(ENCODING_CAPACITY);
         postcard::to_extend(&fields, &mut bytes).expect("the fields have infallible serializers");
@@ -126,7 +126,7 @@ impl Record {
             }
             _ => {
                 let session = self.decode(id);
-                let extension = session.extension.clone();
+                let extension = session.extension.clone().into();
                 StoredRecord::Decoded(session, extension)
             }
         }
@@ -173,7 +173,7 @@ impl Record {
             alarm_epoch: fields.alarm_epoch,
             is_unverified: fields.is_unverified,
             first_epoch: fields.first_epoch,
-            extension: fields.extension,
+            extension: fields.extension.into(),
         })
     }
 }

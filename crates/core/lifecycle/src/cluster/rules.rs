@@ -22,11 +22,13 @@ pub enum RulesVersion {
     /// has exited is recorded even on top of a damaged one. Placement considers the health of hosts,
     /// their templates and their restores in flight.
     Version3,
+    /// The rules of the first release after 9804ebf.
+    Version4,
 }
 
 impl RulesVersion {
     /// The version that the leader switches to.
-    pub const LATEST: Self = Self::Version3;
+    pub const LATEST: Self = Self::Version4;
 }
 
 impl ClusterState {
