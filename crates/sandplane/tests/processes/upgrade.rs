@@ -1,7 +1,7 @@
-//! Files that release 0dd6cdd wrote open with the same state and the same contents.
+//! Files that a release wrote open with the same state and the same contents.
 //!
-//! `tests/upgrade/generate_fixture.py` wrote the archive and describes its stages. A failure here
-//! means that a change breaks existing clusters, so the archive is never regenerated to fix one.
+//! `tests/upgrade/generate_fixture.py` wrote the archives and describes their stages. A failure here
+//! means that a change breaks existing clusters, so an archive is never regenerated to fix one.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -21,7 +21,6 @@ use walkdir::WalkDir;
 
 use crate::support::{REPLICA_IDS, SECOND, TestCluster, assert_refused, run_command, wait_until};
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade/0dd6cdd.tar.xz");
 const HOST_COUNT: u16 = 3;
 /// The lease duration at the end of each stage.
 const DAY: Duration = Duration::from_hours(24);
@@ -57,9 +56,10 @@ fn relocate_process_records(directory: &Path) {
     }
 }
 
-fn extract_stage(stage: &str) -> (TempDir, Expected) {
+fn extract_stage(release: &str, stage: &str) -> (TempDir, Expected) {
+    let archive = format!("{}/tests/upgrade/{release}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     let directory = tempfile::tempdir().unwrap();
-    let arguments = ["--extract", "--strip-components=1", "--file", ARCHIVE, stage];
+    let arguments = ["--extract", "--strip-components=1", "--file", &archive, stage];
     run_command(Command::new("tar").args(arguments).current_dir(&directory)).expect_bytes();
     relocate_process_records(directory.path());
     let expected = fs::read(directory.path().join("expected.json")).unwrap();
@@ -67,8 +67,8 @@ fn extract_stage(stage: &str) -> (TempDir, Expected) {
 }
 
 /// Starts the present build on the files of `stage`. No timer changes its state.
-async fn open_stage(stage: &str, host_count: u16) -> (TestCluster, Expected) {
-    let (directory, expected) = extract_stage(stage);
+async fn open_stage(release: &str, stage: &str, host_count: u16) -> (TestCluster, Expected) {
+    let (directory, expected) = extract_stage(release, stage);
     let cluster = TestCluster::start_in(directory, |options| {
         options.host_count = host_count;
         options.timeouts.suspect_timeout = DAY;
@@ -195,35 +195,19 @@ async fn verify_sessions(cluster: &TestCluster, expected: &Expected, is_recovere
     }
 }
 
-async fn check_stage(stage: &str) {
+async fn check_stage(release: &str, stage: &str) {
     // Without hosts, nothing is reported that would change the replayed state.
-    let (cluster, expected) = open_stage(stage, 0).await;
+    let (cluster, expected) = open_stage(release, stage, 0).await;
     compare_histories(&cluster, &expected).await;
     wait_for_metadata_erasure(&cluster, &expected).await;
     compare_tables(&cluster, &expected).await;
     drop(cluster);
-    let (cluster, expected) = open_stage(stage, HOST_COUNT).await;
+    let (cluster, expected) = open_stage(release, stage, HOST_COUNT).await;
     verify_sessions(&cluster, &expected, stage == "recovered").await;
 }
 
-#[tokio::test]
-async fn log_of_the_release_replays_to_the_same_state_and_contents() {
-    check_stage("log").await;
-}
-
-#[tokio::test]
-async fn state_image_and_log_tail_of_the_release_give_the_same_state_and_contents() {
-    check_stage("image").await;
-}
-
-#[tokio::test]
-async fn recovery_log_of_the_release_replays_to_the_same_state_and_contents() {
-    check_stage("recovered").await;
-}
-
-#[tokio::test]
-async fn backup_of_the_release_restores_every_saved_session() {
-    let (directory, expected) = extract_stage("image");
+async fn check_backup(release: &str) {
+    let (directory, expected) = extract_stage(release, "image");
     for id in REPLICA_IDS {
         fs::remove_dir_all(directory.path().join(format!("nodes/coordinator-{id}"))).unwrap();
     }
@@ -250,3 +234,32 @@ async fn backup_of_the_release_restores_every_saved_session() {
         }
     }
 }
+
+macro_rules! define_release_tests {
+    ($module:ident, $release:literal) => {
+        mod $module {
+            #[tokio::test]
+            async fn log_replays_to_the_same_state_and_contents() {
+                super::check_stage($release, "log").await;
+            }
+
+            #[tokio::test]
+            async fn state_image_and_log_tail_give_the_same_state_and_contents() {
+                super::check_stage($release, "image").await;
+            }
+
+            #[tokio::test]
+            async fn recovery_log_replays_to_the_same_state_and_contents() {
+                super::check_stage($release, "recovered").await;
+            }
+
+            #[tokio::test]
+            async fn backup_restores_every_saved_session() {
+                super::check_backup($release).await;
+            }
+        }
+    };
+}
+
+define_release_tests!(release_0dd6cdd, "0dd6cdd");
+define_release_tests!(release_9804ebf, "9804ebf");

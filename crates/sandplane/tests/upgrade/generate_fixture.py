@@ -2,6 +2,8 @@
 
 Usage: generate_fixture.py PROGRAM ARCHIVE
 
+PROGRAM is the latest release. An older archive was written by this file as of its commit.
+
 The archive has one cluster directory for each stage, with what the release reported in
 `expected.json`. Each stage continues from the previous one, and ends with a power failure.
 
@@ -160,6 +162,30 @@ class Generator:
         for host in cluster.hosts:
             self.drain_host(host)
 
+    def run_removal(self) -> None:
+        """Replaces the record of each deleted session with a tombstone."""
+        cluster, session = self.cluster, self.create_session("removed", "host-1")
+        cluster.call_api(f"DELETE sessions/{session}")
+        self.restart_cluster(cluster.hosts, *SHORT_TIMEOUTS, "--deleted-retention=1s")
+        wait_until(
+            "no record of a deleted session is left",
+            lambda: all(it["dead_reason"] != "deleted" for it in cluster.list_sessions()),
+        )
+        self.restart_cluster(cluster.hosts, *SHORT_TIMEOUTS)
+        cluster.call_api("POST sessions", {"id": session}, 410)
+
+    def run_verifications(self) -> None:
+        cluster, template = self.cluster, f"{self.prefix}-base"
+        session = self.create_session("template-rewritten", "host-1", template)
+        cluster.call_api(f"POST sessions/{session}/verify")
+        cluster.call_api(f"POST templates/{template}/report-damage")
+        generation = cluster.get_session(session)["idle_timeout_generation"]
+        for seconds, error_status in [(5000, None), (5000, None), (6000, 409)]:
+            body = {"seconds": seconds, "generation": generation}
+            cluster.call_api(f"POST sessions/{session}/idle-timeout", body, error_status)
+        self.write_session(session)
+        cluster.evict_session(session)
+
     def run_refusals_and_deletes(self) -> None:
         cluster = self.cluster
         active = self.create_session("deleted-active", "host-1")
@@ -175,7 +201,7 @@ class Generator:
         for action in ["drain", "undrain"]:
             duplicate = {"generation": cluster.get_host("host-1")["generation"]}
             cluster.change_host("host-1", action)
-            cluster.call_api(f"POST hosts/host-1/{action}", duplicate, 409)
+            cluster.call_api(f"POST hosts/host-1/{action}", duplicate)
 
     def race_idle_report(self, session: str) -> bool:
         """Writes while an idle report awaits its commit. Returns whether the host refused."""
@@ -218,7 +244,7 @@ class Generator:
         for session in sessions:
             cluster.change_session(session, "resume", 410, host="host-1")
         self.toggle_damage(sessions[0])
-        cluster.change_session(sessions[0], "resume", 410)
+        cluster.evict_session(cluster.change_session(sessions[0], "resume")["id"])
         del self.contents[sessions[1]]
         cluster.call_api(f"DELETE sessions/{sessions[2]}")
 
@@ -333,6 +359,8 @@ class Generator:
         self.cluster.change_host("host-2", "undrain")
         for step in [
             self.run_placements,
+            self.run_removal,
+            self.run_verifications,
             self.run_refusals_and_deletes,
             self.run_idle_evictions,
             self.run_failed_restores,
