@@ -60,7 +60,8 @@ once would leave a cluster whose store was really emptied unable to save anythin
 rewrote it if the endpoint and bucket equalled those recorded at initialization. That was wrong: a
 store that starts on an unmounted volume has the same address. Coordinators now write it only while
 the cluster has stored nothing, or with `--accept-empty-store`. `sandplane dev` sets that flag for
-its own local store, whose directory it controls.
+its own local store, whose directory it controls. That rule was not enough either: see
+`store-identity.md`.
 
 **Idle detection.** Replicas could poll activity, but the host already knows it. The host reports
 an idle VM to whichever replica it talks to, and the report is the eviction command.

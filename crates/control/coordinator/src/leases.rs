@@ -89,7 +89,10 @@ pub(crate) async fn grant_lease(
                 None
             };
             let is_granted = decision == Some(GrantDecision::Granted);
-            Ok((decision, HeartbeatReply { is_granted, timeouts, update }))
+            Ok((
+                decision,
+                HeartbeatReply { is_granted, timeouts, update, store_id: state.store_id() },
+            ))
         };
         let decided = with_timers(node, term, decide)
             .ok_or_else(|| ErrorCode::Unavailable.with_message("the leader's term changed"))?;

@@ -18,6 +18,7 @@ mod peers;
 mod placement;
 mod recovery;
 mod resume_times;
+mod store_binding;
 mod tombstones;
 mod verification;
 
@@ -164,8 +165,10 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         Default::default(),
     );
     let engine = node.engine.get_or_init(|| engine).clone();
+    let engines = [&engine, &verifier.engine];
     futures::join!(
-        initialization::maintain_store_marker(&node, &engine),
+        store_binding::follow_store_id(&node, &engines),
+        store_binding::maintain_store_binding(&node, &engine),
         recovery::run_recovery(&node, &engine),
         verifier.verify_pending_snapshots(),
         verifier.verify_reported_templates(),

@@ -38,7 +38,7 @@ enum VerificationError {
 
 pub(crate) struct Verifier<'a> {
     node: &'a Node,
-    engine: SnapshotEngine,
+    pub(crate) engine: SnapshotEngine,
     /// The applied log index at the start of each template's latest read that found no damage.
     /// That read serves every request up to the index.
     intact_templates: Mutex<BTreeMap<SnapshotRef, LogIndex>>,

@@ -27,7 +27,7 @@ pub use cluster::{
     Accepted, ClusterState, Command, Effect, FoundSnapshot, Host, Integrity, Lease, LeaseId,
     LeaseState, NewSession, Outcome, RecoveryPhase, RecoveryStep, Refusal, Registration,
     ResumeOptions, ResumeStage, Retention, RulesVersion, SavedSnapshot, Session, SessionEvent,
-    SessionSpec, StartFailure, Template, TemplateDamage,
+    SessionSpec, StartFailure, StoreId, Template, TemplateDamage,
 };
 pub use counters::{Attempt, Epoch, Generation, Incarnation, LeasePeriod, LogIndex, Term, VmId};
 pub use event::{

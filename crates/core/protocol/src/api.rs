@@ -324,4 +324,7 @@ pub struct Cluster {
     pub replica: u64,
     /// The replica that it believes to be the leader.
     pub leader: Option<u64>,
+    /// Names the marker object of the cluster's store, once the cluster is bound to one.
+    #[schema(value_type = Option<Object>)]
+    pub store_id: Option<sandplane_lifecycle::StoreId>,
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use sandplane_lifecycle::{
-    AssignmentUpdate, Epoch, HostHealth, LogIndex, SessionId, Term, Timeouts, VmReport,
+    AssignmentUpdate, Epoch, HostHealth, LogIndex, SessionId, StoreId, Term, Timeouts, VmReport,
 };
 use serde::{Deserialize, Serialize};
 
@@ -121,6 +121,8 @@ pub struct HeartbeatReply {
     pub timeouts: Timeouts,
     /// The host's assignment changes up to the grant.
     pub update: AssignmentUpdate,
+    /// The id of the cluster's store, once it has one.
+    pub store_id: Option<StoreId>,
 }
 
 /// A request has failed.

@@ -64,7 +64,12 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         fuzz_message(HostMessage::Request { id, applied_index, request });
     }
     fuzz_message(HostMessage::Serving(vec![(session.clone(), epoch); 2]));
-    let reply = HeartbeatReply { is_granted: true, timeouts, update: update.clone() };
+    let reply = HeartbeatReply {
+        is_granted: true,
+        timeouts,
+        update: update.clone(),
+        store_id: Some(sandplane_lifecycle::StoreId::FIRST),
+    };
     fuzz_message(ReplicaMessage::Reply(id, Ok(HostReply::Heartbeat(reply))));
     fuzz_message(ReplicaMessage::Assignments(update.clone()));
     fuzz_message(RegisterReply::Registered { identity, timeouts, update });

@@ -16,7 +16,9 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use sandplane_lifecycle::{Incarnation, SnapshotId, SnapshotOrigin, SnapshotRef, VmId, VmSize};
+use sandplane_lifecycle::{
+    Incarnation, SnapshotId, SnapshotOrigin, SnapshotRef, StoreId, VmId, VmSize,
+};
 use sandplane_runtime::{ObjectBody, ObjectInfo, ObjectPage, ObjectStore, Runtime, StoreError};
 use sandplane_snapshot::{EngineConfig, SnapshotEngine, UploadRequest};
 use sandplane_vm::{
@@ -116,7 +118,8 @@ impl Bench {
         let store = MemoryStore { runtime: runtime.clone(), latency, objects: Mutex::default() };
         let store = Arc::new(store);
         let engine = SnapshotEngine::new(runtime, store.clone(), "bench".parse().unwrap(), config);
-        engine.write_cluster_marker().await.unwrap();
+        engine.write_cluster_marker(StoreId::FIRST).await.unwrap();
+        engine.set_store_id(StoreId::FIRST);
         Self { engine, store, sample: sample.clone() }
     }
 

@@ -15,7 +15,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use rand::seq::SliceRandom;
-use sandplane_lifecycle::{Incarnation, SnapshotId, SnapshotOrigin, UploadPriority, VmId, VmSize};
+use sandplane_lifecycle::{
+    Incarnation, SnapshotId, SnapshotOrigin, StoreId, UploadPriority, VmId, VmSize,
+};
 use sandplane_runtime_sim::{MachineConfig, SimStore, Simulation, StoreConfig, TransferCost};
 use sandplane_snapshot::{
     EngineConfig, SnapshotEngine, UploadOptions, UploadOrder, UploadRequest, count_pack_pages,
@@ -101,7 +103,8 @@ fn measure_wave(host_bandwidth: u64, upload_order: UploadOrder) {
     let engines: Vec<_> = (0..HOST_COUNT).map(create_engine).collect();
     let (mut durations, mut urgent_durations) = simulation.block_on(async {
         for (host, engine) in engines.iter().enumerate() {
-            engine.write_cluster_marker().await.unwrap();
+            engine.write_cluster_marker(StoreId::FIRST).await.unwrap();
+            engine.set_store_id(StoreId::FIRST);
             upload(engine, format!("earlier-{host}"), 8, UploadPriority::Background).await;
         }
         let time_upload = async |host: usize, mib, priority, delay| {

@@ -1,4 +1,4 @@
-//! What the coordinator does in the store: marking it, and collecting unreferenced objects.
+//! What the coordinator does in the store: writing tombstones, and collecting unreferenced objects.
 
 use std::collections::BTreeSet;
 
@@ -7,7 +7,7 @@ use sandplane_lifecycle::{SessionId, SnapshotId, SnapshotRef};
 use sandplane_runtime::StoreError;
 use sandplane_testpoint::is_bug_planted;
 
-use crate::format::VERSION;
+use crate::marker::MISSING_MARKER;
 use crate::store::requests::Operation;
 use crate::{DeleteError, RestoreError, SnapshotEngine, StallError};
 
@@ -23,28 +23,22 @@ pub struct StoredObject {
 }
 
 impl SnapshotEngine {
-    /// Writes the object whose presence shows that a store is this cluster's.
-    ///
-    /// Call it only until its first success is recorded: writing it to a store that has lost its
-    /// contents makes every snapshot verifiably corrupt.
-    pub async fn write_cluster_marker(&self) -> Result<(), StallError> {
-        let keys = &self.shared.keys;
-        let key = keys.format_marker_key();
-        let data = Bytes::from(format!("sandplane cluster {} format {VERSION}\n", keys.cluster));
-        let operation = Operation::new(&self.shared);
-        operation.retry(&key, || operation.put(&key, data.clone())).await
-    }
-
-    /// Returns whether the cluster marker exists. Sends one request, without retries.
-    pub async fn has_cluster_marker(&self) -> Result<bool, StoreError> {
-        Operation::new(&self.shared).probe_marker().await
-    }
-
     /// Writes the object that keeps the id of the deleted `session` from being used again.
     pub async fn write_tombstone(&self, session: &SessionId) -> Result<(), StallError> {
         let key = self.shared.keys.format_tombstone_key(session);
         let operation = Operation::new(&self.shared);
-        operation.retry(&key, || operation.put(&key, Bytes::from_static(b"deleted\n"))).await
+        let mut backoff = self.shared.create_backoff();
+        // Only the cluster's store counts. The second read detects a change of volume meanwhile.
+        loop {
+            if operation.read_marker().await? {
+                let put = || operation.put(&key, Bytes::from_static(b"deleted\n"));
+                operation.retry(&key, put).await?;
+                if operation.read_marker().await? {
+                    return Ok(());
+                }
+            }
+            operation.wait_for_retry(&mut backoff, &key, &MISSING_MARKER).await?;
+        }
     }
 
     /// Returns whether `session` has a tombstone. Sends one request, without retries.

@@ -11,7 +11,8 @@ use sandplane_testpoint::{is_bug_planted, record_coverage};
 use crate::RestoreError;
 use crate::format::{FormatError, Hash, hash_bytes};
 use crate::io::Reservation;
-use crate::store::requests::{MISSING_MARKER, Operation};
+use crate::marker::MISSING_MARKER;
+use crate::store::requests::Operation;
 
 /// Number of consecutive reads that must show the same defect before it is attributed to the object.
 const REQUIRED_OBSERVATIONS: u32 = 5;

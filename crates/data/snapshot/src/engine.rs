@@ -1,7 +1,6 @@
 //! The engine's handle and the state that its operations share.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use sandplane_lifecycle::{ClusterId, SnapshotRef};
@@ -9,6 +8,7 @@ use sandplane_runtime::{Backoff, ObjectStore, Runtime};
 
 use crate::format::keys::KeySpace;
 use crate::io::IoScheduler;
+use crate::marker::StoreBinding;
 use crate::restore::TemplateTable;
 use crate::store::hedging::ReadHedging;
 use crate::store::suspects::{DamagedObjects, SuspectOwners};
@@ -29,8 +29,7 @@ pub(crate) struct Shared {
     pub(crate) keys: KeySpace,
     pub(crate) config: EngineConfig,
     pub(crate) stats: Mutex<EngineStats>,
-    /// Whether the cluster marker existed when it was last read.
-    pub(crate) is_marker_present: AtomicBool,
+    pub(crate) store_binding: StoreBinding,
     /// A holder of its permits may wait for `io`, but never the reverse.
     pub(crate) upload_scheduler: Arc<UploadScheduler>,
     pub(crate) io: IoScheduler,
@@ -43,6 +42,7 @@ pub(crate) struct Shared {
 
 impl SnapshotEngine {
     /// Creates an engine. It sends no request and allocates no buffer until it is used.
+    /// Its uploads wait for [`Self::set_store_id`].
     pub fn new(
         runtime: Runtime,
         store: Arc<dyn ObjectStore>,
@@ -66,7 +66,7 @@ impl SnapshotEngine {
             store,
             keys: KeySpace { cluster: cluster_id },
             stats: Mutex::default(),
-            is_marker_present: AtomicBool::new(false),
+            store_binding: StoreBinding::default(),
             upload_scheduler: UploadScheduler::new(&config),
             hedging: ReadHedging::new(config.hedge_percent),
             cache,

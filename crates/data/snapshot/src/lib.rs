@@ -12,6 +12,7 @@ mod engine;
 mod error;
 mod format;
 mod io;
+mod marker;
 mod restore;
 mod stats;
 mod store;

@@ -160,7 +160,7 @@ pub(crate) async fn upload_template(
         client.get_cluster().await?.id,
         EngineConfig::default(),
     );
-    wait_for_cluster_marker(&engine).await?;
+    wait_for_cluster_marker(client, &engine).await?;
 
     let size = capture.info().geometry.size;
     let total_bytes =
@@ -179,17 +179,23 @@ pub(crate) async fn upload_template(
 }
 
 /// Fails if the store is unreachable, or is not the one that the cluster's hosts read.
-pub(crate) async fn wait_for_cluster_marker(engine: &SnapshotEngine) -> anyhow::Result<()> {
-    // A cluster that has just started may not have written its marker yet.
+pub(crate) async fn wait_for_cluster_marker(
+    client: &Client,
+    engine: &SnapshotEngine,
+) -> anyhow::Result<()> {
+    // A cluster that has just started may not be bound to its store yet.
     let start_time = Instant::now();
-    while !engine.has_cluster_marker().await.context("cannot read from the object store")? {
+    loop {
+        client.get_cluster().await?.store_id.inspect(|&id| engine.set_store_id(id));
+        if engine.has_cluster_marker().await.context("cannot read from the object store")? {
+            return Ok(());
+        }
         ensure!(
             start_time.elapsed() < MARKER_TIMEOUT,
             "the bucket does not hold this cluster's marker object; check --s3-endpoint and --s3-bucket"
         );
         tokio::time::sleep(PROGRESS_INTERVAL).await;
     }
-    Ok(())
 }
 
 /// Shows the progress of `upload`, which by itself would retry forever.

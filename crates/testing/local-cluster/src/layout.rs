@@ -17,6 +17,8 @@ use crate::{
 };
 
 const COORDINATOR_COUNT: usize = 3;
+/// Stays after the first start with an external store.
+const EXTERNAL_SECRET_KEY_PATH: &str = "secrets/external-s3-secret-key";
 
 /// A socket that is bound with `SO_REUSEADDR` and does not listen.
 ///
@@ -156,6 +158,8 @@ pub(crate) fn write_configuration(
         Ok::<_, ClusterError>(settings)
     };
     let timeouts = options.timeouts;
+    // Only a directory that has never had an external store is known to have no other contents.
+    let is_store_local = !root.join(EXTERNAL_SECRET_KEY_PATH).try_exists()?;
     let coordinators = (1_i64..).zip(coordinator_ports).map(|(id, port)| {
         let mut settings = toml! {
             id = (id)
@@ -166,7 +170,7 @@ pub(crate) fn write_configuration(
             suspect_timeout = (format_duration(timeouts.suspect_timeout).to_string())
             lease_duration = (format_duration(timeouts.lease_duration).to_string())
             host_lost_timeout = (format_duration(timeouts.host_lost_timeout).to_string())
-            accept_empty_store = true
+            accept_empty_store = is_store_local
         };
         settings.extend(create_member_settings(&id.to_string())?);
         settings.extend(options.coordinator_settings.clone());
@@ -227,7 +231,7 @@ fn write_store_secrets(
     };
     let endpoint =
         endpoint.ok_or(ClusterError::Invalid("external_store has no endpoint".to_owned()))?;
-    let secret_key_file = root.join("secrets/external-s3-secret-key");
+    let secret_key_file = root.join(EXTERNAL_SECRET_KEY_PATH);
     replace_file(&secret_key_file, &credentials.secret_access_key)?;
     let access_key_id = credentials.access_key_id;
     let ca_file = ca_file.map(std::path::absolute).transpose()?;

@@ -30,6 +30,8 @@ struct Shared {
     world: World,
     config: ClusterConfig,
     store: SimStore,
+    /// Another bucket, which starts empty and has no faults.
+    wrong_store: SimStore,
     /// The store's profile without faults.
     store_profile: Mutex<StoreProfile>,
     monitor: Arc<Monitor>,
@@ -52,6 +54,7 @@ impl Cluster {
         world.set_max_task_delay(config.max_task_delay);
         world.network().configure(|network| *network = config.network.clone());
         let store = SimStore::new(&world, config.store.clone())?;
+        let wrong_store = SimStore::new(&world, config.store.clone())?;
         let add_machine = |node: Node| {
             let drift = config.clock_drifts_ppm.get(&node).copied();
             let clock_drift_ppm = drift.unwrap_or(config.machine.clock_drift_ppm);
@@ -75,6 +78,7 @@ impl Cluster {
             world,
             config,
             store,
+            wrong_store,
             store_profile,
             monitor,
             replicas,
@@ -100,6 +104,11 @@ impl Cluster {
     /// Returns the object store.
     pub fn store(&self) -> &SimStore {
         &self.0.store
+    }
+
+    /// Returns the store of the nodes that have the wrong endpoint.
+    pub fn get_wrong_store(&self) -> &SimStore {
+        &self.0.wrong_store
     }
 
     pub(crate) fn get_store_profile(&self) -> StoreProfile {

@@ -170,6 +170,8 @@ pub enum FaultKind {
     StoreOutage,
     /// A store outage for these nodes only.
     StorePartition(Vec<Node>),
+    /// These nodes restart with the endpoint of another store, and at the end with the right one.
+    WrongStore(Vec<Node>),
 }
 
 impl FaultKind {
@@ -206,6 +208,7 @@ impl FaultKind {
             Self::StoreCongestion(_) => "fault_store_congestion",
             Self::StoreOutage => "fault_store_outage",
             Self::StorePartition(_) => "fault_store_partition",
+            Self::WrongStore(_) => "fault_wrong_store",
         }
     }
 
@@ -233,7 +236,7 @@ impl FaultKind {
             Self::Partition { sources, destinations, .. } => {
                 sources.iter_mut().chain(destinations).collect()
             }
-            Self::StorePartition(nodes) => nodes.iter_mut().collect(),
+            Self::StorePartition(nodes) | Self::WrongStore(nodes) => nodes.iter_mut().collect(),
             Self::Crash { node, .. }
             | Self::Shutdown(node)
             | Self::Latency(node, _)

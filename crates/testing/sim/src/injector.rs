@@ -289,6 +289,9 @@ impl Injector<'_> {
                 FaultKind::StorePartition(ref blocked) => {
                     blocked.iter().for_each(|&node| update_node(node, &|it| it.lacks_store = true));
                 }
+                FaultKind::WrongStore(ref nodes) => {
+                    nodes.iter().for_each(|&it| update_node(it, &|it| it.has_wrong_store = true));
+                }
                 _ => {}
             }
         }
@@ -299,6 +302,7 @@ impl Injector<'_> {
         store.configure_faults(|faults| *faults = store_faults);
         for (node, conditions) in nodes {
             let machine = cluster.get_machine(node);
+            cluster.set_wrong_store(node, conditions.has_wrong_store);
             cluster.set_paused(node, conditions.is_paused, conditions.are_vms_paused);
             cluster.set_local_faults(node, conditions.faults);
             store.set_blocked(machine, conditions.lacks_store);
@@ -324,6 +328,7 @@ struct NodeConditions {
     is_paused: bool,
     are_vms_paused: bool,
     lacks_store: bool,
+    has_wrong_store: bool,
     has_corrupt_reads: bool,
     extra_latency: Duration,
     faults: Faults,

@@ -11,7 +11,7 @@ use sandplane_consensus::ReplicaConfig;
 use sandplane_coordinator::{ApiTokens, Coordinator, CoordinatorConfig};
 use sandplane_host::{Agent, AgentError, HostConfig};
 use sandplane_protocol::node::Fenced;
-use sandplane_runtime_sim::{Machine, Process};
+use sandplane_runtime_sim::{Machine, Process, SimStore};
 use sandplane_testpoint::record_coverage;
 use sandplane_vm_sim::Faults;
 
@@ -38,6 +38,7 @@ struct ServerState {
     vm_process: Option<Process>,
     coordinator: Option<Coordinator>,
     faults: Faults,
+    has_wrong_store: bool,
     /// Whether a full disk or a shutdown since the start of `process` explains its exit.
     may_exit: bool,
 }
@@ -154,6 +155,28 @@ impl Cluster {
         agents.set_obstacle(Obstacle::HostCutOff(number), is_paused, self.world().now());
     }
 
+    /// Sets whether `node` has the endpoint of another store. A change restarts its process.
+    pub fn set_wrong_store(&self, node: Node, has_wrong_store: bool) {
+        let node = self.resolve_node(node);
+        let needs_restart = {
+            let state = &mut *self.get_server(node).state.lock();
+            let is_changed =
+                mem::replace(&mut state.has_wrong_store, has_wrong_store) != has_wrong_store;
+            is_changed && state.is_enabled && state.process.is_some()
+        };
+        if needs_restart {
+            self.kill_process(node);
+            self.start_node(node);
+        }
+    }
+
+    fn select_store(&self, node: Node) -> &SimStore {
+        match self.get_server(node).state.lock().has_wrong_store {
+            true => self.get_wrong_store(),
+            false => self.store(),
+        }
+    }
+
     /// Replaces the faults of a host's VM driver. Only `is_disk_full` applies to a replica.
     pub fn set_local_faults(&self, node: Node, faults: Faults) {
         let server = self.get_server(node);
@@ -231,7 +254,7 @@ impl Cluster {
             max_requests: settings.max_requests,
         };
         let machine = process.machine();
-        let (disk, store) = (Arc::new(machine.disk()), self.store().connect(machine));
+        let (disk, store) = (Arc::new(machine.disk()), self.select_store(node).connect(machine));
         let coordinator = match Coordinator::start(config, process.runtime(), disk, store).await {
             Ok(coordinator) => coordinator,
             Err(error) => return error.to_string(),
@@ -260,7 +283,7 @@ impl Cluster {
             max_requests: sandplane_host::DEFAULT_MAX_REQUESTS,
         };
         let driver = self.get_vms(number).create_driver(process.runtime());
-        let store = self.store().connect(process.machine());
+        let store = self.select_store(Node::Host(number)).connect(process.machine());
         let cache_disk = Arc::new(process.machine().disk());
         let agent = Agent::start(config, process.runtime(), driver, store, cache_disk);
         process.serve(&url, agent.router());

@@ -2,6 +2,7 @@
 
 use std::error::Error;
 use std::sync::Arc;
+use std::time::Duration;
 
 use sandplane_lifecycle::{SnapshotOrigin, TemplateName, VmSize};
 use sandplane_protocol::api::Template;
@@ -12,7 +13,25 @@ use sandplane_workload::{Extent, GeneratedCapture};
 
 use crate::{Cluster, Node};
 
+const STORE_ID_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
 impl Cluster {
+    /// Returns an engine on the clients' machine, once the cluster is bound to its store.
+    pub async fn create_client_engine(&self) -> SnapshotEngine {
+        let read_ids = || self.read_committed_state(|it| it.id().cloned().zip(it.store_id()));
+        let (cluster_id, store_id) = loop {
+            match read_ids() {
+                Some(ids) => break ids,
+                None => self.world().sleep(STORE_ID_POLL_INTERVAL).await,
+            }
+        };
+        let store = self.store().connect(self.get_machine(Node::Clients));
+        let config = self.config().engine.clone();
+        let engine = SnapshotEngine::new(self.client_runtime(), store, cluster_id, config);
+        engine.set_store_id(store_id);
+        engine
+    }
+
     /// Uploads and registers a template of `size` that contains `extents`.
     pub async fn add_template(
         &self,
@@ -34,9 +53,7 @@ impl Cluster {
             template: None,
             reuse_stored_packs: false,
         };
-        let store = self.store().connect(self.get_machine(Node::Clients));
-        let cluster_id = client.get_cluster().await?.id;
-        let engine = SnapshotEngine::new(runtime, store, cluster_id, self.config().engine.clone());
+        let engine = self.create_client_engine().await;
         let template = Template::from_snapshot(&engine.upload(request).await?, size);
         client.register_template(&template.ok_or("the upload is not a template")?).await?;
         record_coverage("template_registered");

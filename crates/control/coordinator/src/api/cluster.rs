@@ -73,7 +73,8 @@ pub(super) async fn get_cluster(
     State(node): State<Arc<Node>>,
 ) -> Result<Json<api::Cluster>, ApiError> {
     let id = node.read(|state| get_cluster_id(state).cloned())?;
-    Ok(Json(api::Cluster { id, replica: node.config.replica.id, leader: node.replica.leader() }))
+    let (replica, leader) = (node.config.replica.id, node.replica.leader());
+    Ok(Json(api::Cluster { id, replica, leader, store_id: node.read(|state| state.store_id()) }))
 }
 
 pub(super) async fn get_metrics(State(node): State<Arc<Node>>) -> Result<Response, ApiError> {

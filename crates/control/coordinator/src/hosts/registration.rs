@@ -1,6 +1,7 @@
 //! Committing a host's new incarnation.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::State;
@@ -11,6 +12,10 @@ use sandplane_protocol::{ApiError, AuthenticatedHost};
 
 use super::{get_host_timeouts, get_identity, propose_host_command};
 use crate::node::{Node, get_cluster_id};
+use crate::store_binding::wait_for_store_id;
+
+/// A host registers without a store id after this, so that a store outage ends no lease.
+const STORE_ID_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub(super) async fn register_host(
     State(node): State<Arc<Node>>,
@@ -19,6 +24,8 @@ pub(super) async fn register_host(
 ) -> Result<Message<RegisterReply>, ApiError> {
     caller.check_host(&request.host)?;
     node.read(|state| get_cluster_id(state).map(drop))?;
+    // The first heartbeat of a new cluster's host then carries the id, and no upload waits for another.
+    node.runtime.timeout(STORE_ID_TIMEOUT, wait_for_store_id(&node)).await.ok();
     let Register { host: id, previous_incarnation, start_nonce, url, capacity, platform } = request;
     let lease_duration = node.config.timeouts.lease_duration;
     let registration = Registration {

@@ -136,6 +136,8 @@ pub enum Command {
         /// Whether the store has its tombstone.
         has_tombstone: bool,
     },
+    /// Binds the cluster to the store that holds this id's marker, if the id replaces the current one.
+    BindStore(crate::StoreId),
 }
 
 impl Command {
@@ -147,7 +149,7 @@ impl Command {
             | Self::RenewLease(_)
             | Self::RecordLookup { .. } => phase != RecoveryPhase::Restored,
             Self::Report { .. } => phase == RecoveryPhase::Adopting,
-            Self::UpgradeRules(_) => true,
+            Self::UpgradeRules(_) | Self::BindStore(_) => true,
             _ => false,
         }
     }

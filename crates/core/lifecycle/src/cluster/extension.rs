@@ -37,7 +37,9 @@ pub(super) struct Version4HostFields {}
 
 /// The fields of the cluster that format version 4 adds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Version4ClusterFields {}
+pub(super) struct Version4ClusterFields {
+    pub(super) store_id: Option<super::StoreId>,
+}
 
 /// The encoding of a session's extension. Format version 3 has an `Option` in its place, which has
 /// the encoding of the first two variants.

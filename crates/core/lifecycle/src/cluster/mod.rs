@@ -18,6 +18,7 @@ mod rules;
 mod session;
 mod session_commands;
 mod shared_specs;
+mod store_binding;
 mod template_damage;
 mod tombstones;
 mod transaction;
@@ -43,6 +44,7 @@ pub use self::retention::Retention;
 pub use self::rules::RulesVersion;
 pub use self::session::{SavedSnapshot, Session, SessionSpec, StartFailure, Template};
 use self::shared_specs::SharedSpecs;
+pub use self::store_binding::StoreId;
 pub use self::template_damage::TemplateDamage;
 use self::tombstones::Removals;
 use self::transaction::Transaction;
@@ -98,6 +100,7 @@ impl ClusterState {
                 transaction.state.id.get_or_insert(id);
                 Ok(())
             }
+            Command::BindStore(id) => transaction.state.bind_store(id),
             Command::UpgradeRules(version) => {
                 transaction.upgrade_rules(version);
                 Ok(())
@@ -167,11 +170,6 @@ impl ClusterState {
     /// Returns the cluster's id, once it is initialized.
     pub fn id(&self) -> Option<&ClusterId> {
         self.id.as_ref()
-    }
-
-    /// Returns whether any template or saved snapshot is in the object store.
-    pub fn has_stored_data(&self) -> bool {
-        !self.templates.is_empty() || self.sessions.list_after(None).any(|it| it.saved.is_some())
     }
 
     /// Returns a session that clients can see.

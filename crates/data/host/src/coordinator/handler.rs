@@ -26,6 +26,10 @@ impl LinkHandler for Host {
         }
     }
 
+    fn record_store_id(&self, id: sandplane_lifecycle::StoreId) {
+        self.engine.set_store_id(id);
+    }
+
     fn record_heartbeat_failure(&self) {
         self.state.lock().is_heartbeat_failing = true;
     }

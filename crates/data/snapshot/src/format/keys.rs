@@ -1,7 +1,7 @@
 //! Object keys. Each ends in a hash of the object's contents, so no key has two values.
 
 use sandplane_lifecycle::{
-    ClusterId, Incarnation, SessionId, SnapshotId, SnapshotOrigin, SnapshotRef, VmId,
+    ClusterId, Incarnation, SessionId, SnapshotId, SnapshotOrigin, SnapshotRef, StoreId, VmId,
 };
 
 use super::{Hash, truncate_hash};
@@ -34,8 +34,21 @@ impl KeySpace {
         format!("{prefix:02x}/{}", self.cluster)
     }
 
-    pub(crate) fn format_marker_key(&self) -> String {
+    pub(crate) fn format_marker_prefix(&self) -> String {
+        format!("{}/stores/", self.format_root(self.cluster.as_str()))
+    }
+
+    pub(crate) fn format_marker_key(&self, id: StoreId) -> String {
+        format!("{}{id}/cluster-marker", self.format_marker_prefix())
+    }
+
+    /// Returns the key of the marker that releases without store ids wrote.
+    pub(crate) fn format_unbound_marker_key(&self) -> String {
         format!("{}/cluster-marker", self.format_root(self.cluster.as_str()))
+    }
+
+    pub(crate) fn format_claim_prefix(&self) -> String {
+        format!("{}/replicas/", self.format_root(self.cluster.as_str()))
     }
 
     pub(crate) fn format_tombstone_key(&self, session: &SessionId) -> String {

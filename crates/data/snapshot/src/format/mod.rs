@@ -11,7 +11,7 @@ mod tests;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Version of packs and the cluster marker, and the oldest of manifests.
+/// Version of packs, and the oldest of manifests.
 pub(crate) const VERSION: u8 = 2;
 /// Limit on the uncompressed size of a frame, and so of a page.
 pub(crate) const MAX_FRAME_BYTES: u32 = 1 << 20;

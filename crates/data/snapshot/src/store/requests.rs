@@ -5,7 +5,6 @@ use std::fmt::Display;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -264,12 +263,6 @@ impl<'a> Operation<'a> {
         }
     }
 
-    /// Asks once whether the cluster marker exists. Its key identifies the cluster, so its contents
-    /// are not used.
-    pub(crate) async fn probe_marker(&self) -> Result<bool, StoreError> {
-        self.probe_object(&self.engine.keys.format_marker_key()).await
-    }
-
     /// Returns whether the small object `key` exists. Sends one request.
     pub(crate) async fn probe_object(&self, key: &str) -> Result<bool, StoreError> {
         match self.send(self.engine.store.get(key, None)).await {
@@ -278,26 +271,4 @@ impl<'a> Operation<'a> {
             Err(error) => Err(error),
         }
     }
-
-    /// Returns whether the cluster marker exists, and logs the cause if it does not.
-    pub(crate) async fn read_marker(&self) -> Result<bool, StallError> {
-        let key = self.engine.keys.format_marker_key();
-        let mut backoff = self.engine.create_backoff();
-        let is_present = loop {
-            match self.probe_marker().await {
-                Ok(is_present) => break is_present,
-                Err(error) => self.wait_for_retry(&mut backoff, &key, &error).await?,
-            }
-        };
-        self.engine.is_marker_present.store(is_present, Ordering::Relaxed);
-        if !is_present {
-            record_coverage("snapshot_cluster_marker_missing");
-            tracing::error!(key, "{MISSING_MARKER}");
-        }
-        Ok(is_present)
-    }
 }
-
-/// Why nothing that the store says about snapshots is believed.
-pub(crate) const MISSING_MARKER: &str = "the cluster marker is missing: this node is configured \
-    with the wrong endpoint or bucket, or the object store has lost its contents";

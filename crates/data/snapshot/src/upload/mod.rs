@@ -33,9 +33,10 @@ pub(crate) use self::scheduler::UploadScheduler;
 use crate::format::MAX_MANIFEST_BYTES;
 use crate::format::address::{join_devices, split_batches};
 use crate::format::manifest::Manifest;
+use crate::marker::MISSING_MARKER;
 use crate::stats::GaugeGuard;
 use crate::store::reader::PackPages;
-use crate::store::requests::{MISSING_MARKER, Operation};
+use crate::store::requests::Operation;
 use crate::{RestoreError, SnapshotEngine, StallError, UploadError};
 
 /// Limit on waiting for reads of other operations. Confirming a defect takes about a second.
@@ -207,7 +208,9 @@ impl Upload<'_> {
 
     async fn store_snapshot(&self) -> Result<SnapshotRef, AttemptError> {
         self.queued.handle.reset_progress(self.pages.len() * u64::from(self.geometry.page_bytes));
-        if !self.operation.engine.is_marker_present.load(Ordering::Relaxed) {
+        let binding = &self.operation.engine.store_binding;
+        if !binding.is_marker_present.load(Ordering::Relaxed) {
+            binding.id_signal.wait_until_set().await;
             self.require_marker().await?;
         }
         self.wait_for_suspect_reads().await;
@@ -277,7 +280,8 @@ impl Upload<'_> {
             packs: packs.iter().map(PackPages::to_entry).collect(),
             device_state: self.request.capture.info().device_state.clone(),
         };
-        let snapshot = self.store_manifest(manifest).await?;
+        // The marker precedes the listing, which could otherwise be that of another volume.
+        let (snapshot, ()) = try_join(self.store_manifest(manifest), self.require_marker()).await?;
         if !is_bug_planted("r8_failed_put_counts_as_stored") {
             self.confirm_storage(&snapshot, &packs).await?;
         }
@@ -350,8 +354,7 @@ impl Upload<'_> {
     ) -> Result<(), AttemptError> {
         let keys = &self.operation.engine.keys;
         let prefix = keys.format_owner_prefix(&snapshot.origin);
-        let list = async { Ok(self.operation.list_objects(&prefix).await?) };
-        let (lengths, ()) = try_join(list, self.require_marker()).await?;
+        let lengths = self.operation.list_objects(&prefix).await?;
         let is_stored = |key: &str, length| lengths.get(key).is_some_and(|it| *it >= length);
         let report_loss = |key: &str| {
             record_coverage("snapshot_acknowledged_object_lost");

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
+use sandplane_lifecycle::StoreId;
 use sandplane_runtime::{Disk, DiskSpace, File, Runtime};
 use sandplane_runtime_sim::{DiskImage, SimDisk, Simulation};
 use sandplane_snapshot::{ObjectCache, SnapshotEngine, format_cache_file_name};
@@ -114,7 +115,8 @@ pub(crate) fn run_cache_test(test: impl AsyncFnOnce(CacheFixture)) {
             create_config(),
             Some(cache.clone()),
         );
-        engine.write_cluster_marker().await.unwrap();
+        engine.write_cluster_marker(StoreId::FIRST).await.unwrap();
+        engine.set_store_id(StoreId::FIRST);
         test(CacheFixture { fixture: Fixture { runtime, store, engine }, disk, cache }).await;
     });
 }

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sandplane_lifecycle::{Incarnation, SessionId, SnapshotId, SnapshotOrigin, SnapshotRef, VmId};
+use sandplane_lifecycle::{
+    Incarnation, SessionId, SnapshotId, SnapshotOrigin, SnapshotRef, StoreId, VmId,
+};
 use sandplane_runtime::Runtime;
 use sandplane_runtime_sim::Simulation;
 use sandplane_snapshot::{EngineConfig, RestoreError, SnapshotEngine, UploadRequest};
@@ -34,7 +36,7 @@ pub(crate) fn run_test(seed: u64, test: impl AsyncFnOnce(Fixture)) -> u64 {
     let store = Arc::new(TestStore::new(runtime.clone()));
     let fixture = Fixture::new(runtime, store, create_config());
     simulation.block_on(async {
-        fixture.engine.write_cluster_marker().await.unwrap();
+        fixture.engine.write_cluster_marker(StoreId::FIRST).await.unwrap();
         test(fixture).await;
     });
     simulation.trace_hash()
@@ -96,6 +98,7 @@ impl Fixture {
     pub(crate) fn new(runtime: Runtime, store: Arc<TestStore>, config: EngineConfig) -> Self {
         let cluster = "blue".parse().unwrap();
         let engine = SnapshotEngine::new(runtime.clone(), store.clone(), cluster, config);
+        engine.set_store_id(StoreId::FIRST);
         Self { runtime, store, engine }
     }
 

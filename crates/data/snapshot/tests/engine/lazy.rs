@@ -11,6 +11,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use sandplane_lifecycle::StoreId;
 use sandplane_runtime_sim::{SimDisk, Simulation};
 use sandplane_snapshot::{
     EngineConfig, LoadScope, ObjectCache, PageLoader, RestoreError, ServedFault, SnapshotEngine,
@@ -92,7 +93,7 @@ fn run_lazy_test(test: impl AsyncFnOnce(LazyFixture)) {
     let store = Arc::new(TestStore::new(process.runtime()));
     let fixture = Fixture::new(process.runtime(), store, create_config());
     simulation.block_on(async {
-        fixture.engine.write_cluster_marker().await.unwrap();
+        fixture.engine.write_cluster_marker(StoreId::FIRST).await.unwrap();
         let mut session = fixture.create_template_session().await;
         session.vm.write(Device::Memory, 0..256, 2);
         session.vm.write(Device::Disk, 10..12, 2);
@@ -118,7 +119,10 @@ impl LazyFixture {
             ..create_config()
         };
         let (cluster, cache) = ("blue".parse().unwrap(), Some(cache.await));
-        SnapshotEngine::with_cache(runtime.clone(), store.clone(), cluster, config, cache)
+        let engine =
+            SnapshotEngine::with_cache(runtime.clone(), store.clone(), cluster, config, cache);
+        engine.set_store_id(StoreId::FIRST);
+        engine
     }
 
     async fn restore_lazily(&self, engine: &SnapshotEngine) -> (Arc<ModelPager>, Arc<PageLoader>) {

@@ -79,7 +79,7 @@ pub(super) async fn verify_fleet(
     let state = fetch_state(client).await?;
     let cluster = state.id().context("the cluster is not initialized")?.clone();
     let engine = SnapshotEngine::new(create_runtime(), store, cluster, EngineConfig::default());
-    wait_for_cluster_marker(&engine).await?;
+    wait_for_cluster_marker(client, &engine).await?;
 
     let mut report = Report::default();
     report.verify_hosts(client, &state).await;

@@ -14,8 +14,8 @@ use sandplane_consensus::{Backup, Replica, ReplicaConfig, StateMachine};
 use sandplane_lifecycle::{
     ClusterId, ClusterState, Command, Effect, Epoch, HostId, Incarnation, LogIndex, ManifestDigest,
     NewSession, Outcome, Registration, ResumeOptions, SessionId, SnapshotBasis, SnapshotId,
-    SnapshotOrigin, SnapshotPurpose, SnapshotRef, StoredSnapshot, Template, Term, VmEvent, VmId,
-    VmReport,
+    SnapshotOrigin, SnapshotPurpose, SnapshotRef, StoreId, StoredSnapshot, Template, Term, VmEvent,
+    VmId, VmReport,
 };
 use sandplane_protocol::guest::ByteRange;
 use sandplane_runtime::Runtime;
@@ -91,7 +91,8 @@ impl Preloader {
             |config| SnapshotEngine::new(runtime.clone(), store.clone(), id.clone(), config);
         let engine = create_engine(config.engine.clone());
         let template_engine = create_engine(scale.create_template_config());
-        block_on(engine.write_cluster_marker())?;
+        block_on(engine.write_cluster_marker(StoreId::FIRST))?;
+        [&engine, &template_engine].iter().for_each(|it| it.set_store_id(StoreId::FIRST));
         let (state, index, host) = (Default::default(), LogIndex(0), cluster.get_host_id(1));
         let mut preloader = Self {
             state,
@@ -105,6 +106,7 @@ impl Preloader {
             host: host.clone(),
         };
         preloader.apply(Command::Initialize(id))?;
+        preloader.apply(Command::BindStore(StoreId::FIRST))?;
         preloader.apply(Command::RegisterHost(Registration {
             host,
             previous_incarnation: Incarnation::default(),

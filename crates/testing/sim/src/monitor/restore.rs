@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
-use sandplane_lifecycle::{ClusterId, SnapshotRef, VmId, VmKey};
+use sandplane_lifecycle::{ClusterId, SnapshotRef, StoreId, VmId, VmKey};
 use sandplane_runtime::{
     CpuWork, Instant, ObjectBody, ObjectPage, ObjectStore, Request, Response, Runtime, Scheduler,
     StoreError, Transport, TransportError,
@@ -81,6 +81,7 @@ impl StoreView<'_> {
         let driver = machine.create_driver(runtime.clone());
         let engine =
             SnapshotEngine::new(runtime, store.clone(), cluster.clone(), EngineConfig::default());
+        engine.set_store_id(StoreId::FIRST);
         let mut run = Box::pin(async {
             body(engine, driver.create_vm(&key, geometry.size).await?).await?;
             Ok::<_, Box<dyn Error>>(machine.get_vm(&key).ok_or("the restored VM has exited")?)
@@ -186,6 +187,10 @@ impl ObjectStore for RecordingStore {
         key: &str,
         range: Option<Range<u64>>,
     ) -> Result<ObjectBody, StoreError> {
+        // The view is of the cluster's store, whatever its id is.
+        if key.ends_with("/cluster-marker") {
+            return Ok(Box::pin(async { Ok(Bytes::new()) }));
+        }
         self.keys.lock().insert(key.to_owned());
         let data = self.store.read_with_damage(key, range, self.damage.get(key).copied())?;
         Ok(Box::pin(async { Ok(data) }))

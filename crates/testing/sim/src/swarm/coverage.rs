@@ -54,6 +54,7 @@ pub const EXPECTED_COVERAGE: &[&str] = &[
     "fault_store_errors",
     "fault_store_outage",
     "fault_store_partition",
+    "fault_wrong_store",
     "fault_store_throttling",
     "fault_suspend",
     "fault_verification",

@@ -6,8 +6,7 @@ use std::time::Duration;
 use sandplane_lifecycle::{SnapshotOrigin, VmSize};
 use sandplane_protocol::api::{CreateSession, Template};
 use sandplane_protocol::guest::{ByteRange, Device};
-use sandplane_sim::Node;
-use sandplane_snapshot::{SnapshotEngine, UploadRequest};
+use sandplane_snapshot::UploadRequest;
 use sandplane_vm::Geometry;
 use sandplane_workload::{Entropy, Extent, Fill, GeneratedCapture};
 
@@ -30,9 +29,7 @@ async fn register_template(script: &Script) -> Template {
         template: None,
         reuse_stored_packs: false,
     };
-    let store = cluster.store().connect(cluster.get_machine(Node::Clients));
-    let cluster_id = script.client.get_cluster().await.unwrap().id;
-    let engine = SnapshotEngine::new(runtime, store, cluster_id, cluster.config().engine.clone());
+    let engine = cluster.create_client_engine().await;
     let template = Template::from_snapshot(&engine.upload(request).await.unwrap(), size);
     script.client.register_template(&template.unwrap()).await.unwrap()
 }

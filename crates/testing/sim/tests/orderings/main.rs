@@ -11,3 +11,4 @@ mod node_loss;
 mod saving;
 mod script;
 mod uploads;
+mod wrong_store;

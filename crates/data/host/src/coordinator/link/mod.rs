@@ -51,6 +51,8 @@ pub trait LinkHandler: Send + Sync {
     /// A heartbeat was answered with the cluster's `timeouts`. With `granted_at`, the lease extends
     /// from that time, and the assignments up to the grant have been applied.
     fn record_heartbeat_reply(&self, timeouts: Timeouts, granted_at: Option<Instant>);
+    /// A heartbeat was answered with the id of the cluster's store.
+    fn record_store_id(&self, _id: sandplane_lifecycle::StoreId) {}
     /// The latest heartbeat got no reply.
     fn record_heartbeat_failure(&self);
     /// `reports` were committed after the host had applied `applied_index`.

@@ -2,7 +2,7 @@
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
-use sandplane_lifecycle::SnapshotRef;
+use sandplane_lifecycle::{SnapshotRef, StoreId};
 use sandplane_runtime::{Runtime, Task};
 use sandplane_runtime_sim::{CpuConfig, MachineConfig, SimStore, StoreConfig};
 use sandplane_testpoint::run_with_planted_bug;
@@ -75,7 +75,7 @@ fn run_fleet_test<T>(test: impl AsyncFnOnce(Fleet<'_>) -> T) -> T {
     let fixture =
         Fixture::new(runtime.clone(), TestStore::new(runtime.clone()).into(), create_config());
     simulation.block_on(async {
-        fixture.engine.write_cluster_marker().await.unwrap();
+        fixture.engine.write_cluster_marker(StoreId::FIRST).await.unwrap();
         let mut session = Session::new("alice");
         Device::ALL.into_iter().for_each(|device| session.vm.write(device, 0..DEVICE_PAGES, 1));
         let mut options = UploadOptions::default();
@@ -123,6 +123,7 @@ impl Fleet<'_> {
         };
         let (store, cluster) = (self.store.connect(&machine), "blue".parse().unwrap());
         let engine = SnapshotEngine::new(runtime.clone(), store, cluster, config);
+        engine.set_store_id(StoreId::FIRST);
         TestHost { runtime, engine, snapshot: self.snapshot.clone() }
     }
 

@@ -68,7 +68,23 @@ impl Generator<'_> {
         if self.rng.random_bool(SEQUENCE_PROBABILITY) {
             faults.extend(self.draw_early_template_damage());
         }
+        if self.rng.random_bool(SEQUENCE_PROBABILITY) {
+            faults.push(self.draw_wrong_store(phase));
+        }
         faults
+    }
+
+    /// A replica and a host share a wrong setting, or all nodes see an empty volume. Half of the time
+    /// that precedes the first save.
+    fn draw_wrong_store(&mut self, phase: Duration) -> Fault {
+        let mut nodes = vec![self.draw_replica(), self.draw_host()];
+        if self.rng.random_bool(0.25) {
+            nodes = self.list_replicas();
+            nodes.extend((1..=self.config.host_count).map(Node::Host));
+        }
+        let late_start = self.rng.draw_millis(1..=phase.as_millis() as u64 * 2 / 3);
+        let start = self.rng.draw_one(&[Duration::ZERO, late_start]);
+        create_fault(start, self.rng.draw_millis(2000..=20_000), FaultKind::WrongStore(nodes))
     }
 
     /// One follower lags. The other, which stored the latest commits, loses its disk, and an

@@ -1,0 +1,110 @@
+//! The objects that tell the cluster's store from any other.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use sandplane_lifecycle::{SnapshotOrigin, StoreId};
+use sandplane_runtime::StoreError;
+use sandplane_testpoint::record_coverage;
+
+use crate::io::Signal;
+use crate::store::requests::Operation;
+use crate::{SnapshotEngine, StallError};
+
+/// Why nothing that the store says about snapshots is believed.
+pub(crate) const MISSING_MARKER: &str = "the cluster marker is missing: this node is configured \
+    with the wrong endpoint or bucket, or the object store has lost its contents";
+
+/// What an engine knows about the cluster's store.
+#[derive(Default)]
+pub(crate) struct StoreBinding {
+    id: Mutex<Option<StoreId>>,
+    /// Set once `id` is.
+    pub(crate) id_signal: Signal,
+    /// Whether the marker of `id` existed when it was last read.
+    pub(crate) is_marker_present: AtomicBool,
+}
+
+impl SnapshotEngine {
+    /// Sets the committed id of the cluster's store, unless a later one is set. Without an id, every
+    /// store lacks the marker.
+    pub fn set_store_id(&self, id: StoreId) {
+        let binding = &self.shared.store_binding;
+        let mut current_id = binding.id.lock();
+        if Some(id) > *current_id {
+            *current_id = Some(id);
+            binding.is_marker_present.store(false, Ordering::Relaxed);
+            binding.id_signal.set();
+        }
+    }
+
+    /// Writes the marker of `id`, which must not be committed yet: a marker in a store that has lost
+    /// its contents makes every snapshot verifiably corrupt.
+    pub async fn write_cluster_marker(&self, id: StoreId) -> Result<(), StallError> {
+        let key = self.shared.keys.format_marker_key(id);
+        Operation::new(&self.shared).write_flag_object(&key).await
+    }
+
+    /// Returns whether the marker of the set id exists. Sends one request, without retries.
+    pub async fn has_cluster_marker(&self) -> Result<bool, StoreError> {
+        Operation::new(&self.shared).probe_marker().await
+    }
+
+    /// Returns whether the store has a marker of any id, or that of a release without store ids.
+    pub async fn has_any_marker(&self) -> Result<bool, StallError> {
+        let (keys, operation) = (&self.shared.keys, Operation::new(&self.shared));
+        let key = keys.format_unbound_marker_key();
+        Ok(operation.retry(&key, || operation.probe_object(&key)).await?
+            || !operation.list_objects(&keys.format_marker_prefix()).await?.is_empty())
+    }
+
+    /// Records that `replica_id` is configured with this store, and returns how many replicas have.
+    pub async fn claim_store(&self, replica_id: u64) -> Result<usize, StallError> {
+        let (prefix, operation) =
+            (self.shared.keys.format_claim_prefix(), Operation::new(&self.shared));
+        let key = format!("{prefix}{replica_id}");
+        let mut claims = operation.list_objects(&prefix).await?;
+        if !claims.contains_key(&key) {
+            operation.write_flag_object(&key).await?;
+            claims = operation.list_objects(&prefix).await?;
+        }
+        Ok(claims.len())
+    }
+
+    /// Returns whether the store has any object of the session or template of `origin`.
+    pub async fn has_owner_objects(&self, origin: &SnapshotOrigin) -> Result<bool, StallError> {
+        let prefix = self.shared.keys.format_owner_prefix(origin);
+        Ok(!Operation::new(&self.shared).list_objects(&prefix).await?.is_empty())
+    }
+}
+
+impl Operation<'_> {
+    /// Writes an object whose key says everything.
+    async fn write_flag_object(&self, key: &str) -> Result<(), StallError> {
+        self.retry(key, || self.put(key, Bytes::from_static(b"\n"))).await
+    }
+
+    async fn probe_marker(&self) -> Result<bool, StoreError> {
+        let Some(id) = *self.engine.store_binding.id.lock() else { return Ok(false) };
+        self.probe_object(&self.engine.keys.format_marker_key(id)).await
+    }
+
+    /// Returns whether the cluster marker exists, and logs the cause if it does not.
+    pub(crate) async fn read_marker(&self) -> Result<bool, StallError> {
+        let prefix = self.engine.keys.format_marker_prefix();
+        let mut backoff = self.engine.create_backoff();
+        let is_present = loop {
+            match self.probe_marker().await {
+                Ok(is_present) => break is_present,
+                Err(error) => self.wait_for_retry(&mut backoff, &prefix, &error).await?,
+            }
+        };
+        self.engine.store_binding.is_marker_present.store(is_present, Ordering::Relaxed);
+        if !is_present {
+            record_coverage("snapshot_cluster_marker_missing");
+            tracing::error!(prefix, "{MISSING_MARKER}");
+        }
+        Ok(is_present)
+    }
+}

@@ -1,0 +1,61 @@
+//! Nodes whose endpoint is that of another store.
+
+use std::time::Duration;
+
+use sandplane_lifecycle::SessionState;
+use sandplane_protocol::ErrorCode;
+use sandplane_protocol::api::CreateSession;
+use sandplane_sim::{ClusterSimulation, Node, RunOptions};
+
+use crate::script::{FIRST_HOST, LONG_DELAY, create_config, run_script};
+
+const REPLICAS: [Node; 3] = [Node::Replica(1), Node::Replica(2), Node::Replica(3)];
+
+#[test]
+fn eviction_waits_while_its_host_and_a_replica_have_had_the_wrong_store_since_before_any_save() {
+    run_script(&create_config(), &[], async |script| {
+        let nodes = [REPLICAS[2], FIRST_HOST];
+        nodes.iter().for_each(|&node| script.cluster.set_wrong_store(node, true));
+        script.sleep(Duration::from_secs(8)).await;
+        script.start_eviction().await;
+        script.sleep(LONG_DELAY).await;
+        assert_eq!(script.get_session().await.state, SessionState::Evicting);
+        nodes.iter().for_each(|&node| script.cluster.set_wrong_store(node, false));
+        script.check_saved_contents().await;
+    });
+}
+
+#[test]
+fn deleted_id_is_not_reused_while_a_store_that_held_only_tombstones_is_empty() {
+    let mut config = create_config();
+    config.deleted_retention = Duration::from_secs(1);
+    run_script(&config, &[], async |script| {
+        let (cluster, client) = (&script.cluster, &script.client);
+        let request = CreateSession::new("deleted".parse().unwrap());
+        client.create_session(&request).await.unwrap();
+        client.delete_session(&request.id, None).await.unwrap();
+        let is_removed = || cluster.read_committed_state(|it| it.get_record(&request.id).is_none());
+        script.wait_until("the removal of the record", is_removed).await;
+        REPLICAS.iter().for_each(|&node| cluster.set_wrong_store(node, true));
+        let error = client.create_session(&request).await.unwrap_err();
+        assert!(error.to_string().contains("marker"), "{error}");
+        REPLICAS.iter().for_each(|&node| cluster.set_wrong_store(node, false));
+        let error = client.create_session(&request).await.unwrap_err();
+        assert_eq!(error.code(), Some(ErrorCode::SessionDead), "{error}");
+    });
+}
+
+#[test]
+fn new_cluster_is_bound_to_the_store_of_most_replicas() {
+    for (seed, node) in (0..12).zip(REPLICAS.into_iter().cycle()) {
+        let simulation = ClusterSimulation::new(seed, create_config(), &RunOptions::default());
+        let report = simulation.unwrap().run(async |cluster| {
+            cluster.set_wrong_store(node, true);
+            cluster.world().sleep(LONG_DELAY).await;
+            assert_eq!(cluster.create_client_engine().await.has_cluster_marker().await, Ok(true));
+            let keys = cluster.get_wrong_store().list_keys();
+            assert!(!keys.iter().any(|key| key.ends_with("marker")), "{keys:?}");
+        });
+        assert!(report.violations.is_empty(), "seed {seed}: {:?}", report.violations);
+    }
+}
