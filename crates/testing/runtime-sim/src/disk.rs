@@ -81,6 +81,7 @@ struct DiskState {
     unsynced: VecDeque<DirectoryChange>,
     is_full: bool,
     is_at_file_limit: bool,
+    are_syncs_failing: bool,
     busy_until_nanos: u64,
     stalled_until_nanos: u64,
 }
@@ -95,6 +96,7 @@ impl SimDisk {
             unsynced: VecDeque::new(),
             is_full: false,
             is_at_file_limit: false,
+            are_syncs_failing: false,
             busy_until_nanos: 0,
             stalled_until_nanos: 0,
         };
@@ -109,6 +111,12 @@ impl SimDisk {
     /// While the disk is full, creating or growing a file fails, a write after a random prefix.
     pub fn set_full(&self, is_full: bool) {
         self.state.lock().is_full = is_full;
+    }
+
+    /// While syncs of files fail, what they covered stays readable until a power loss, but may never
+    /// become durable.
+    pub fn set_syncs_failing(&self, are_syncs_failing: bool) {
+        self.state.lock().are_syncs_failing = are_syncs_failing;
     }
 
     /// Makes syncs that start within `duration` from now wait until its end.
@@ -305,6 +313,11 @@ impl File for SimFile {
     async fn sync(&self) -> io::Result<()> {
         let end_id = self.disk.executor.allocate_id();
         self.disk.wait_for_sync().await;
+        let state = &mut *self.disk.state.lock();
+        if state.are_syncs_failing {
+            self.inode.lock().fail_sync(&mut state.rng);
+            return Err(io::Error::other("the device has failed a write"));
+        }
         self.inode.lock().sync_before(end_id);
         Ok(())
     }

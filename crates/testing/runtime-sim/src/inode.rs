@@ -57,8 +57,15 @@ impl Inode {
         }
     }
 
-    /// Independently drops, keeps or tears each unsynced change.
+    /// Damages the unsynced changes, and forgets the page cache.
     pub(crate) fn lose_power(&mut self, rng: &mut ChaCha8Rng) {
+        self.fail_sync(rng);
+        self.cached.clone_from(&self.durable);
+    }
+
+    /// Independently drops, keeps or tears each unsynced change. As on Linux, they all stay readable,
+    /// and no later sync writes them.
+    pub(crate) fn fail_sync(&mut self, rng: &mut ChaCha8Rng) {
         for (_, change) in self.unsynced.drain(..) {
             match (rng.random_range(0..4), &change) {
                 (0, _) => change.apply(&mut self.durable),
@@ -72,7 +79,6 @@ impl Inode {
                 _ => {}
             }
         }
-        self.cached.clone_from(&self.durable);
     }
 }
 

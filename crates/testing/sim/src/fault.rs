@@ -144,6 +144,8 @@ pub enum FaultKind {
     VmErrors(usize, f64),
     /// A replica's syncs wait until the end.
     StalledSync(Node),
+    /// A replica's syncs fail. What they covered stays readable, but may never become durable.
+    FailedSync(Node),
     /// The leader's proposals to degrade a lease are delayed, or lost if they make a host suspect.
     StalledLeaseProposals,
     /// A replica or host cannot allocate disk space.
@@ -194,6 +196,7 @@ impl FaultKind {
             Self::VmCrash(_) => "fault_vm_crash",
             Self::VmErrors(..) => "fault_vm_errors",
             Self::StalledSync(_) => "fault_stalled_sync",
+            Self::FailedSync(_) => "fault_failed_sync",
             Self::StalledLeaseProposals => "fault_stalled_lease_proposals",
             Self::FullDisk(_) => "fault_full_disk",
             Self::WallClockStep(..) => "fault_wall_clock_step",
@@ -242,6 +245,7 @@ impl FaultKind {
             | Self::Latency(node, _)
             | Self::Pause(node)
             | Self::StalledSync(node)
+            | Self::FailedSync(node)
             | Self::FullDisk(node)
             | Self::WallClockStep(node, _) => vec![node],
             _ => Vec::new(),

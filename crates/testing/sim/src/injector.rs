@@ -263,6 +263,7 @@ impl Injector<'_> {
                     it.faults.max_stall = MAX_VM_STALL;
                 }),
                 FaultKind::FullDisk(node) => update_node(node, &|it| it.faults.is_disk_full = true),
+                FaultKind::FailedSync(node) => update_node(node, &|it| it.are_syncs_failing = true),
                 FaultKind::StoreErrors(share) => {
                     profile.error_probability = share;
                     store_faults.failure_probability = share;
@@ -305,6 +306,7 @@ impl Injector<'_> {
             cluster.set_wrong_store(node, conditions.has_wrong_store);
             cluster.set_paused(node, conditions.is_paused, conditions.are_vms_paused);
             cluster.set_local_faults(node, conditions.faults);
+            cluster.set_syncs_failing(node, conditions.are_syncs_failing);
             store.set_blocked(machine, conditions.lacks_store);
             store.set_reads_corrupt(machine, conditions.has_corrupt_reads);
             network.set_extra_latency(machine, conditions.extra_latency);
@@ -327,6 +329,7 @@ impl Injector<'_> {
 struct NodeConditions {
     is_paused: bool,
     are_vms_paused: bool,
+    are_syncs_failing: bool,
     lacks_store: bool,
     has_wrong_store: bool,
     has_corrupt_reads: bool,

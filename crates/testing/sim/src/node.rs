@@ -39,7 +39,8 @@ struct ServerState {
     coordinator: Option<Coordinator>,
     faults: Faults,
     has_wrong_store: bool,
-    /// Whether a full disk or a shutdown since the start of `process` explains its exit.
+    are_syncs_failing: bool,
+    /// Whether a disk fault or a shutdown since the start of `process` explains its exit.
     may_exit: bool,
 }
 
@@ -86,7 +87,7 @@ impl Cluster {
             let vm_process = state.vm_process.insert(server.machine.start_process());
             self.get_vms(number).set_runtime(vm_process.runtime());
         }
-        state.may_exit = state.faults.is_disk_full;
+        state.may_exit = state.faults.is_disk_full || state.are_syncs_failing;
         let process = state.process.insert(server.machine.start_process()).clone();
         process.runtime().spawn_detached(self.clone().supervise_node(node, process.clone()));
         drop(state);
@@ -187,6 +188,15 @@ impl Cluster {
         if let Node::Host(number) = node {
             self.get_vms(number).set_faults(faults);
         }
+    }
+
+    /// Makes the syncs of a replica's files fail, or succeed again.
+    pub fn set_syncs_failing(&self, node: Node, are_syncs_failing: bool) {
+        let server = self.get_server(node);
+        let mut state = server.state.lock();
+        state.are_syncs_failing = are_syncs_failing;
+        state.may_exit |= are_syncs_failing;
+        server.machine.disk().set_syncs_failing(are_syncs_failing);
     }
 
     /// Shuts a replica down as SIGTERM does, and kills it after at most `timeout`.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use sandplane_runtime::{Disk, File, Runtime, Task};
@@ -13,7 +14,9 @@ use super::contents::{Contents, Metadata};
 use super::segment::{self, Record};
 use crate::{FormatError, StartError};
 
-pub(crate) async fn read_file(file: &dyn File) -> io::Result<bytes::Bytes> {
+const TEMPORARY_FILE_NAME: &str = "segment.tmp";
+
+pub(crate) async fn read_file(file: &dyn File) -> io::Result<Bytes> {
     file.read_at(0, file.get_length().await?.try_into().map_err(io::Error::other)?).await
 }
 
@@ -29,6 +32,16 @@ pub(crate) async fn try_open_file(
         Err(error) if matches!(error.raw_os_error(), Some(ENFILE | EMFILE)) => Ok(None),
         result => result.map(Some),
     }
+}
+
+/// Durably replaces the file `name` by a new one that holds `contents`.
+async fn replace_file(disk: &dyn Disk, name: &str, contents: Bytes) -> io::Result<Arc<dyn File>> {
+    let file = disk.open(TEMPORARY_FILE_NAME).await?;
+    file.set_length(0).await?;
+    file.write_at(0, contents).await?;
+    file.sync().await?;
+    disk.rename(TEMPORARY_FILE_NAME, name).await?;
+    disk.sync_directory().await.map(|()| file)
 }
 
 struct SegmentInfo {
@@ -73,7 +86,7 @@ impl SegmentFiles {
         let numbers: Vec<u64> = names.iter().filter_map(|name| segment::parse_name(name)).collect();
         let mut contents = Contents::default();
         let mut closed = VecDeque::new();
-        let mut length = 0;
+        let mut valid_bytes = Bytes::new();
         for (ordinal, &number) in numbers.iter().enumerate() {
             let name = segment::format_name(number);
             let to_error = |cause| StartError::Corrupt { file: name.clone(), cause };
@@ -86,7 +99,8 @@ impl SegmentFiles {
                 let message = format!("id is {replica_id}, but replica {owner} wrote {name}");
                 return Err(StartError::Config(message));
             }
-            length = segment.valid_length;
+            let length = segment.valid_length;
+            valid_bytes = bytes.slice(..length);
             if length < bytes.len() || length == 0 {
                 if ordinal + 1 < numbers.len() {
                     return Err(to_error(segment::describe_invalid_frame(length)));
@@ -109,12 +123,17 @@ impl SegmentFiles {
             let cause = FormatError::Malformed("earlier log entries are missing".into());
             return Err(StartError::Corrupt { file: name, cause });
         }
-        let file = disk.open(&name).await?;
-        let length = length as u64;
-        file.set_length(length).await?;
-        // The previous process can have ended between a write and its sync.
-        file.sync().await?;
-        disk.sync_directory().await?;
+        let length = valid_bytes.len() as u64;
+        let file = if is_bug_planted("raft_log_trusts_page_cache") {
+            let file = disk.open(&name).await?;
+            file.set_length(length).await?;
+            file.sync().await?;
+            disk.sync_directory().await.map(|()| file)?
+        } else {
+            // The previous process can have ended before the sync of its last frame, or because that
+            // failed. The frame is then readable from the page cache, but no later sync writes it.
+            replace_file(&*disk, &name, valid_bytes).await?
+        };
         let mut files = Self {
             runtime,
             disk,

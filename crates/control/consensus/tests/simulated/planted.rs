@@ -3,7 +3,7 @@
 use std::panic::catch_unwind;
 
 use crate::cluster::TestObserver;
-use crate::{operation, recovery, sweep};
+use crate::{operation, recovery, storage, sweep};
 
 fn run_sweep() {
     for seed in 0..40 {
@@ -13,7 +13,7 @@ fn run_sweep() {
 
 #[test]
 fn every_planted_bug_is_found() {
-    let cases: [(&str, fn()); 8] = [
+    let cases: [(&str, fn()); 9] = [
         ("r7_appends_batch_twice", operation::a_resent_batch_is_applied_once),
         ("r10_joins_started_round", run_sweep),
         (
@@ -25,6 +25,10 @@ fn every_planted_bug_is_found() {
         ("r13_votes_below_log_floor", recovery::an_empty_replica_votes_for_no_log_below_its_floor),
         ("r14_accepts_foreign_replica", recovery::a_replica_of_another_cluster_is_refused),
         ("raft_log_skips_fsync", recovery::a_power_loss_of_all_replicas_loses_nothing),
+        (
+            "raft_log_trusts_page_cache",
+            storage::a_restart_after_a_failed_sync_builds_on_no_lost_frame,
+        ),
     ];
     for (bug, test) in cases {
         TestObserver::install(Some(bug));

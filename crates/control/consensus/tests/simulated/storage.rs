@@ -38,6 +38,27 @@ fn a_disk_error_stops_the_replica_before_it_acknowledges() {
 }
 
 #[test]
+pub(crate) fn a_restart_after_a_failed_sync_builds_on_no_lost_frame() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed, 1, &Tuning::default(), &MachineConfig::default());
+        let disk = cluster.machines[0].disk();
+        cluster.start(0);
+        cluster.append(0, 3);
+        disk.set_syncs_failing(true);
+        assert!(cluster.simulation.block_on(cluster.get_member(0).append()).is_err());
+        cluster.kill(0);
+        disk.set_syncs_failing(false);
+        cluster.start(0);
+        cluster.append(0, 3);
+        cluster.lose_power(0);
+        if let Err(error) = cluster.try_start(0) {
+            panic!("violation: seed {seed} lost acknowledged commands: {error}");
+        }
+        cluster.check_convergence();
+    }
+}
+
+#[test]
 fn the_limit_on_open_files_only_postpones_new_segments_and_snapshots() {
     let (mut cluster, _) = create_stopped_cluster(69);
     cluster.start(0);

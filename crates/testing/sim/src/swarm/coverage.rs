@@ -32,6 +32,7 @@ pub const EXPECTED_COVERAGE: &[&str] = &[
     "fault_damaged_objects",
     "fault_damaged_reads",
     "fault_drain",
+    "fault_failed_sync",
     "fault_full_disk",
     "fault_host_disk_emptied",
     "fault_host_disk_rolled_back",

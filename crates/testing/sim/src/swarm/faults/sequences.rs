@@ -71,6 +71,9 @@ impl Generator<'_> {
         if self.rng.random_bool(SEQUENCE_PROBABILITY) {
             faults.push(self.draw_wrong_store(phase));
         }
+        if self.rng.random_bool(SEQUENCE_PROBABILITY) {
+            faults.extend(self.draw_power_loss_after_failed_sync(phase));
+        }
         faults
     }
 
@@ -218,6 +221,16 @@ impl Generator<'_> {
             Fault { start, trigger, duration: self.rng.draw_millis(50..=4000), kind }
         };
         (1..=self.config.replica_count).map(Node::Replica).map(draw_fault).collect()
+    }
+
+    /// A replica stops at a failed sync and restarts with its page cache. Later all lose power.
+    fn draw_power_loss_after_failed_sync(&mut self, phase: Duration) -> Vec<Fault> {
+        let start = phase.mul_f64(self.rng.random_range(0.05..0.5));
+        let duration = self.rng.draw_millis(100..=2000);
+        let power_loss_start = start + duration + self.rng.draw_millis(500..=6000);
+        let mut faults = self.draw_total_power_loss(power_loss_start);
+        faults.push(create_fault(start, duration, FaultKind::FailedSync(self.draw_replica())));
+        faults
     }
 
     /// Both followers stop for longer than a lease or `host_lost_timeout`, and their leader stays.
