@@ -107,8 +107,10 @@ pub(super) struct Checkpoints {
     pub(super) measurement: Option<DirtySizes>,
     /// No background checkpoint is considered before this.
     next_attempt: Instant,
-    /// The sum of the background checkpoints' sizes.
+    /// The sum of the recorded background checkpoints' sizes.
     uploaded_bytes: u64,
+    /// The size of the background checkpoint in flight.
+    pending_bytes: Option<u64>,
     precopy_count: u32,
     last_precopy_bytes: Option<u64>,
 }
@@ -145,9 +147,17 @@ impl Checkpoints {
 
     /// Records that the saved snapshot holds every write before `examined_at`.
     pub(super) fn record_save(&mut self) {
+        self.uploaded_bytes += self.pending_bytes.take().unwrap_or(0);
         self.clean_at = self.examined_at;
         self.unsaved_since = self.unexamined_since;
         self.has_unsaved_requests = self.unexamined_since.is_some();
+    }
+
+    /// Makes a background checkpoint that has failed or was stopped due again.
+    pub(super) fn cancel_upload(&mut self) {
+        if self.pending_bytes.take().is_some() {
+            self.next_attempt = Instant::default();
+        }
     }
 
     pub(super) fn reset_precopy(&mut self) {
@@ -192,17 +202,20 @@ impl VmMachine {
         let state = &mut self.checkpoints;
         state.next_attempt =
             host.now + idle_delay.into_iter().chain(interval).min().unwrap_or_default();
-        let uploaded_bytes = state.uploaded_bytes + unsaved_bytes.unwrap_or(0);
-        let dirty_bytes = total_bytes.or(unsaved_bytes).unwrap_or(0);
+        let pending_bytes = unsaved_bytes.unwrap_or(0);
+        // Without `total_bytes`, as for an adopted VM, nothing shows that any page was saved before.
+        let exceeds_budget = total_bytes.is_some_and(|total_bytes| {
+            (state.uploaded_bytes + pending_bytes) * 100 > total_bytes * MAX_UPLOADED_PERCENT
+        });
         let is_overdue = interval.is_some_and(|interval| {
             state.clean_at + interval.saturating_mul(MAX_DEFERRED_INTERVALS) <= host.now
         });
-        if uploaded_bytes * 100 > dirty_bytes * MAX_UPLOADED_PERCENT && !is_overdue {
+        if exceeds_budget && !is_overdue {
             record_coverage("background_checkpoint_deferred");
             return Action::Wait(Some(next_poll));
         }
         record_coverage("background_checkpoint_started");
-        state.uploaded_bytes = uploaded_bytes;
+        state.pending_bytes = Some(pending_bytes);
         self.start_upload(assignment, host)
     }
 

@@ -165,6 +165,7 @@ impl VmMachine {
     /// Forgets an upload that has failed or was stopped.
     pub(super) fn end_upload(&mut self) {
         self.may_have_unrecorded_packs |= self.upload.take().is_some();
+        self.checkpoints.cancel_upload();
     }
 
     pub(super) fn record_damage(&mut self) {

@@ -136,6 +136,29 @@ fn rewritten_pages_are_checkpointed_only_when_overdue() {
 }
 
 #[test]
+fn checkpoint_that_was_not_recorded_is_repeated_and_not_counted() {
+    for ending in [Observation::UploadFailed, Observation::WorkStopped] {
+        let mut agent = start_agent();
+        agent.serve_request();
+        agent.advance_time(SECOND);
+        assert!(matches!(agent.measure_sizes(100, 100), Action::Upload(_)));
+        agent.observe(ending);
+        let repeat = agent.measure_sizes(100, 100);
+        agent.finish_upload(&repeat);
+        agent.serve_request();
+        agent.advance_time(SECOND);
+        assert!(matches!(agent.measure_sizes(10, 110), Action::Upload(_)));
+    }
+}
+
+#[test]
+fn checkpoint_of_a_vm_with_an_unknown_total_is_not_deferred() {
+    let get_sizes = |_| DirtySizes { unsaved_bytes: Some(100), total_bytes: None };
+    let (_, upload_times) = start_agent().run_without_requests(70 * SECOND, get_sizes);
+    assert_eq!(upload_times, [20, 40, 60]);
+}
+
+#[test]
 fn drain_freezes_the_vm_only_for_the_remainder() {
     let mut agent = start_draining_agent();
     for unsaved_bytes in [1000, 400] {
