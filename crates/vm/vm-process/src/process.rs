@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::process::{
-    Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal, waitid,
+    Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal,
+    test_kill_process, waitid,
 };
 use serde::{Deserialize, Serialize};
 use tokio::io::Interest;
@@ -76,7 +77,7 @@ fn ignore_missing_process<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-/// Reads `/proc/PID/NAME`. Returns `None` if this user has no such process.
+/// Reads `/proc/PID/NAME`. Returns `None` if there is no such process, or if it is hidden.
 fn read_process_file(pid: i32, name: &str) -> io::Result<Option<String>> {
     match ignore_missing_process(fs::read(format!("/proc/{pid}/{name}"))) {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(None),
@@ -118,15 +119,36 @@ pub(crate) fn scan_vm_processes(host: &HostTag) -> io::Result<Vec<(Pid, VmName)>
     Ok(processes)
 }
 
-/// Returns the start time of `pid` in clock ticks since boot, or `None` if it has ended.
-fn read_start_time(pid: i32) -> io::Result<Option<u64>> {
-    let Some(stat) = read_process_file(pid, "stat")? else { return Ok(None) };
+/// What `/proc/PID/stat` shows.
+#[derive(Debug, PartialEq, Eq)]
+enum ProcessState {
+    Ended,
+    /// The process exists, but `hidepid` or a security module hides its files.
+    Hidden,
+    /// The start time, in clock ticks since boot.
+    StartedAt(u64),
+}
+
+/// `stat` is `None` if the file is missing or unreadable.
+fn parse_process_state(pid: i32, stat: Option<String>) -> io::Result<ProcessState> {
+    let Some(stat) = stat else {
+        let has_ended = Pid::from_raw(pid.max(0)).map(test_kill_process) == Some(Err(Errno::SRCH));
+        return Ok(if has_ended { ProcessState::Ended } else { ProcessState::Hidden });
+    };
     // Field 2, the command name, may contain spaces. The state is field 3, the start time field 22.
     let mut fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
     match (fields.next(), fields.nth(18).map(str::parse)) {
-        (Some("Z" | "X"), _) => Ok(None),
-        (_, Some(Ok(start_time))) => Ok(Some(start_time)),
+        (Some("Z" | "X"), _) => Ok(ProcessState::Ended),
+        (_, Some(Ok(start_time))) => Ok(ProcessState::StartedAt(start_time)),
         _ => Err(io::Error::other(format!("cannot parse /proc/{pid}/stat: {stat:?}"))),
+    }
+}
+
+/// Returns the start time of `pid`, unless it has ended or is hidden.
+fn read_start_time(pid: i32) -> io::Result<Option<u64>> {
+    match parse_process_state(pid, read_process_file(pid, "stat")?)? {
+        ProcessState::StartedAt(start_time) => Ok(Some(start_time)),
+        ProcessState::Ended | ProcessState::Hidden => Ok(None),
     }
 }
 
@@ -167,6 +189,14 @@ impl ProcessRecord {
 
     /// Returns whether the recorded process ran on this machine and has verifiably ended.
     pub(crate) fn has_ended(&self, current: &PidScope) -> io::Result<bool> {
+        self.verify_exit(current, read_process_file)
+    }
+
+    fn verify_exit(
+        &self,
+        current: &PidScope,
+        read_file: fn(i32, &str) -> io::Result<Option<String>>,
+    ) -> io::Result<bool> {
         let Self::V1 { scope, pid, start_time } = self;
         if scope.boot_id != current.boot_id {
             return Ok(!scope.machine_id.is_empty() && scope.machine_id == current.machine_id);
@@ -174,10 +204,11 @@ impl ProcessRecord {
         if scope.pid_namespace != current.pid_namespace {
             return Ok(false);
         }
-        if read_start_time(*pid)? != Some(*start_time) {
-            return Ok(true);
+        match parse_process_state(*pid, read_file(*pid, "stat")?)? {
+            ProcessState::StartedAt(actual) if actual == *start_time => {}
+            state => return Ok(state != ProcessState::Hidden),
         }
-        if read_process_file(*pid, "cmdline")?.is_none_or(|text| text.is_empty()) {
+        if read_file(*pid, "cmdline")?.is_none_or(|text| text.is_empty()) {
             return Err(io::Error::other(format!("process {pid} is starting or exiting")));
         }
         Ok(false)
@@ -187,6 +218,19 @@ impl ProcessRecord {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn hidden_process_has_not_ended() {
+        let scope = PidScope::read().unwrap();
+        let mut child = std::process::Command::new("sleep").arg("600").spawn().unwrap();
+        let pid = Pid::from_child(&child).as_raw_pid();
+        let start_time = read_start_time(pid).unwrap().unwrap();
+        let record = ProcessRecord::V1 { scope: scope.clone(), pid, start_time };
+        let has_ended = || record.verify_exit(&scope, |_, _| Ok(None)).unwrap();
+        let has_ended_while_alive = has_ended();
+        child.kill().and_then(|()| child.wait()).unwrap();
+        assert_eq!((has_ended_while_alive, has_ended()), (false, true));
+    }
 
     #[test]
     fn only_a_record_of_this_machine_proves_an_exit() {
