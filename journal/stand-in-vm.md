@@ -26,8 +26,7 @@ not moved. That covers every eviction that is not interrupted by a resume.
 
 `fallocate` before the write does not reserve space on copy-on-write file systems, and does not
 cover I/O errors. The guest reads the old bytes first and writes them back after a failure. If that
-fails too, it keeps them in memory and refuses reads, writes and new captures until the undo
-succeeds. Exiting instead would lose acknowledged writes.
+fails too, it keeps them in memory (see `bugs/failed-undo-blocks-vm.md`). Exiting instead would lose acknowledged writes.
 
 ## Finding VMs
 
@@ -39,7 +38,8 @@ name a dead process of a VM that is alive, so `/proc` is searched before it is b
 Open descriptors protect against `rm` and `mv`, but `cp` over the existing files writes into the
 same inodes. Unlinked files would be immune, but an operator could not see what uses the disk. The
 VM compares each file's length and modification time with those after its own last write, and
-exits on a mismatch. The cost is that `touch` on those files also ends the VM.
+exits on a mismatch. The cost is that `touch` on those files also ends the VM. Checksums have
+replaced this; see `page-checksums.md`.
 
 ## Restores go through the VM
 

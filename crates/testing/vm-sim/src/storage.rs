@@ -22,7 +22,7 @@ pub(crate) struct MemoryStorage {
     page_bytes: u64,
     block_bytes: u64,
     faults: Arc<Mutex<Faults>>,
-    /// Number of changes of the live areas.
+    /// Number of calls of [`Storage::record_change`].
     pub(crate) change_count: u64,
 }
 
@@ -125,13 +125,15 @@ impl Storage for MemoryStorage {
         let destination = &mut block[(offset % self.block_bytes) as usize..];
         let length = destination.len().min(data.len());
         destination[..length].copy_from_slice(&data[..length]);
-        self.change_count += u64::from(matches!(area, Area::Live(_)));
         Ok(length)
     }
 
     fn clear(&mut self, area: Area) -> io::Result<()> {
         self.areas[area.index()].clear();
-        self.change_count += u64::from(matches!(area, Area::Live(_)));
         Ok(())
+    }
+
+    fn record_change(&mut self) {
+        self.change_count += 1;
     }
 }

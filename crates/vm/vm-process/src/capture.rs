@@ -6,7 +6,6 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{self, Ordering::SeqCst};
 
@@ -17,6 +16,7 @@ use sandplane_vm::{Capture, CaptureInfo, Device, PAGE_BYTES, PageSets, RoaringBi
 use sandplane_vm_stand_in::{CaptureNumber, read_page_runs};
 
 use crate::connection::Connection;
+use crate::page_file::PageFile;
 use crate::shared_page::SharedPage;
 use crate::wire::{CHUNK_PAGES, Command, FileStamp, Frame, Reply};
 
@@ -40,17 +40,21 @@ pub(crate) struct ProcessCapture {
 struct CapturedFiles {
     info: CaptureInfo,
     readable_pages: PageSets,
-    files: [File; 2],
-    stamps: [FileStamp; 2],
+    files: [PageFile; 2],
+    /// Only a VM of an earlier release has these, in place of checksums.
+    stamps: Option<[FileStamp; 2]>,
     change_counter: SharedPage,
     change_count: u64,
 }
 
 impl ProcessCapture {
     pub(crate) fn new(connection: Connection, frame: Frame<Reply>) -> io::Result<Self> {
-        let (reply, clean_pages) = match frame.message {
-            Reply::Captured { reply, clean_pages } => (reply, clean_pages),
-            Reply::CapturedWithoutCleanPages(reply) => (reply, PageSets::default()),
+        let (reply, stamps, clean_pages) = match frame.message {
+            Reply::CapturedWithChecksums { reply, clean_pages } => (reply, None, clean_pages),
+            Reply::Captured { reply, stamps, clean_pages } => (reply, Some(stamps), clean_pages),
+            Reply::CapturedWithoutCleanPages(reply, stamps) => {
+                (reply, Some(stamps), PageSets::default())
+            }
             _ => return Err(io::Error::other("the VM's reply is not a capture")),
         };
         let info = CaptureInfo {
@@ -61,13 +65,21 @@ impl ProcessCapture {
             is_incremental: reply.is_incremental,
         };
         let guard = CaptureGuard { connection, number: reply.number };
-        let [memory, disk, change_counter] = <[_; 3]>::try_from(frame.descriptors)
-            .map_err(|it| io::Error::other(format!("received {} of 3 descriptors", it.len())))?;
+        let mut descriptors = frame.descriptors.into_iter();
+        let mut take_descriptor =
+            || descriptors.next().ok_or_else(|| io::Error::other("a descriptor is missing"));
+        let (memory, disk, change_counter) =
+            (take_descriptor()?, take_descriptor()?, take_descriptor()?);
+        let disk_checksums = stamps.is_none().then(take_descriptor).transpose()?;
+        let files =
+            [(memory, descriptors.next()), (disk, disk_checksums)].map(|(data, checksums)| {
+                PageFile { data: data.into(), checksums: checksums.map(File::from) }
+            });
         let files = CapturedFiles {
             readable_pages: info.compute_readable_pages(),
             info,
-            files: [memory.into(), disk.into()],
-            stamps: reply.stamps,
+            files,
+            stamps,
             change_counter: SharedPage::map(change_counter)?,
             change_count: reply.change_count,
         };
@@ -83,16 +95,19 @@ impl CapturedFiles {
         self.change_counter.words()[0].load(SeqCst) == self.change_count
     }
 
-    /// Returns `None` if the file may no longer hold the captured contents.
-    fn read_pages(&self, device: Device, pages: &RoaringBitmap) -> io::Result<Option<Bytes>> {
+    /// Returns `None` if the file may no longer hold the captured contents, or cannot be read. The
+    /// VM then reads the pages, and exits if they are lost.
+    fn read_pages(&self, device: Device, pages: &RoaringBitmap) -> Option<Bytes> {
         let (file, captured) =
             (&self.files[device as usize], &self.readable_pages[device as usize]);
         let data = read_page_runs(captured, pages, PAGE_BYTES, |offset, buffer| {
-            file.read_exact_at(buffer, offset)
+            file.read_at(offset, buffer).map_err(io::Error::other)
         });
-        let is_unchanged =
-            self.is_unchanged_by_vm() && FileStamp::read(file)? == self.stamps[device as usize];
-        is_unchanged.then(|| data.map(Bytes::from)).transpose()
+        let is_unchanged = self.is_unchanged_by_vm()
+            && self.stamps.is_none_or(|stamps| {
+                FileStamp::read(&file.data).is_ok_and(|stamp| stamp == stamps[device as usize])
+            });
+        data.ok().filter(|_| is_unchanged).map(Bytes::from)
     }
 }
 
@@ -105,7 +120,7 @@ impl Capture for ProcessCapture {
     async fn read_pages(&self, device: Device, pages: &RoaringBitmap) -> Result<Bytes, VmError> {
         if self.files.is_unchanged_by_vm() {
             let (files, pages) = (self.files.clone(), pages.clone());
-            let data = run_blocking(move || files.read_pages(device, &pages))
+            let data = run_blocking(move || Ok(files.read_pages(device, &pages)))
                 .await
                 .map_err(|error| VmError::Failed(format!("cannot read captured pages: {error}")))?;
             if let Some(data) = data {

@@ -19,6 +19,7 @@ mod driver;
 mod identity;
 mod inventory;
 mod key_lock;
+mod page_file;
 mod pager;
 mod process;
 mod shared_page;
@@ -26,8 +27,8 @@ mod vm;
 mod wire;
 
 pub use child::{
-    Monitor, MonitoredGuest, MonitoredVm, PausedGuest, ProcessGuest, ProcessPlatform,
-    exit_vm_process, run_monitored_vm_process, run_vm_process,
+    LOST_PAGES_EXIT_CODE, Monitor, MonitoredGuest, MonitoredVm, PausedGuest, ProcessGuest,
+    ProcessPlatform, exit_vm_process, run_monitored_vm_process, run_vm_process,
 };
 pub use directory::list_vm_directories;
 pub use driver::{ProcessDriver, ProcessDriverConfig};

@@ -14,7 +14,7 @@ use std::os::unix::fs::MetadataExt;
 
 use bytes::Bytes;
 use rustix::net::{
-    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
 };
 use sandplane_lifecycle::{LeasePeriod, SnapshotId, VmSize};
@@ -30,7 +30,7 @@ const PROTOCOL_VERSION: u8 = 2;
 const MAX_PART_BYTES: usize = 256 << 20;
 /// A buffer grows beyond this only as bytes arrive.
 const MAX_PREALLOCATED_BYTES: usize = 1 << 20;
-const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(3));
+const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(5));
 
 /// Pages in one install or one read of a capture. It bounds the time for which a command occupies
 /// the VM's thread.
@@ -97,7 +97,7 @@ pub(crate) enum Reply {
     /// The number of the run.
     Running(u64),
     /// `Captured` from a VM of the first release.
-    CapturedWithoutCleanPages(CaptureReply),
+    CapturedWithoutCleanPages(CaptureReply, [FileStamp; 2]),
     /// The payload holds the source of the pages.
     MissingPages(PageSets),
     Fault(PageFault),
@@ -108,9 +108,15 @@ pub(crate) enum Reply {
     RebootCount(u64),
     /// The command failed because this many pages are missing.
     LacksPages(u64),
-    /// The payload holds the device state. The descriptors are the memory file, the disk file and
-    /// the page that holds the VM's change count.
+    /// `CapturedWithChecksums` from a VM of the second release, with the first three descriptors.
     Captured {
+        reply: CaptureReply,
+        stamps: [FileStamp; 2],
+        clean_pages: PageSets,
+    },
+    /// The payload holds the device state. The descriptors are the memory file, the disk file, the
+    /// page that holds the VM's change count, the disk's checksums and any for the memory.
+    CapturedWithChecksums {
         reply: CaptureReply,
         clean_pages: PageSets,
     },
@@ -123,10 +129,9 @@ pub(crate) struct CaptureReply {
     pub(crate) is_incremental: bool,
     /// While the VM's change count has this value, its files hold the captured contents.
     pub(crate) change_count: u64,
-    pub(crate) stamps: [FileStamp; 2],
 }
 
-/// Changes when anything writes to a file, but not when the file is renamed or unlinked.
+/// What a VM that has no checksums knows about a file. It changes when anything writes to the file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FileStamp {
     length: u64,
@@ -200,6 +205,9 @@ pub(crate) async fn receive_frame<M: DeserializeOwned>(
             if let RecvAncillaryMessage::ScmRights(received) = message {
                 descriptors.extend(received);
             }
+        }
+        if received.flags.contains(ReturnFlags::CTRUNC) {
+            return Err(io::Error::other("cannot receive all descriptors of the frame"));
         }
         Ok(received.bytes)
     };

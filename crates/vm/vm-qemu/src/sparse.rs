@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
@@ -24,9 +23,10 @@ pub(crate) fn list_allocated_pages(file: &File) -> io::Result<RoaringBitmap> {
     }
 }
 
-/// Reads `pages` of `file`, and calls `visit(offset, data)` for each chunk of consecutive ones.
+/// Reads `pages` with `read(offset, buffer)`, and calls `visit(offset, data)` for each chunk of
+/// consecutive ones.
 pub(crate) fn visit_chunks(
-    file: &File,
+    read: impl Fn(u64, &mut [u8]) -> io::Result<()>,
     pages: &RoaringBitmap,
     mut visit: impl FnMut(u64, &[u8]) -> io::Result<()>,
 ) -> io::Result<()> {
@@ -36,7 +36,7 @@ pub(crate) fn visit_chunks(
             let page_count = MAX_CHUNK_PAGES.min((run.end() - first_page) as usize + 1);
             let (offset, data) =
                 (u64::from(first_page) * PAGE, &mut buffer[..page_count * PAGE as usize]);
-            file.read_exact_at(data, offset)?;
+            read(offset, data)?;
             visit(offset, data)?;
         }
     }

@@ -136,6 +136,11 @@ impl<P: Platform> Guest<P> {
         self.state.lock().pages.get_open_capture()
     }
 
+    /// Returns whether the storage holds a part of a failed write, which reads and captures hide.
+    pub fn has_pending_undo(&self) -> bool {
+        self.state.lock().pages.has_pending_undo()
+    }
+
     /// Calls `inspect` with the guest's storage, under the guest's lock.
     pub fn inspect_storage<T>(&self, inspect: impl FnOnce(&P::Storage) -> T) -> T {
         inspect(&self.state.lock().pages.storage)

@@ -12,7 +12,6 @@ use sandplane_vm::{
 use serde::{Deserialize, Serialize};
 
 use crate::accesses::AccessLog;
-use crate::control::describe_failure;
 use crate::dirty::{DirtyTracker, count_union};
 use crate::paging::Access;
 use crate::{Area, Storage};
@@ -30,9 +29,20 @@ struct OpenCapture {
 
 /// Old contents of the bytes that a failed write overwrote.
 struct Undo {
-    device: Device,
     offset: u64,
     data: Vec<u8>,
+}
+
+impl Undo {
+    /// Applies the undo to `buffer`, which holds the storage's bytes at `offset`.
+    fn overlay(&self, offset: u64, buffer: &mut [u8]) {
+        let start = offset.max(self.offset);
+        let end = (offset + buffer.len() as u64).min(self.offset + self.data.len() as u64);
+        if start < end {
+            let old_data = &self.data[(start - self.offset) as usize..(end - self.offset) as usize];
+            buffer[(start - offset) as usize..(end - offset) as usize].copy_from_slice(old_data);
+        }
+    }
 }
 
 struct WriteFailure {
@@ -48,11 +58,12 @@ pub(crate) struct Pages<S> {
     pub(crate) missing: MissingPages,
     geometry: Geometry,
     /// Pages that may be non-zero in the storage.
-    resident: PageSets,
+    pub(crate) resident: PageSets,
     latest_capture: CaptureNumber,
     open_capture: Option<Box<OpenCapture>>,
-    /// While this is set, nothing reads, writes or captures the live contents.
-    pending_undo: Option<Undo>,
+    /// For each device, an undo that could not be written, as on a full copy-on-write file system.
+    /// Reads and captures apply it in memory. Nothing else is written to the device before it.
+    pending_undos: [Option<Undo>; 2],
 }
 
 impl<S: Storage> Pages<S> {
@@ -66,13 +77,14 @@ impl<S: Storage> Pages<S> {
             resident: PageSets::default(),
             latest_capture: CaptureNumber::default(),
             open_capture: None,
-            pending_undo: None,
+            pending_undos: Default::default(),
         }
     }
 
     /// Sets every page to zeros.
     pub(crate) fn clear(&mut self) -> io::Result<()> {
         self.end_capture();
+        self.storage.record_change();
         Device::ALL.into_iter().try_for_each(|device| self.storage.clear(Area::Live(device)))?;
         self.resident = PageSets::default();
         self.missing = MissingPages::default();
@@ -88,6 +100,7 @@ impl<S: Storage> Pages<S> {
     ) -> io::Result<()> {
         self.validate_page_data(device, pages, data)?;
         self.end_capture();
+        self.storage.record_change();
         self.resident[device as usize] |= pages;
         for (offset, span) in iterate_page_runs(pages, self.geometry.page_bytes) {
             write_all(&mut self.storage, Area::Live(device), offset, &data[span])
@@ -102,6 +115,8 @@ impl<S: Storage> Pages<S> {
             self.validate_page_indexes(device, pages)?;
         }
         self.end_capture();
+        // Later installs can overwrite pages of that capture.
+        self.storage.record_change();
         self.missing = missing;
         Ok(())
     }
@@ -116,7 +131,7 @@ impl<S: Storage> Pages<S> {
     ) -> io::Result<RoaringBitmap> {
         self.validate_page_data(device, pages, data)?;
         // A later undo would overwrite the installed pages.
-        self.apply_pending_undo()?;
+        self.apply_pending_undo(device)?;
         let page_bytes = self.geometry.page_bytes;
         let mut installed = pages & &self.missing.pages[device as usize];
         if installed.len() < pages.len() {
@@ -201,27 +216,38 @@ impl<S: Storage> Pages<S> {
         self.read_storage(device, offset, buffer)
     }
 
-    fn read_storage(&mut self, device: Device, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.apply_pending_undo()?;
+    /// Like [`Self::read`], but records no access.
+    pub(crate) fn read_storage(
+        &self,
+        device: Device,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> io::Result<()> {
         // Reading a hole would fill the page cache with zeros.
         let pages = self.get_page_range(offset, buffer.len());
         if self.resident[device as usize].range_cardinality(pages) == 0 {
             return Ok(());
         }
-        self.storage.read_at(Area::Live(device), offset, buffer)
+        self.storage.read_at(Area::Live(device), offset, buffer)?;
+        if let Some(undo) = &self.pending_undos[device as usize] {
+            undo.overlay(offset, buffer);
+        }
+        Ok(())
     }
 
     /// Writes all of `data`, or nothing. No page may block the write.
     pub(crate) fn write(&mut self, device: Device, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.apply_pending_undo(device)?;
         let mut old_data = vec![0; data.len()];
         self.read_storage(device, offset, &mut old_data)?;
         let pages = self.get_page_range(offset, data.len());
         self.preserve_captured_pages(device, pages.clone())?;
+        self.storage.record_change();
         if let Err(failure) = write_all(&mut self.storage, Area::Live(device), offset, data) {
             record_coverage("guest_write_failed");
             old_data.truncate(failure.written_bytes);
-            self.pending_undo = Some(Undo { device, offset, data: old_data });
-            self.apply_pending_undo()?;
+            self.pending_undos[device as usize] = Some(Undo { offset, data: old_data });
+            self.apply_pending_undo(device)?;
             return Err(failure.error);
         }
         self.resident[device as usize].insert_range(pages.clone());
@@ -233,13 +259,17 @@ impl<S: Storage> Pages<S> {
         Ok(())
     }
 
-    fn apply_pending_undo(&mut self) -> io::Result<()> {
-        if let Some(undo) = &self.pending_undo {
-            write_all(&mut self.storage, Area::Live(undo.device), undo.offset, &undo.data)
+    fn apply_pending_undo(&mut self, device: Device) -> io::Result<()> {
+        if let Some(undo) = &self.pending_undos[device as usize] {
+            write_all(&mut self.storage, Area::Live(device), undo.offset, &undo.data)
                 .map_err(|failure| failure.error)?;
-            self.pending_undo = None;
+            self.pending_undos[device as usize] = None;
         }
         Ok(())
+    }
+
+    pub(crate) fn has_pending_undo(&self) -> bool {
+        self.pending_undos.iter().any(Option::is_some)
     }
 
     /// Returns the pages that overlap `length` bytes at `offset`.
@@ -275,7 +305,10 @@ impl<S: Storage> Pages<S> {
         parent: Option<SnapshotId>,
         force_full: bool,
     ) -> Result<(CaptureNumber, CaptureInfo), VmError> {
-        self.apply_pending_undo().map_err(describe_failure("capture the VM"))?;
+        for device in Device::ALL {
+            // A failure only keeps the capture from being read without the guest.
+            self.apply_pending_undo(device).ok();
+        }
         let missing_count: u64 = self.missing.pages.iter().map(RoaringBitmap::len).sum();
         if missing_count > 0 && !force_full && self.dirty.count_written(parent).is_none() {
             record_coverage("full_capture_with_missing_pages");
@@ -326,7 +359,7 @@ impl<S: Storage> Pages<S> {
         let page_bytes = self.geometry.page_bytes;
         let captured = &capture.pages[device as usize];
         let mut data = read_page_runs(captured, pages, page_bytes, |offset, buffer| {
-            self.storage.read_at(Area::Live(device), offset, buffer)
+            self.read_storage(device, offset, buffer)
         })?;
         let preserved = pages & &capture.preserved[device as usize];
         for (offset, span) in iterate_subset_runs(&preserved, pages, page_bytes) {

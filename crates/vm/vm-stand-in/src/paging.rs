@@ -7,7 +7,7 @@ use futures::future;
 use parking_lot::{Mutex, MutexGuard};
 use sandplane_protocol::guest::ByteRange;
 use sandplane_testpoint::record_coverage;
-use sandplane_vm::{Device, MissingPages, PageFault};
+use sandplane_vm::{Device, MissingPages, PageFault, RoaringBitmap};
 use tokio::sync::Notify;
 
 use crate::guest::State;
@@ -82,6 +82,23 @@ impl<P: Platform> Guest<P> {
     /// Returns the pages that are still missing.
     pub fn get_missing_pages(&self) -> MissingPages {
         self.state.lock().pages.missing.clone()
+    }
+
+    /// Returns the pages of `device` that are not missing and may be non-zero.
+    pub fn list_resident_pages(&self, device: Device) -> RoaringBitmap {
+        let pages = &self.state.lock().pages;
+        &pages.resident[device as usize] - &pages.missing.pages[device as usize]
+    }
+
+    /// Like [`Self::read_device`] for a range without missing pages, but records no access.
+    pub fn read_present_range(
+        &self,
+        device: Device,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> io::Result<()> {
+        buffer.fill(0);
+        self.state.lock().pages.read_storage(device, offset, buffer)
     }
 
     /// Reads `buffer.len()` bytes at `offset` for a virtual machine monitor, whether or not the VM

@@ -24,6 +24,12 @@ impl Area {
         Self::Preserved(Device::Disk),
     ];
 
+    /// Returns the device whose pages this area holds.
+    pub fn device(self) -> Device {
+        let (Self::Live(device) | Self::Preserved(device)) = self;
+        device
+    }
+
     /// Returns the index of this area in [`Area::ALL`].
     pub fn index(self) -> usize {
         match self {
@@ -35,13 +41,15 @@ impl Area {
 
 /// Holds a VM's pages. The guest only passes ranges that lie inside the device.
 pub trait Storage: Send {
-    /// Fills `buffer` with the bytes at `offset`.
+    /// Fills `buffer` with the bytes that were last written at `offset`, and never with others.
     fn read_at(&self, area: Area, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Writes a non-empty prefix of `data` at `offset` and returns its length. An error means that
     /// this call wrote nothing.
     fn write_at(&mut self, area: Area, offset: u64, data: &[u8]) -> io::Result<usize>;
     /// Sets `area` to zeros and frees its space.
     fn clear(&mut self, area: Area) -> io::Result<()>;
+    /// Called before a change of live pages that a capture may hold. An install is no such change.
+    fn record_change(&mut self) {}
 }
 
 /// The lease of one driver instance, readable while its agent is dead or paused.

@@ -16,7 +16,7 @@ use http::StatusCode;
 use http_body_util::BodyExt;
 use sandplane_lifecycle::{Incarnation, Instant, LeasePeriod, SnapshotId, VmId, VmSize};
 use sandplane_runtime::{Body, Request, Response};
-use sandplane_vm::{Geometry, VmError};
+use sandplane_vm::{Device, Geometry, VmError};
 
 use crate::{Area, DriverInstance, Guest, Lease, MAX_OPEN_REQUESTS, Platform, Storage};
 
@@ -123,18 +123,27 @@ fn half_a_write_is_hidden_until_it_can_be_undone() {
     let guest = start_guest();
     serve(&guest, "PUT", "/memory?offset=0", "old data");
     guest.platform().writable_bytes.store(3, SeqCst);
-    for (method, uri) in [("PUT", "/memory?offset=0"), ("GET", "/memory?offset=0&length=8")] {
-        assert_eq!(
-            serve(&guest, method, uri, "new data").status(),
-            StatusCode::SERVICE_UNAVAILABLE
-        );
+    let read_memory = |offset: usize| {
+        let response = serve(&guest, "GET", &format!("/memory?offset={offset}&length=4"), "");
+        response.into_body().collect().now_or_never().unwrap().unwrap().to_bytes()
+    };
+    for _ in 0..2 {
+        let response = serve(&guest, "PUT", "/memory?offset=1", "new data");
+        assert_eq!(response.status(), StatusCode::SERVICE_UNAVAILABLE);
+        for offset in 0..=4 {
+            assert_eq!(read_memory(offset), "old data"[offset..][..4]);
+        }
     }
-    assert!(matches!(count_dirty_pages(&guest), Err(VmError::Failed(_))));
+    let id = SnapshotId { vm: VmId(1), incarnation: Incarnation(1), sequence: 1 };
+    let (number, info) = guest.lock_control(INSTANCE).unwrap().capture(id, None, false).unwrap();
+    let read_capture = || guest.read_capture(number, Device::Memory, &info.pages[0]).unwrap();
+    assert!(guest.has_pending_undo() && read_capture().starts_with(b"old data"));
 
-    guest.platform().writable_bytes.store(3, SeqCst);
-    let body = serve(&guest, "GET", "/memory?offset=0&length=8", "").into_body().collect();
-    assert_eq!(body.now_or_never().unwrap().unwrap().to_bytes(), "old data");
-    assert_eq!(guest.get_write_sequence(), 1);
+    guest.platform().writable_bytes.store(u64::MAX, SeqCst);
+    assert_eq!(serve(&guest, "PUT", "/memory?offset=2", "D").status(), StatusCode::OK);
+    assert_eq!(read_memory(0), "olD ");
+    assert!(!guest.has_pending_undo() && read_capture().starts_with(b"old data"));
+    assert_eq!(guest.get_write_sequence(), 2);
 }
 
 #[test]

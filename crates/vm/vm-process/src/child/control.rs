@@ -186,17 +186,22 @@ fn describe_capture(
     info: CaptureInfo,
 ) -> io::Result<Frame<Reply>> {
     // Raising the count also ends direct reads of the previous capture.
-    let change_count = server.change_counter.words()[0].fetch_add(1, SeqCst) + 1;
+    let counter = &server.change_counter.words()[0];
+    let change_count = counter.fetch_add(1, SeqCst) + 1;
+    if server.guest.has_pending_undo() {
+        // The files hold a part of a refused write, which only the guest can hide.
+        counter.fetch_add(1, SeqCst);
+    }
     server.guest.inspect_storage(|storage| {
         let [memory, disk] = Device::ALL.map(|device| &storage.files[Area::Live(device).index()]);
-        let shared = [memory.file.as_fd(), disk.file.as_fd(), server.change_counter.as_fd()];
-        let descriptors =
-            shared.iter().map(|it| it.try_clone_to_owned()).collect::<Result<_, _>>()?;
+        let checksums = disk.checksums.iter().chain(&memory.checksums).map(AsFd::as_fd);
+        let shared = [memory.data.as_fd(), disk.data.as_fd(), server.change_counter.as_fd()];
+        let shared = shared.into_iter().chain(checksums);
+        let descriptors = shared.map(|it| it.try_clone_to_owned()).collect::<Result<_, _>>()?;
         let CaptureInfo { device_state, pages, clean_pages, is_incremental, .. } = info;
-        let stamps = [memory.stamp, disk.stamp];
-        let reply = CaptureReply { number, pages, is_incremental, change_count, stamps };
+        let reply = CaptureReply { number, pages, is_incremental, change_count };
         Ok(Frame {
-            message: Reply::Captured { reply, clean_pages },
+            message: Reply::CapturedWithChecksums { reply, clean_pages },
             payload: device_state,
             descriptors,
         })

@@ -16,12 +16,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sandplane_lifecycle::Instant;
 use sandplane_runtime_tokio::read_boot_clock;
-use sandplane_vm::{Device, VmError};
-use sandplane_vm_stand_in::{Area, Guest, Platform, validate_geometry};
+use sandplane_vm::VmError;
+use sandplane_vm_stand_in::{Guest, Platform, validate_geometry};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::Notify;
 
 pub use self::monitor::{Monitor, MonitoredGuest, MonitoredVm, PausedGuest, ProcessGuest};
+pub use self::storage::LOST_PAGES_EXIT_CODE;
 use self::storage::{FileStorage, MemoryBacking};
 use crate::directory::VmDirectory;
 use crate::identity::{Service, VmName, require_same_user};
@@ -59,7 +60,7 @@ struct VmServer {
     guest: Arc<ProcessGuest>,
     /// Without one, the stand-in guest serves requests.
     monitor: Option<Arc<dyn Monitor>>,
-    /// Its first word rises before each change of the memory or disk file, and with each capture.
+    /// Its first word rises with each capture, and before each change of pages that one may hold.
     change_counter: Arc<SharedPage>,
     /// Notified after each command and request, which may have started background writes.
     activity: Notify,
@@ -163,14 +164,8 @@ fn start_server(
     let directory = VmDirectory::new(data_dir, &name.key);
     let storage =
         FileStorage::create(&directory, geometry, memory_backing, change_counter.clone())?;
-    let [memory, disk] =
-        Device::ALL.map(|it| storage.files[Area::Live(it).index()].file.try_clone());
     let guest = Arc::new(Guest::new(ProcessPlatform::default(), storage, geometry));
-    let monitor = start_monitor(MonitoredVm {
-        guest: guest.clone(),
-        files: [memory?, disk?],
-        directory: directory.path,
-    })?;
+    let monitor = start_monitor(MonitoredVm { guest: guest.clone(), directory: directory.path })?;
     let server = Arc::new(VmServer { guest, monitor, change_counter, activity: Notify::new() });
     tokio::spawn(accept_connections(control_listener, server.clone(), control::serve_connection));
     tokio::spawn(accept_connections(guest_listener, server.clone(), http::serve_connection));

@@ -1,6 +1,5 @@
 //! Runs a virtual machine monitor on a VM process's pages, in place of the stand-in guest.
 
-use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -19,8 +18,6 @@ pub type ProcessGuest = Guest<ProcessPlatform>;
 pub struct MonitoredVm {
     /// The monitor reads and writes pages through it, and follows its run state.
     pub guest: Arc<ProcessGuest>,
-    /// The sparse files that hold the pages, indexed by `Device as usize`. They must not be written.
-    pub files: [File; 2],
     /// The VM's directory.
     pub directory: PathBuf,
 }

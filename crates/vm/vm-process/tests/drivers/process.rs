@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -165,13 +165,56 @@ async fn vm_exits_if_its_files_are_overwritten_in_place() {
         call(&**vm, "PUT", "/disk?offset=0", "x").await.unwrap();
     }
     let captured = capture(&*uploading, 1, None).await;
-    // Older kernels advance file times only every 10 ms.
-    tokio::time::sleep(Duration::from_millis(20)).await;
     copy_directory(&copy, &machine.data_dir);
     assert_eq!(call(&*serving, "GET", "/disk?offset=0&length=1", ()).await, Err(VmError::Exited));
     assert_eq!(read_captured(&*captured, Device::Disk).await, Err(VmError::Exited));
     let reason = machine.open_driver().await.read_exit_reason(&create_key(1)).await;
-    assert_eq!(reason.as_deref(), Some("another process wrote to the VM's files"));
+    assert!(reason.unwrap().contains("another process has changed the file"));
+}
+
+/// Changes a page without a trace in the file's metadata, as the loss of a writeback does.
+fn replace_page(path: &Path, page: usize, byte: u8) {
+    let file = fs::File::options().write(true).open(path).unwrap();
+    let modified = file.metadata().unwrap().modified().unwrap();
+    file.write_all_at(&[byte; PAGE], (page * PAGE) as u64).unwrap();
+    file.set_modified(modified).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn page_that_the_disk_has_lost_is_neither_served_nor_captured() {
+    let machine = ProcessMachine::default();
+    let driver = machine.open_driver().await;
+    for (index, access) in (1..).zip(["read", "partial write", "capture", "preserved capture"]) {
+        let vm = boot_vm(&*driver, &create_key(index), SMALL).await;
+        call(&*vm, "PUT", "/disk?offset=0", vec![2; 3 * PAGE]).await.unwrap();
+        let captured = capture(&*vm, 1, None).await;
+        if access == "preserved capture" {
+            call(&*vm, "PUT", "/disk?offset=0", "x").await.unwrap();
+        }
+        let stale_byte = index as u8 % 2;
+        replace_page(&machine.get_vm_directory(&create_key(index)).join("disk"), 1, stale_byte);
+        let result = match access {
+            "read" => call(&*vm, "GET", "/disk?offset=4100&length=1", ()).await,
+            "partial write" => call(&*vm, "PUT", "/disk?offset=4100", "x").await,
+            _ => read_captured(&*captured, Device::Disk).await,
+        };
+        assert_eq!(result.map(drop), Err(VmError::Exited), "{access}");
+        let reason = driver.read_exit_reason(&create_key(index)).await.unwrap();
+        assert!(reason.contains("Disk file: the page at offset 4096 differs"), "{reason}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn changed_modification_time_loses_nothing() {
+    let (machine, _driver, vm) = start_machine::<ProcessMachine>().await;
+    call(&*vm, "PUT", "/disk?offset=0", vec![1; PAGE]).await.unwrap();
+    let captured = capture(&*vm, 1, None).await;
+    let file = fs::File::open(machine.get_vm_directory(&create_key(1)).join("disk")).unwrap();
+    file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    assert_eq!(call(&*vm, "GET", "/disk?offset=0&length=1", ()).await, Ok(vec![1].into()));
+    machine.crash_vm(&create_key(1));
+    vm.wait_for_exit().await;
+    assert_eq!(read_captured(&*captured, Device::Disk).await.unwrap(), vec![1; PAGE]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -54,7 +54,7 @@ struct MachineState {
 }
 
 pub(super) struct Controller {
-    launcher: Launcher,
+    pub(super) launcher: Launcher,
     platform: VmPlatform,
     boot_layout: Option<BootLayout>,
     first_answer: Once,

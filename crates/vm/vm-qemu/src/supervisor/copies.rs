@@ -14,6 +14,7 @@ use sandplane_vm::{Device, PAGE_BYTES};
 use sandplane_vm_process::MonitoredVm;
 use tokio::runtime::Handle;
 
+use super::writeback::WritebackWatcher;
 use crate::machine::{create_memory_file, get_descriptor_path};
 use crate::sparse::{list_allocated_pages, visit_chunks};
 
@@ -23,6 +24,7 @@ pub(super) struct DeviceCopies {
     vm: Arc<MonitoredVm>,
     /// Indexed by `Device as usize`.
     copies: [File; 2],
+    pub(super) disk_writeback: Arc<WritebackWatcher>,
 }
 
 impl DeviceCopies {
@@ -31,7 +33,8 @@ impl DeviceCopies {
         for (device, copy) in Device::ALL.into_iter().zip(&copies) {
             copy.set_len(vm.guest.geometry().device_bytes(device))?;
         }
-        Ok(Self { vm, copies })
+        let disk_writeback = WritebackWatcher::new(&copies[Device::Disk as usize])?;
+        Ok(Self { vm, copies, disk_writeback })
     }
 
     pub(super) fn get_paths(&self) -> [PathBuf; 2] {
@@ -41,9 +44,13 @@ impl DeviceCopies {
     /// Fills the copies, which are all zeros.
     pub(super) async fn load_pages(self: Arc<Self>) -> io::Result<()> {
         run_blocking(move || {
-            self.vm.files.iter().zip(&self.copies).try_for_each(|(original, copy)| {
-                let pages = list_allocated_pages(original)?;
-                visit_chunks(original, &pages, |offset, data| copy.write_all_at(data, offset))
+            let guest = &self.vm.guest;
+            Device::ALL.into_iter().zip(&self.copies).try_for_each(|(device, copy)| {
+                visit_chunks(
+                    |offset, buffer| guest.read_present_range(device, offset, buffer),
+                    &guest.list_resident_pages(device),
+                    |offset, data| copy.write_all_at(data, offset),
+                )
             })
         })
         .await
@@ -51,21 +58,24 @@ impl DeviceCopies {
 
     /// QEMU must be stopped.
     pub(super) async fn store_changed_pages(self: Arc<Self>) -> io::Result<()> {
-        run_blocking(move || Device::ALL.into_iter().try_for_each(|it| self.store_changes(it)))
-            .await
+        let disk_writeback = self.disk_writeback.clone();
+        let store = move || Device::ALL.into_iter().try_for_each(|it| self.store_changes(it));
+        // A failed writeback can also be the cause of a failed read.
+        run_blocking(store).await.and(disk_writeback.exit_if_failed().await)
     }
 
     fn store_changes(&self, device: Device) -> io::Result<()> {
         let mut old_data = Vec::new();
-        let (original, copy) = (&self.vm.files[device as usize], &self.copies[device as usize]);
+        let (guest, copy) = (&self.vm.guest, &self.copies[device as usize]);
         // A range that the guest has zeroed can be a hole in the copy.
-        let pages = list_allocated_pages(original)? | list_allocated_pages(copy)?;
-        visit_chunks(copy, &pages, |offset, data| {
+        let pages = guest.list_resident_pages(device) | list_allocated_pages(copy)?;
+        let read_copy = |offset, buffer: &mut _| copy.read_exact_at(buffer, offset);
+        visit_chunks(read_copy, &pages, |offset, data| {
             old_data.resize(data.len(), 0);
-            original.read_exact_at(&mut old_data, offset)?;
+            guest.read_present_range(device, offset, &mut old_data)?;
             let pages = (offset..).step_by(PAGE).zip(data.chunks(PAGE).zip(old_data.chunks(PAGE)));
             pages.filter(|(_, (new, old))| new != old).try_for_each(|(offset, (page, _))| {
-                Handle::current().block_on(self.vm.guest.write_device(device, offset, page))
+                Handle::current().block_on(guest.write_device(device, offset, page))
             })
         })
     }

@@ -69,6 +69,15 @@ impl Devices {
         }
     }
 
+    /// Ends the process if the guest may have read bytes that the host's disk has lost.
+    pub(super) async fn verify_reads(&self) -> io::Result<()> {
+        match self {
+            // Each of its reads was verified by a checksum.
+            Self::Fuse(_) => Ok(()),
+            Self::Copies(copies) => copies.disk_writeback.exit_if_failed().await,
+        }
+    }
+
     pub(super) fn record_preloaded_reads(&self) {
         if let Self::Fuse(devices) = self {
             devices.record_preloaded_reads();

@@ -9,6 +9,7 @@ mod launcher;
 mod preload;
 mod proxy;
 mod reboots;
+mod writeback;
 
 use std::io;
 use std::sync::Arc;

@@ -11,7 +11,7 @@ use sandplane_vm::{Device, PAGE_BYTES, RoaringBitmap};
 use sandplane_vm_process::MonitoredVm;
 
 use crate::pagemap::select_mapped_pages;
-use crate::sparse::{list_allocated_pages, visit_chunks};
+use crate::sparse::visit_chunks;
 
 /// A VM that has more pages than this was restored eagerly, and most of them will not be touched.
 const MAX_PAGE_COUNT: u64 = (128 << 20) / PAGE_BYTES as u64;
@@ -23,14 +23,12 @@ pub(super) fn preload_pages(
     vm: &MonitoredVm,
     store: impl Fn(u64, &[u8]) -> io::Result<()>,
 ) -> io::Result<RoaringBitmap> {
-    let file = &vm.files[Device::Memory as usize];
-    let mut pages = list_allocated_pages(file)?;
-    // A file system can allocate more than was written.
-    pages -= &vm.guest.get_missing_pages().pages[Device::Memory as usize];
+    let pages = vm.guest.list_resident_pages(Device::Memory);
     if pages.len() > MAX_PAGE_COUNT {
         return Ok(RoaringBitmap::new());
     }
-    visit_chunks(file, &pages, store).map(|()| pages)
+    let read = |offset, buffer: &mut _| vm.guest.read_present_range(Device::Memory, offset, buffer);
+    visit_chunks(read, &pages, store).map(|()| pages)
 }
 
 /// Records a read of each of `pages` that QEMU has mapped, and removes it from `pages`.

@@ -101,6 +101,7 @@ async fn copy_during_run(
 ) -> io::Result<()> {
     let mut buffer = Vec::with_capacity(BUFFER_BYTES);
     while reader.read_buf(&mut buffer).await? > 0 {
+        controller.launcher.devices.verify_reads().await?;
         if !controller.is_run_allowed(run) {
             return Err(io::Error::other("the run has ended"));
         }

@@ -37,7 +37,8 @@ pub(super) async fn run_empty_command(channel: &Channel) -> io::Result<()> {
 fn copy_file(source: &File, target: File) -> io::Result<File> {
     target.set_len(source.metadata()?.len())?;
     let write_chunk = |offset, data: &[u8]| target.write_all_at(data, offset);
-    visit_chunks(source, &list_allocated_pages(source)?, write_chunk).map(|()| target)
+    let read_chunk = |offset, buffer: &mut _| source.read_exact_at(buffer, offset);
+    visit_chunks(read_chunk, &list_allocated_pages(source)?, write_chunk).map(|()| target)
 }
 
 /// Resumes a copy of the guest with the memory and disk `files` and the migration `stream`, runs a

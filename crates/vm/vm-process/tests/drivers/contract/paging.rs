@@ -19,6 +19,7 @@ test_both_drivers!(
     restarted_agent_continues_loading,
     failed_install_leaves_pages_missing,
     exit_ends_the_wait_for_a_fault,
+    capture_survives_an_install_and_a_crash,
     concurrent_large_installs_write_each_page_at_its_index,
     accessed_pages_separate_the_first_answer,
 );
@@ -190,4 +191,15 @@ async fn accessed_pages_separate_the_first_answer<M: Machine>() {
     read_memory(&*vm, 1).await;
     let expected = AccessedPages { read: create_memory_set([0]), ..AccessedPages::default() };
     assert_eq!(vm.take_accessed_pages().await, Ok(expected));
+}
+
+async fn capture_survives_an_install_and_a_crash<M: Machine>() {
+    let (machine, _driver, vm, pager) = start_lazy_vm::<M, 1>([1]).await;
+    fill_memory_page(&*vm, 0, 7).await;
+    vm.freeze().await.unwrap();
+    let captured = capture(&*vm, 2, Some(1)).await;
+    install(&*pager, [1]).await.unwrap();
+    machine.crash_vm(&create_key(1));
+    vm.wait_for_exit().await;
+    assert_eq!(read_captured(&*captured, Device::Memory).await, Ok(vec![7; PAGE].into()));
 }

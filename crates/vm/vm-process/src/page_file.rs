@@ -1,0 +1,196 @@
+//! A sparse file of pages, each of which is verified by a checksum whenever it is read.
+//!
+//! The file is never synced. If its writeback fails, Linux marks the pages clean, and after
+//! reclaiming them it returns the device's old bytes without an error. The checksums are in a memfd,
+//! so they do not depend on that device, and they stay readable after the VM has crashed.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::LazyLock;
+
+use rustix::fs::{MemfdFlags, memfd_create};
+use sandplane_vm::PAGE_BYTES;
+use twox_hash::XxHash3_64;
+
+const PAGE: usize = PAGE_BYTES as usize;
+const CHECKSUM_BYTES: usize = 8;
+
+/// An access to a [`PageFile`] failed.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum PageFileError {
+    /// The access changed nothing, and a retry may succeed.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(
+        "the page at offset {offset} differs from what was written: the disk has lost a write, or \
+         another process has changed the file"
+    )]
+    Mismatch { offset: u64 },
+    #[error("another process has truncated the file")]
+    Truncated,
+    /// Pages were written, and cannot be verified any more.
+    #[error("cannot update the checksums: {0}")]
+    ChecksumUpdate(io::Error),
+}
+
+pub(crate) struct PageFile {
+    pub(crate) data: File,
+    /// [`compute_checksum`] of each page. `None` if `data` is itself a memfd.
+    pub(crate) checksums: Option<File>,
+}
+
+/// A page of zeros has the checksum 0, so a hole in the data is a hole in the checksums. A CRC would
+/// be equal for all pages that end with their own CRC.
+fn compute_checksum(page: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    static ZERO_PAGE_HASH: LazyLock<u64> = LazyLock::new(|| XxHash3_64::oneshot(&[0; PAGE]));
+    (XxHash3_64::oneshot(page) ^ *ZERO_PAGE_HASH).to_le_bytes()
+}
+
+fn get_checksum_offset(data_offset: u64) -> u64 {
+    data_offset / PAGE as u64 * CHECKSUM_BYTES as u64
+}
+
+impl PageFile {
+    /// Extends the empty file `data` to `length` zeros.
+    pub(crate) fn create(data: File, length: u64) -> io::Result<Self> {
+        let checksums = File::from(memfd_create("sandplane-checksums", MemfdFlags::CLOEXEC)?);
+        data.set_len(length)?;
+        checksums.set_len(get_checksum_offset(length))?;
+        Ok(Self { data, checksums: Some(checksums) })
+    }
+
+    /// Creates `length` zeros in a memfd.
+    pub(crate) fn create_in_memory(length: u64) -> io::Result<Self> {
+        let data = File::from(memfd_create("sandplane-memory", MemfdFlags::CLOEXEC)?);
+        data.set_len(length)?;
+        Ok(Self { data, checksums: None })
+    }
+
+    /// Fills `buffer` with the bytes that were last written at `offset`.
+    pub(crate) fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<(), PageFileError> {
+        let Some(checksums) = &self.checksums else {
+            return Ok(self.data.read_exact_at(buffer, offset)?);
+        };
+        let start = offset as usize % PAGE;
+        if start != 0 || !buffer.len().is_multiple_of(PAGE) {
+            let mut pages = vec![0; (start + buffer.len()).next_multiple_of(PAGE)];
+            self.read_at(offset - start as u64, &mut pages)?;
+            buffer.copy_from_slice(&pages[start..][..buffer.len()]);
+            return Ok(());
+        }
+        self.data.read_exact_at(buffer, offset).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => PageFileError::Truncated,
+            _ => error.into(),
+        })?;
+        let mut expected = vec![[0; CHECKSUM_BYTES]; buffer.len() / PAGE];
+        checksums.read_exact_at(expected.as_flattened_mut(), get_checksum_offset(offset))?;
+        let mut pages = buffer.chunks(PAGE).zip(expected);
+        match pages.position(|(page, expected)| compute_checksum(page) != expected) {
+            Some(index) => Err(PageFileError::Mismatch { offset: offset + (index * PAGE) as u64 }),
+            None => Ok(()),
+        }
+    }
+
+    /// Writes a non-empty prefix of `data` at `offset`, and returns its length.
+    pub(crate) fn write_at(&mut self, offset: u64, data: &[u8]) -> Result<usize, PageFileError> {
+        if self.checksums.is_none() {
+            return Ok(self.write_data(offset, data)?);
+        }
+        let (start, mut page) = (offset as usize % PAGE, [0; PAGE]);
+        if start != 0 || data.len() < PAGE {
+            let page_offset = offset - start as u64;
+            self.read_at(page_offset, &mut page)?;
+            let length = self.write_data(offset, &data[..data.len().min(PAGE - start)])?;
+            page[start..][..length].copy_from_slice(&data[..length]);
+            return self.store_checksums(page_offset, &page).map(|()| length);
+        }
+        let length = self.write_data(offset, &data[..data.len() / PAGE * PAGE])?;
+        let whole_length = length / PAGE * PAGE;
+        self.store_checksums(offset, &data[..whole_length])?;
+        // A full disk ended the write inside a page. The guest has just read and verified the rest
+        // of that page for its undo, unless the page has no contents yet.
+        if whole_length < length {
+            let page_offset = offset + whole_length as u64;
+            self.data
+                .read_exact_at(&mut page, page_offset)
+                .map_err(PageFileError::ChecksumUpdate)?;
+            self.store_checksums(page_offset, &page)?;
+        }
+        Ok(length)
+    }
+
+    /// Sets the file to `length` zeros, and frees its space.
+    pub(crate) fn clear(&mut self, length: u64) -> Result<(), PageFileError> {
+        self.data.set_len(0)?;
+        if let Some(checksums) = &self.checksums {
+            let mut lengths = [0, get_checksum_offset(length)].into_iter();
+            lengths
+                .try_for_each(|it| checksums.set_len(it))
+                .map_err(PageFileError::ChecksumUpdate)?;
+        }
+        Ok(self.data.set_len(length)?)
+    }
+
+    fn write_data(&self, offset: u64, data: &[u8]) -> io::Result<usize> {
+        match self.data.write_at(data, offset)? {
+            0 => Err(io::ErrorKind::WriteZero.into()),
+            written_bytes => Ok(written_bytes),
+        }
+    }
+
+    fn store_checksums(&self, offset: u64, pages: &[u8]) -> Result<(), PageFileError> {
+        let Some(checksums) = &self.checksums else { return Ok(()) };
+        let values: Vec<_> = pages.chunks(PAGE).map(compute_checksum).collect();
+        checksums
+            .write_all_at(values.as_flattened(), get_checksum_offset(offset))
+            .map_err(PageFileError::ChecksumUpdate)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    const LENGTH: usize = 8 * PAGE;
+
+    #[test]
+    fn reads_return_what_was_written_and_fail_only_for_a_changed_page() {
+        let rng = &mut ChaCha8Rng::seed_from_u64(1);
+        let mut file = PageFile::create(tempfile::tempfile().unwrap(), LENGTH as u64).unwrap();
+        let mut expected = vec![0; LENGTH];
+        let select_range = |rng: &mut ChaCha8Rng| {
+            let unit = [1, 512, PAGE][rng.random_range(0..3)];
+            let start = rng.random_range(0..LENGTH / unit);
+            start * unit..rng.random_range(start + 1..=LENGTH / unit) * unit
+        };
+        for _ in 0..2000 {
+            if rng.random_ratio(1, 20) {
+                file.clear(LENGTH as u64).unwrap();
+                expected.fill(0);
+            }
+            let mut range = select_range(rng);
+            rng.fill(&mut expected[range.clone()]);
+            while !range.is_empty() {
+                range.start += file.write_at(range.start as u64, &expected[range.clone()]).unwrap();
+            }
+
+            let (range, changed) = (select_range(rng), rng.random_range(0..LENGTH));
+            let mut actual = vec![0; range.len()];
+            file.data.write_all_at(&[!expected[changed]], changed as u64).unwrap();
+            let result = file.read_at(range.start as u64, &mut actual);
+            if (range.start / PAGE..range.end.div_ceil(PAGE)).contains(&(changed / PAGE)) {
+                let page_offset = (changed / PAGE * PAGE) as u64;
+                assert!(
+                    matches!(result, Err(PageFileError::Mismatch { offset }) if offset == page_offset)
+                );
+            } else {
+                assert!(result.is_ok() && actual == expected[range]);
+            }
+            file.data.write_all_at(&[expected[changed]], changed as u64).unwrap();
+        }
+    }
+}
