@@ -46,9 +46,9 @@ pub(crate) async fn describe_response(response: Response) -> String {
 impl Adapter {
     /// Delivers `request` to the guest at most once.
     ///
-    /// A request that can be sent again first tries an active sandbox without a resume, whose late
-    /// duplicate would cancel a following pause. Any other is preceded by a resume, which counts as
-    /// activity and so prevents an idle eviction in between.
+    /// A request that can be sent again first tries an active sandbox without a resume, which costs a
+    /// commit. Any other is preceded by a resume, which counts as activity and so prevents an idle
+    /// eviction in between.
     pub(crate) async fn forward_request(
         &self,
         id: &SessionId,

@@ -8,8 +8,7 @@ use sandplane_lifecycle::{Epoch, Generation, HostId, Incarnation, SessionId};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{
     Cluster, CreateSession, DeleteSession, ExpectedEpoch, ExpectedGeneration, ExpectedIncarnation,
-    Host, HostList, ListSessions, ResumeSession, Session, SessionList, SetIdleTimeout, Template,
-    TemplateList,
+    Host, HostList, ListSessions, Session, SessionList, SetIdleTimeout, Template, TemplateList,
 };
 use sandplane_runtime::Runtime;
 use serde::Serialize;
@@ -87,15 +86,6 @@ impl Client {
                 return Ok(sessions);
             }
         }
-    }
-
-    /// Makes a session active and returns it with its binding.
-    pub async fn resume_session(
-        &self,
-        id: &SessionId,
-        request: &ResumeSession,
-    ) -> Result<Session, ClientError> {
-        self.post_json(format!("/v1/sessions/{id}/resume"), request, Latency::Restore).await
     }
 
     /// Starts an eviction. [`Self::wait_for_eviction`] waits for its end.

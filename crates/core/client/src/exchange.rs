@@ -22,6 +22,7 @@ const MAX_QUOTED_BYTES: usize = 200;
 pub(crate) type Response = http::Response<Bytes>;
 
 /// A request that can be sent several times and to several servers.
+#[derive(Clone)]
 pub(crate) struct Request {
     pub(crate) method: Method,
     /// Path and query, with a leading slash.
@@ -91,6 +92,18 @@ impl Request {
         timeout: Duration,
         interruption: impl Future<Output = TransportError>,
     ) -> Result<Response, AttemptError> {
+        check_api_error(self.exchange(runtime, base_url, token, timeout, interruption).await?)
+    }
+
+    /// Like [`Self::send_until`], but also returns a response with an [`ApiError`] body.
+    pub(crate) async fn exchange(
+        &self,
+        runtime: &Runtime,
+        base_url: &str,
+        token: &Token,
+        timeout: Duration,
+        interruption: impl Future<Output = TransportError>,
+    ) -> Result<Response, Cause> {
         let url = format!("{base_url}{}", self.path);
         let mut request = http::Request::builder()
             .method(&self.method)
@@ -114,15 +127,18 @@ impl Request {
                 .map_err(|error| add_url(TransportError::Interrupted(error.message), base_url))?;
             Ok(Response::from_parts(head, body))
         };
-        let response =
-            runtime.timeout(timeout, exchange).await.unwrap_or(Err(Cause::Timeout(timeout)))?;
-        match parse_api_error(&response) {
-            Some(error) => Err(AttemptError {
-                error: Cause::Api(error).into(),
-                retry_after: parse_retry_after(response.headers()).unwrap_or_default(),
-            }),
-            None => Ok(response),
-        }
+        runtime.timeout(timeout, exchange).await.unwrap_or(Err(Cause::Timeout(timeout)))
+    }
+}
+
+/// Fails if the body of `response` is an [`ApiError`].
+pub(crate) fn check_api_error(response: Response) -> Result<Response, AttemptError> {
+    match parse_api_error(&response) {
+        Some(error) => Err(AttemptError {
+            error: Cause::Api(error).into(),
+            retry_after: parse_retry_after(response.headers()).unwrap_or_default(),
+        }),
+        None => Ok(response),
     }
 }
 

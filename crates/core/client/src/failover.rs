@@ -9,6 +9,8 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::FutureExt;
+use http::Method;
 use sandplane_protocol::ErrorCode;
 use sandplane_runtime::{HedgeConfig, HedgePolicy, HedgedCall, TransportError};
 use sandplane_testpoint::record_coverage;
@@ -63,7 +65,7 @@ struct Replica {
 
 struct Call<'a> {
     client: &'a Client,
-    request: &'a Request,
+    method: &'a Method,
     /// Index of the coordinator that is target 0 of `attempts`.
     first_index: usize,
     attempts: HedgedCall<'a, Response, AttemptError>,
@@ -82,6 +84,21 @@ impl Client {
         request: &Request,
         latency: Latency,
     ) -> Result<Response, ClientError> {
+        let send_attempt =
+            |url, timeout| request.send(&self.runtime, url, &self.config.api_token, timeout);
+        self.run_attempts(&request.method, latency, send_attempt).await
+    }
+
+    /// Like [`Self::send_with_failover`]. `send_attempt` takes a coordinator's URL and a timeout.
+    pub(crate) async fn run_attempts<'a, F>(
+        &'a self,
+        method: &'a Method,
+        latency: Latency,
+        send_attempt: impl Fn(&'a str, Duration) -> F,
+    ) -> Result<Response, ClientError>
+    where
+        F: Future<Output = Result<Response, AttemptError>> + Send + 'a,
+    {
         let Self { runtime, config, hedge_policies, preferred_index } = self;
         let (timeout, attempt_timeout) = match latency {
             Latency::Consensus => (config.timeout, config.attempt_timeout),
@@ -95,14 +112,14 @@ impl Client {
         let replica = Replica { attempt_timeout, has_refused: false, is_unreachable: false };
         let mut call = Call {
             client: self,
-            request,
+            method,
             first_index: preferred_index.load(Ordering::Relaxed),
             attempts: HedgedCall::new(runtime, &hedge_policies.0[latency as usize], count),
             replicas: vec![replica; count],
             outcome: Outcome::NotApplied,
             last_error: None,
         };
-        let error = match runtime.timeout(timeout, call.wait_for_final_answer()).await {
+        let error = match runtime.timeout(timeout, call.wait_for_final_answer(send_attempt)).await {
             Ok(Ok(response)) => return Ok(response),
             Ok(Err(error)) => {
                 let limit = (deadline - runtime.now()).min(config.attempt_timeout);
@@ -117,9 +134,15 @@ impl Client {
     }
 }
 
-impl Call<'_> {
-    async fn wait_for_final_answer(&mut self) -> Result<Response, ClientError> {
-        let (Client { runtime, config, .. }, request) = (self.client, self.request);
+impl<'a> Call<'a> {
+    async fn wait_for_final_answer<F>(
+        &mut self,
+        send_attempt: impl Fn(&'a str, Duration) -> F,
+    ) -> Result<Response, ClientError>
+    where
+        F: Future<Output = Result<Response, AttemptError>> + Send + 'a,
+    {
+        let Client { runtime, config, .. } = self.client;
         let started_at = runtime.now();
         loop {
             let mut has_open_attempt = self.attempts.count_open_attempts() > 0;
@@ -129,11 +152,8 @@ impl Call<'_> {
                 }
                 let urls = &config.coordinator_urls;
                 let url = &urls[(self.first_index + target) % urls.len()];
-                let timeout = self.replicas[target].attempt_timeout;
-                async move {
-                    let response = request.send(runtime, url, &config.api_token, timeout).await?;
-                    Ok(require_success(response)?)
-                }
+                let attempt = send_attempt(url, self.replicas[target].attempt_timeout);
+                attempt.map(|result| Ok(require_success(result?)?))
             };
             let (target, result) = self.attempts.wait_for_result(start_attempt).await;
             let AttemptError { error, retry_after } = match result {
@@ -169,7 +189,7 @@ impl Call<'_> {
 
     /// Waits for as long as only open attempts make the outcome unknown. Returns a 2xx response.
     async fn finish_open_attempts(&mut self) -> Option<Response> {
-        while !self.request.method.is_safe() && self.outcome == Outcome::NotApplied {
+        while !self.method.is_safe() && self.outcome == Outcome::NotApplied {
             match self.attempts.wait_for_open_attempt().await? {
                 (_, Ok(response)) => return Some(response),
                 (target, Err(failure)) => self.record_failure(target, &failure.error),
@@ -222,7 +242,7 @@ impl Call<'_> {
     }
 
     fn get_outcome(&self) -> Outcome {
-        if self.request.method.is_safe() {
+        if self.method.is_safe() {
             Outcome::NotApplied
         } else if self.attempts.count_open_attempts() > 0 || self.attempts.has_cancelled_attempt() {
             Outcome::Unknown

@@ -34,10 +34,13 @@ mod fleet;
 mod guest;
 mod guest_route;
 mod inspection;
+mod resume;
 mod wait;
 
 pub use client::Client;
 pub use config::{ClientConfig, InvalidConfig, parse_base_url};
 pub use error::{Cause, ClientError, Outcome};
 pub use guest::{Guest, GuestRead};
+#[doc(hidden)]
+pub use resume::CompletedResume;
 pub use sandplane_protocol::guest::Device;

@@ -33,8 +33,9 @@ impl Client {
     }
 
     /// Returns the session once its eviction at `epoch` has ended. The session is saved if it is
-    /// `idle` without `rollback_required`. It may instead have been resumed, have lost its host, or
-    /// be `dead` because its snapshot refers to a damaged object.
+    /// `idle` without `rollback_required`, and has the `rollback_count` that it had at `epoch`. It
+    /// may instead have been resumed or rolled back, have lost its host, or be `dead` because its
+    /// snapshot refers to a damaged object.
     pub async fn wait_for_eviction(
         &self,
         id: &SessionId,

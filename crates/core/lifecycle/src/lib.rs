@@ -24,10 +24,10 @@ mod vm;
 
 pub use assignment::{Assignment, AssignmentUpdate, Intent};
 pub use cluster::{
-    Accepted, ClusterState, Command, Effect, FoundSnapshot, Host, Integrity, Lease, LeaseId,
-    LeaseState, NewSession, Outcome, RecoveryPhase, RecoveryStep, Refusal, Registration,
-    ResumeOptions, ResumeStage, Retention, RulesVersion, SavedSnapshot, Session, SessionEvent,
-    SessionSpec, StartFailure, StoreId, Template, TemplateDamage,
+    Accepted, CallId, ClusterState, Command, Effect, FoundSnapshot, Host, Integrity, Lease,
+    LeaseId, LeaseState, NewSession, Outcome, RecoveryPhase, RecoveryStep, Refusal, Registration,
+    ResumeFence, ResumeOptions, ResumeStage, Retention, RulesVersion, SavedSnapshot, Session,
+    SessionEvent, SessionSpec, StartFailure, StoreId, Template, TemplateDamage,
 };
 pub use counters::{Attempt, Epoch, Generation, Incarnation, LeasePeriod, LogIndex, Term, VmId};
 pub use event::{

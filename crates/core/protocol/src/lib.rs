@@ -12,6 +12,7 @@ pub mod json;
 mod limit;
 pub mod node;
 pub mod proxy;
+pub mod resume_fence;
 pub mod rpc;
 pub mod server;
 pub mod stream;

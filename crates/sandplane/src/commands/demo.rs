@@ -88,7 +88,10 @@ async fn move_session(client: &Client, id: &str, hosts: &[HostId]) -> anyhow::Re
     let (ranges, write_time) = measure_time(write_ranges(client, &created)).await?;
     let ((), evict_time) = measure_time(async {
         client.evict_session(&created.id, created.epoch).await?;
-        require_saved(&client.wait_for_eviction(&created.id, created.epoch).await?)
+        require_saved(
+            &client.wait_for_eviction(&created.id, created.epoch).await?,
+            created.rollback_count,
+        )
     })
     .await?;
 

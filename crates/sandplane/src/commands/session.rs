@@ -187,20 +187,27 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
                 .await
             {
                 Err(error) if error.code() == Some(ErrorCode::RollbackRequired) => {
-                    return Err(error).context("cannot resume without --allow-rollback");
+                    return Err(error).context(match allow_rollback {
+                        true => "--allow-rollback does not cover a loss after the command's epoch",
+                        false => "cannot resume without --allow-rollback",
+                    });
                 }
                 result => result?,
             }
         }
         SessionCommand::Evict { target, wait } => {
-            let epoch = target.resolve_epoch(&client).await?;
+            let before = client.get_session(&target.id).await?;
+            let epoch = target.epoch.unwrap_or(before.epoch);
             let mut session = client.evict_session(&target.id, epoch).await?;
             if wait {
+                // A response at a later epoch may already follow a rollback.
+                let rollback_count =
+                    if session.epoch == epoch { &session } else { &before }.rollback_count;
                 let eviction = client.wait_for_eviction(&target.id, epoch);
                 session = show_upload_progress(&client, &session, eviction)
                     .await
                     .context("the eviction continues")?;
-                require_saved(&session)?;
+                require_saved(&session, rollback_count)?;
             }
             session
         }
@@ -224,8 +231,16 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
     format.print_result(&session, format_sessions(std::slice::from_ref(&session)))
 }
 
-/// Fails unless an eviction has left `session` idle with all of its writes saved.
-pub(crate) fn require_saved(session: &Session) -> anyhow::Result<()> {
+/// Fails unless an eviction has left `session` idle with all of its writes saved. `rollback_count` is
+/// the session's at the start of the eviction.
+pub(crate) fn require_saved(session: &Session, rollback_count: u64) -> anyhow::Result<()> {
+    ensure!(
+        session.rollback_count == rollback_count,
+        "session {} was rolled back during the wait, so its writes may not have been saved: \
+         rollback_count rose from {rollback_count} to {}",
+        session.id,
+        session.rollback_count
+    );
     if let Some(damage) = session.saved_snapshot.as_ref().and_then(|saved| saved.damage.as_ref()) {
         bail!("session {} cannot resume until an object is put back: {damage}", session.id);
     }
@@ -317,4 +332,22 @@ fn format_sessions(sessions: &[Session]) -> String {
         ["ID", "STATE", "EPOCH", "HOST", "MEMORY", "DISK", "SAVED", "ROLLBACKS", "REBOOTS"],
         rows,
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn eviction_that_a_rollback_overtook_is_not_saved() {
+        let session = serde_json::json!({
+            "id": "s", "state": "idle", "epoch": 3, "rollback_required": false, "rollback_count": 1,
+            "memory_bytes": 0, "disk_bytes": 0, "metadata": {}, "reboot_count": 0,
+            "idle_timeout_generation": 0,
+        });
+        let session = serde_json::from_value(session).unwrap();
+        require_saved(&session, 1).unwrap();
+        let error = require_saved(&session, 0).unwrap_err();
+        assert!(error.to_string().contains("rollback_count rose from 0 to 1"), "{error}");
+    }
 }

@@ -45,11 +45,9 @@ impl Reply {
 
 fn create_adapter_config(cluster: &TestCluster) -> ClientConfig {
     let description = cluster.get_description();
-    // Without hedging, no late duplicate of a resume can wake a sandbox.
     ClientConfig {
         api_token: description.client_token.clone(),
         timeout: WAIT_TIMEOUT,
-        max_hedge_delay: WAIT_TIMEOUT,
         attempt_timeout: WAIT_TIMEOUT,
         ..description.create_client_config()
     }

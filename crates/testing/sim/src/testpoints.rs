@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
+use sandplane_client::CompletedResume;
 use sandplane_coordinator::{AppliedCommand, ReturnedBinding};
 use sandplane_host::link::ServedBinding;
 use sandplane_runtime_sim::World;
@@ -89,6 +90,10 @@ impl Observer for Testpoints {
         };
         let event = match event.downcast::<ServedBinding>() {
             Ok(binding) => return self.monitor.observe_served_binding(*binding),
+            Err(event) => event,
+        };
+        let event = match event.downcast::<CompletedResume>() {
+            Ok(resume) => return self.monitor.observe_completed_resume(*resume),
             Err(event) => event,
         };
         if let Ok(binding) = event.downcast::<ReturnedBinding>() {

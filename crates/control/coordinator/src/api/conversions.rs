@@ -18,6 +18,7 @@ pub(super) fn to_api_error(refusal: Refusal) -> ApiError {
         Refusal::StaleEpoch { .. }
         | Refusal::StaleGeneration { .. }
         | Refusal::StaleIncarnation { .. }
+        | Refusal::LaterEviction(_)
         | Refusal::StaleObservation => ErrorCode::StaleEpoch,
         Refusal::RollbackRequired(_) => ErrorCode::RollbackRequired,
         Refusal::NothingSaved

@@ -5,14 +5,18 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
+use axum::response::IntoResponse;
 use futures::future::{self, Either};
-use http::header;
+use http::{HeaderMap, HeaderValue, header};
 use sandplane_lifecycle::{
-    Accepted, ClusterState, Command, DeadReason, Refusal, ResumeOptions, Session, SessionId,
-    SessionState,
+    Accepted, Attempt, CallId, ClusterState, Command, DeadReason, Refusal, ResumeFence,
+    ResumeOptions, Session, SessionId, SessionState,
 };
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::proxy::{GuestPath, rewrite_request, rewrite_response};
+use sandplane_protocol::resume_fence::{
+    EVICTION_COUNT_HEADER, parse_eviction_count, parse_request_id,
+};
 use sandplane_protocol::tunnel::UpgradeRequest;
 use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_runtime::{Request, Response};
@@ -30,18 +34,63 @@ const MAX_RESUME_ROUNDS: usize = 8;
 /// `/v1/sessions/{id}/guest`
 const GUEST_ROUTE_SEGMENT_COUNT: usize = 4;
 
+#[derive(Default)]
+struct ResumeRequest {
+    options: ResumeOptions,
+    /// Without it, the request may undo every eviction that begins before it is answered.
+    eviction_count: Option<Attempt>,
+    request_id: Option<CallId>,
+}
+
+enum ResumeError {
+    /// The session has this eviction count, which exceeds the request's.
+    LaterEviction(Attempt),
+    Other(ApiError),
+}
+
+impl From<ApiError> for ResumeError {
+    fn from(error: ApiError) -> Self {
+        Self::Other(error)
+    }
+}
+
+impl From<ResumeError> for ApiError {
+    fn from(error: ResumeError) -> Self {
+        match error {
+            ResumeError::LaterEviction(count) => to_api_error(Refusal::LaterEviction(count)),
+            ResumeError::Other(error) => error,
+        }
+    }
+}
+
 /// Resume a session. Returns once its host serves the binding.
 #[utoipa::path(
-    post, path = "/v1/sessions/{id}/resume", params(("id" = String, Path)), request_body = api::ResumeSession,
+    post, path = "/v1/sessions/{id}/resume", request_body = api::ResumeSession,
+    params(
+        ("id" = String, Path),
+        ("Sandplane-Eviction-Count" = Option<u64>, Header, description = "The number of the latest eviction that the resume may undo"),
+        ("Sandplane-Request-Id" = Option<u64>, Header, description = "A random number that all attempts of one call share"),
+    ),
     responses((status = 200, description = "The active session", body = api::Session), (status = "default", description = "Error", body = ApiError))
 )]
 pub(super) async fn resume_session(
     State(node): State<Arc<Node>>,
     Checked(Path(id)): Checked<Path<SessionId>>,
+    headers: HeaderMap,
     JsonBody(request): JsonBody<api::ResumeSession>,
-) -> Result<Json<api::Session>, ApiError> {
+) -> Result<Response, ApiError> {
     let api::ResumeSession { allow_rollback, epoch, host } = request;
-    resume(&node, &id, ResumeOptions { allow_rollback, epoch, host }).await.map(Json)
+    let request = ResumeRequest {
+        options: ResumeOptions { allow_rollback, epoch, host },
+        eviction_count: parse_eviction_count(&headers)?,
+        request_id: parse_request_id(&headers)?,
+    };
+    let (eviction_count, result) = match resume(&node, &id, request).await {
+        Ok((session, count)) => (count, Ok(Json(session))),
+        Err(error @ ResumeError::LaterEviction(count)) => (count, Err(ApiError::from(error))),
+        Err(ResumeError::Other(error)) => return Err(error),
+    };
+    Ok(([(EVICTION_COUNT_HEADER, HeaderValue::from(eviction_count.0))], result).into_response())
 }
 
 /// Resumes the session and forwards the request once. The resume counts as activity, so no idle
@@ -51,7 +100,7 @@ pub(super) async fn proxy_guest_request(
     Checked(Path(path)): Checked<Path<GuestPath>>,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let session = resume(&node, &path.id, ResumeOptions::default()).await?;
+    let (session, _) = resume(&node, &path.id, ResumeRequest::default()).await?;
     release_permit();
     let _permit = node.admission.guest_requests.admit_request()?;
     let binding = session.binding.expect("an active session has a binding");
@@ -93,14 +142,18 @@ async fn wait_for_end_of_service(node: &Node, id: &SessionId) {
     }
 }
 
+/// Returns the active session, and its eviction count.
 async fn resume(
     node: &Node,
     id: &SessionId,
-    options: ResumeOptions,
-) -> Result<api::Session, ApiError> {
-    make_active(node, id, options).await.inspect_err(|error| {
+    request: ResumeRequest,
+) -> Result<(api::Session, Attempt), ResumeError> {
+    make_active(node, id, request).await.inspect_err(|error| {
         use ErrorCode::{NoCapacity, Overloaded, Unavailable};
-        if matches!(error.code, Unavailable | NoCapacity | Overloaded) {
+        if let ResumeError::Other(ApiError {
+            code: Unavailable | NoCapacity | Overloaded, ..
+        }) = error
+        {
             node.resume_times.failure_count.inc();
         }
     })
@@ -109,36 +162,39 @@ async fn resume(
 async fn make_active(
     node: &Node,
     id: &SessionId,
-    mut options: ResumeOptions,
-) -> Result<api::Session, ApiError> {
+    mut request: ResumeRequest,
+) -> Result<(api::Session, Attempt), ResumeError> {
     let mut was_applied = false;
     let mut was_verified = is_bug_planted("r20_resume_skips_verification");
-    // The command would be refused, so the request and its duplicates wait without a commit.
-    let must_wait = node.read(|state| {
-        state.get_session(id).is_some_and(|session| {
-            is_evicted_by_drain(state, &session)
-                && !session.is_rollback_required()
-                && options.epoch.is_none_or(|epoch| epoch == session.epoch())
-        })
-    });
-    if must_wait {
-        wait_for_drain_eviction(node, id).await?;
-    }
     for _ in 0..MAX_RESUME_ROUNDS {
-        let error = match node.propose(Command::Resume(id.clone(), options.clone())).await {
+        let (fence, predicted_refusal) = node.read(|state| examine_request(state, id, &request));
+        let outcome = match predicted_refusal {
+            Some(refusal) => Ok(Err(refusal)),
+            None => {
+                node.propose(Command::FencedResume(id.clone(), request.options.clone(), fence))
+                    .await
+            }
+        };
+        let error = match outcome {
             Ok(Ok(accepted)) => match wait_for_binding(node, id, accepted).await {
-                Ok(session) if session.state == SessionState::Active => {
+                Ok((session, eviction_count)) if session.state == SessionState::Active => {
                     publish_event(|| ReturnedBinding(id.clone(), session.epoch));
-                    return Ok(session);
+                    return Ok((session, eviction_count));
                 }
+                // A repeat has applied nothing, and its epoch is outdated.
+                Ok(_) if !accepted.is_new => continue,
                 Ok(_) => {
                     // An eviction or delete came first. The epoch and the rollback have been used.
                     was_applied = true;
-                    options = ResumeOptions { host: options.host, ..ResumeOptions::default() };
+                    (request.options.allow_rollback, request.options.epoch) = (false, None);
                     continue;
                 }
                 Err(error) => error,
             },
+            Ok(Err(Refusal::LaterEviction(_))) if request.eviction_count.is_none() => continue,
+            Ok(Err(Refusal::LaterEviction(count))) if !was_applied => {
+                return Err(ResumeError::LaterEviction(count));
+            }
             Ok(Err(Refusal::AwaitingDrain)) => {
                 wait_for_drain_eviction(node, id).await?;
                 continue;
@@ -160,22 +216,45 @@ async fn make_active(
             Err(error) => error,
         };
         // A 4xx would claim that nothing was applied.
-        return Err(if was_applied { ErrorCode::Unavailable.with_message(error) } else { error });
+        let error = if was_applied { ErrorCode::Unavailable.with_message(error) } else { error };
+        return Err(error.into());
     }
-    Err(ErrorCode::Unavailable.with_message("the session was evicted again after each resume"))
+    Err(ErrorCode::Unavailable
+        .with_message("the session was evicted again after each resume")
+        .into())
+}
+
+/// Returns the fence of the request's command, and the refusal if `state` shows that the request
+/// must be repeated or must wait. Neither needs a commit.
+fn examine_request(
+    state: &ClusterState,
+    id: &SessionId,
+    request: &ResumeRequest,
+) -> (ResumeFence, Option<Refusal>) {
+    let session = state.get_session(id);
+    let current_count = session.as_ref().map(|session| session.eviction_count());
+    let eviction_count = request.eviction_count.or(current_count).unwrap_or_default();
+    let is_epoch_current =
+        |session: &Arc<Session>| request.options.epoch.is_none_or(|it| it == session.epoch());
+    let refusal = session.filter(is_epoch_current).and_then(|session| {
+        let must_wait = is_evicted_by_drain(state, &session) && !session.is_rollback_required();
+        let refusal = session.check_eviction_count(eviction_count).err();
+        refusal.or(must_wait.then_some(Refusal::AwaitingDrain))
+    });
+    (ResumeFence { eviction_count, request_id: request.request_id }, refusal)
 }
 
 fn has_saved_snapshot(state: &ClusterState, id: &SessionId) -> bool {
     state.get_session(id).is_some_and(|session| session.saved().is_some())
 }
 
-/// Waits for the outcome of an accepted create or resume. Returns the session once its host serves
-/// the binding, or once another event has ended the binding.
+/// Waits for the outcome of an accepted create or resume. Returns the session and its eviction
+/// count once its host serves the binding, or once another event has ended the binding.
 pub(super) async fn wait_for_binding(
     node: &Node,
     id: &SessionId,
     accepted: Accepted,
-) -> Result<api::Session, ApiError> {
+) -> Result<(api::Session, Attempt), ApiError> {
     let failure = wait_for_session(node, id, (TRANSFER_TIMEOUT, "the restore"), |_, session| {
         let failure = session.start_failure().filter(|failure| failure.index > accepted.index);
         (session.state() != SessionState::Resuming).then(|| Ok(failure.cloned()))
@@ -190,7 +269,7 @@ pub(super) async fn wait_for_binding(
     let wait = wait_for_session(node, id, limit, |state, session| {
         let is_pending =
             session.state() == SessionState::Active && !watch.is_applied(state, session);
-        (!is_pending).then(|| Ok(to_api_session(node, state, session)))
+        (!is_pending).then(|| Ok((to_api_session(node, state, session), session.eviction_count())))
     });
     watch.query_peers_during(wait).await
 }

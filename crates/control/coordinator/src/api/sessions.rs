@@ -58,7 +58,7 @@ pub(super) async fn create_session(
     });
     let session = match existing {
         Some(session) => session,
-        None => wait_for_binding(&node, &id, accepted).await?,
+        None => wait_for_binding(&node, &id, accepted).await?.0,
     };
     Ok((if accepted.is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(session)))
 }

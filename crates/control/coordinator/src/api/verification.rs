@@ -6,14 +6,16 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, State};
 use http::StatusCode;
-use sandplane_lifecycle::{Command, LogIndex, SessionId, TemplateName};
+use sandplane_lifecycle::{Command, Integrity, LogIndex, SessionId, TemplateName};
 use sandplane_protocol::json::Checked;
 use sandplane_protocol::{ApiError, api};
 
 use super::commit;
-use super::sessions::read_after_commit;
+use super::conversions::to_api_session;
 use super::wait::{TRANSFER_TIMEOUT, wait_for_session};
 use crate::node::Node;
+
+const AWAITED_EVENT: &str = "the verification of the snapshot";
 
 /// Read the saved snapshot and record its `integrity`. A running VM rewrites a corrupt snapshot.
 #[utoipa::path(
@@ -24,8 +26,14 @@ pub(super) async fn verify_session(
     State(node): State<Arc<Node>>,
     Checked(Path(id)): Checked<Path<SessionId>>,
 ) -> Result<Json<api::Session>, ApiError> {
-    verify_saved_snapshot(&node, &id).await?;
-    read_after_commit(&node, &id).map(Json)
+    let accepted = commit(&node, Command::RequestVerification(id.clone())).await?;
+    // A later request, such as a hedge of this one, keeps the snapshot suspect until its own read.
+    wait_for_session(&node, &id, (TRANSFER_TIMEOUT, AWAITED_EVENT), |state, session| {
+        let is_suspect = session.saved().is_some_and(|it| it.integrity == Integrity::Suspect);
+        (session.is_verified_since(accepted.index) && !is_suspect)
+            .then(|| Ok(Json(to_api_session(&node, state, session))))
+    })
+    .await
 }
 
 /// Report a damaged object of a template. Until a coordinator finds the template intact, each of its
@@ -56,7 +64,7 @@ pub(super) async fn wait_for_verification(
     request_index: LogIndex,
     timeout: Duration,
 ) -> Result<(), ApiError> {
-    wait_for_session(node, id, (timeout, "the verification of the snapshot"), |_, session| {
+    wait_for_session(node, id, (timeout, AWAITED_EVENT), |_, session| {
         session.is_verified_since(request_index).then_some(Ok(()))
     })
     .await

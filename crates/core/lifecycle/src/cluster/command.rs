@@ -6,9 +6,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Capacity, ClusterId, DeadReason, Epoch, Generation, HostHealth, HostId, Incarnation, LeaseId,
-    LeaseState, LogIndex, RecoveryPhase, RecoveryStep, ResumeStage, RulesVersion, SessionEvent,
-    SessionId, SessionState, SnapshotId, Template, TemplateName, Term, VmId, VmPlatform, VmReport,
+    Attempt, Capacity, ClusterId, DeadReason, Epoch, Generation, HostHealth, HostId, Incarnation,
+    LeaseId, LeaseState, LogIndex, RecoveryPhase, RecoveryStep, ResumeFence, ResumeStage,
+    RulesVersion, SessionEvent, SessionId, SessionState, SnapshotId, Template, TemplateName, Term,
+    VmId, VmPlatform, VmReport,
 };
 
 /// A request to change the cluster's state. Each names the version that it expects and is checked
@@ -21,7 +22,7 @@ pub enum Command {
     AddTemplate(Template),
     /// Creates a session and starts its first VM.
     CreateSession(NewSession),
-    /// Makes a session active.
+    /// [`Self::FencedResume`] without a fence. Coordinators proposed it before format version 4.
     Resume(SessionId, ResumeOptions),
     /// Starts a forced eviction.
     Evict(SessionId, Epoch),
@@ -138,6 +139,8 @@ pub enum Command {
     },
     /// Binds the cluster to the store that holds this id's marker, if the id replaces the current one.
     BindStore(crate::StoreId),
+    /// Makes a session active.
+    FencedResume(SessionId, ResumeOptions, ResumeFence),
 }
 
 impl Command {
@@ -208,7 +211,8 @@ pub type Outcome = Result<Accepted, Refusal>;
 pub struct Accepted {
     /// The command's log index.
     pub index: LogIndex,
-    /// `false`: a create found that the same session or template exists.
+    /// `false`: a create found that the same session or template exists, or a resume with an
+    /// outdated epoch was a repeat.
     pub is_new: bool,
     /// The session's rollback count at `index`, or 0 if the command names no session.
     pub rollback_count: u64,
@@ -298,6 +302,9 @@ pub enum Refusal {
     /// The recovery from a backup has not finished.
     #[error("the cluster is recovering from a backup")]
     Recovering,
+    /// A resume would undo an eviction that its sender has not seen.
+    #[error("the resume may have been sent before eviction {0} of the session began")]
+    LaterEviction(Attempt),
 }
 
 /// What a command changed, for the replica that applied it.

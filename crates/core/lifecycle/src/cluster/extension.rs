@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
 
-use super::Session;
+use super::{CallId, Session};
 use crate::{ExitReason, Generation, Incarnation, LogIndex};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +29,10 @@ pub(super) struct SessionExtension {
 
 /// The fields of a session that format version 4 adds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Version4SessionFields {}
+pub(super) struct Version4SessionFields {
+    /// The call of the latest resume that raised the epoch, if it named one.
+    pub(super) resume_request_id: Option<CallId>,
+}
 
 /// The fields of a host that format version 4 adds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -32,8 +32,12 @@ impl Command {
     pub(super) fn get_cause(&self) -> EventCause {
         match self {
             Self::CreateSession(_) | Self::CreateUnusedSession(..) => EventCause::Create,
-            Self::Resume(_, options) if options.allow_rollback => EventCause::Rollback,
-            Self::Resume(..) => EventCause::Resume,
+            Self::Resume(_, options) | Self::FencedResume(_, options, _)
+                if options.allow_rollback =>
+            {
+                EventCause::Rollback
+            }
+            Self::Resume(..) | Self::FencedResume(..) => EventCause::Resume,
             Self::Evict(..) => EventCause::Evict,
             Self::Checkpoint(..) => EventCause::Checkpoint,
             Self::Delete(..) => EventCause::Delete,
@@ -58,6 +62,7 @@ impl Command {
     pub(super) fn get_session_id(&self) -> Option<&SessionId> {
         match self {
             Self::Resume(id, _)
+            | Self::FencedResume(id, ..)
             | Self::Evict(id, _)
             | Self::Checkpoint(id, _)
             | Self::Delete(id, _)

@@ -12,6 +12,7 @@ mod placement;
 mod records;
 mod recovery;
 mod reports;
+mod resume;
 mod resume_stage;
 mod retention;
 mod rules;
@@ -39,6 +40,7 @@ use self::integrity::VerificationKey;
 use self::placement::{AvailableHosts, HostRing, RebalancingBudget, TemplateHosts};
 use self::records::SessionRecords;
 pub use self::recovery::{FoundSnapshot, RecoveryPhase, RecoveryStep};
+pub use self::resume::{CallId, ResumeFence};
 pub use self::resume_stage::ResumeStage;
 pub use self::retention::Retention;
 pub use self::rules::RulesVersion;
@@ -121,7 +123,10 @@ impl ClusterState {
             Command::RecordLookup { session, removal_index, has_tombstone } => {
                 transaction.record_lookup(session, removal_index, has_tombstone)
             }
-            Command::Resume(id, options) => transaction.resume(&id, options),
+            Command::Resume(id, options) => transaction.resume(&id, options, None),
+            Command::FencedResume(id, options, fence) => {
+                transaction.resume(&id, options, Some(fence))
+            }
             Command::Evict(id, epoch) => transaction.evict(&id, epoch),
             Command::SetIdleTimeout(id, timeout) => {
                 transaction.set_idle_timeout(&id, None, timeout)

@@ -23,6 +23,8 @@ pub enum RulesVersion {
     /// their templates and their restores in flight.
     Version3,
     /// The rules of the first release after 9804ebf.
+    ///
+    /// - The epoch rises when a VM is lost, and a repeat of a rollback changes nothing.
     Version4,
 }
 

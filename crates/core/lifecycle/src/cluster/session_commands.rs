@@ -7,7 +7,7 @@ use sandplane_testpoint::is_bug_planted;
 
 use super::session::{Contact, Eviction};
 use super::transaction::Transaction;
-use super::{NewSession, Refusal, ResumeOptions, Session, SessionSpec, Template};
+use super::{NewSession, Refusal, Session, SessionSpec, Template};
 use crate::{Epoch, Generation, LogIndex, SessionId, SessionState, Timeouts, VmSize};
 
 impl Transaction<'_> {
@@ -74,61 +74,6 @@ impl Transaction<'_> {
             )));
         }
         Ok(SessionSpec { size, template, metadata: request.metadata })
-    }
-
-    pub(super) fn resume(&mut self, id: &SessionId, options: ResumeOptions) -> Result<(), Refusal> {
-        self.update_session(id, |transaction, session| {
-            session.check_not_dead()?;
-            if session.is_rollback_required() {
-                let is_current = options.epoch == Some(session.epoch)
-                    || is_bug_planted("r7_rollback_ignores_epoch");
-                if !options.allow_rollback || !is_current {
-                    return Err(Refusal::RollbackRequired(session.epoch));
-                }
-                let Some(vm) =
-                    session.activated.as_mut().filter(|vm| vm.contact == Contact::Leased)
-                else {
-                    return transaction.roll_back(session, options);
-                };
-                // A VM that was adopted after a restore is newer than the saved snapshot.
-                vm.rollback_epoch = options.epoch;
-                session.rollback_count += 1;
-                (session.is_unverified, session.has_lost_vm) = (false, false);
-            }
-            let accepted_rollback_epoch = match &session.starting {
-                Some(vm) => vm.rollback_epoch,
-                None => session.activated.as_ref().and_then(|vm| vm.rollback_epoch),
-            };
-            let repeats_rollback =
-                options.allow_rollback && options.epoch == accepted_rollback_epoch;
-            if let Some(epoch) = options.epoch.filter(|_| !repeats_rollback) {
-                session.check_epoch(epoch)?;
-            }
-            if session.starting.is_some() {
-                return Ok(());
-            }
-            let Some(vm) = &mut session.activated else {
-                return transaction.start_vm(session, options.host, None);
-            };
-            if vm.eviction.is_some() {
-                if transaction.state.hosts[&vm.placement.host].is_draining {
-                    return Err(Refusal::AwaitingDrain);
-                }
-                // The new epoch voids the eviction's completion, which may be in flight.
-                vm.eviction = None;
-                session.epoch = session.epoch.next();
-            }
-            vm.resume_index = transaction.index();
-            Ok(())
-        })
-    }
-
-    /// Starts a replacement VM. The old one is kept until the replacement is active.
-    fn roll_back(&self, session: &mut Session, options: ResumeOptions) -> Result<(), Refusal> {
-        if session.saved().is_none_or(|saved| saved.is_corrupt()) {
-            return Err(Refusal::NothingSaved);
-        }
-        self.start_vm(session, options.host, options.epoch)
     }
 
     pub(super) fn evict(&mut self, id: &SessionId, epoch: Epoch) -> Result<(), Refusal> {

@@ -65,6 +65,9 @@ impl<'a> Transaction<'a> {
         if previous.as_deref() == Some(&session) {
             return;
         }
+        if let Some(previous) = &previous {
+            self.fence_earlier_resumes(previous, &mut session);
+        }
         self.state.update_indexes(previous.as_deref(), &session);
         self.record_transition(previous.as_deref(), &session);
         self.state.rebalancing_budget = self.rebalancing_budget.get();

@@ -95,15 +95,15 @@ fn silence_retires_no_vm_and_a_returning_host_loses_nothing() {
         [(Fixture::with_saved_session(), Idle), (Fixture::with_active_session(), Dead)]
     {
         fixture.degrade_lease("a", LeaseState::Expired);
-        fixture.assert_state(Unreachable, 1);
-        assert_eq!(fixture.resume(), Err(Refusal::RollbackRequired(Epoch(1))));
+        fixture.assert_state(Unreachable, 2);
+        assert_eq!(fixture.resume(), Err(Refusal::RollbackRequired(Epoch(2))));
         fixture.degrade_lease("a", LeaseState::Lost);
-        fixture.assert_state(lost_state, 1);
+        fixture.assert_state(lost_state, 2);
         assert_eq!(fixture.get_assignment("a").intent, Intent::Hold);
         fixture.assert_no_effect(fixture.create_report("a", VmEvent::Present)).unwrap();
 
         fixture.return_host("a");
-        fixture.assert_state(Active, 2);
+        fixture.assert_state(Active, 3);
         assert_eq!(
             (fixture.get_assignment("a").vm, fixture.get_session().rollback_count()),
             (VmId(1), 0)
@@ -117,7 +117,7 @@ fn returning_host_continues_an_eviction_under_a_new_attempt() {
     fixture.commit(Command::Evict(get_session_id(), Epoch(1)));
     fixture.degrade_lease("a", LeaseState::Expired);
     fixture.return_host("a");
-    fixture.assert_state(Evicting, 2);
+    fixture.assert_state(Evicting, 3);
     assert_eq!(
         fixture.get_assignment("a").intent,
         Intent::Evict { attempt: Attempt(2), is_forced: true }
@@ -128,16 +128,16 @@ fn returning_host_continues_an_eviction_under_a_new_attempt() {
 fn rollback_keeps_the_old_vm_until_its_replacement_is_active() {
     let mut fixture = Fixture::with_saved_session();
     fixture.degrade_lease("a", LeaseState::Expired);
-    fixture.commit(create_rollback(1));
+    fixture.commit(create_rollback(2));
     fixture.report("b", create_restore_failure(RestoreFailureKind::Other));
-    fixture.assert_state(Unreachable, 3);
+    fixture.assert_state(Unreachable, 4);
     fixture.report("b", VmEvent::Destroyed { was_found: true });
 
-    fixture.commit(create_rollback(3));
+    fixture.commit(create_rollback(4));
     fixture.return_host("a");
     assert_eq!(fixture.get_assignment("a").intent, Intent::Hold);
     fixture.report("b", VmEvent::Restored);
-    fixture.assert_state(Active, 4);
+    fixture.assert_state(Active, 5);
     assert_eq!(fixture.get_assignment("a").intent, Intent::Retire);
 }
 
@@ -146,10 +146,10 @@ fn returning_vm_rewrites_a_corrupt_snapshot() {
     let mut fixture = Fixture::with_saved_session();
     let incremental = fixture.create_stored_event("a", SnapshotPurpose::Checkpoint);
     fixture.degrade_lease("a", LeaseState::Expired);
-    fixture.commit(create_rollback(1));
+    fixture.commit(create_rollback(2));
     fixture.report("b", create_restore_failure(RestoreFailureKind::DamagedRead));
     fixture.commit(fixture.create_verdict(Integrity::Corrupt));
-    fixture.assert_state(Unreachable, 3);
+    fixture.assert_state(Unreachable, 4);
     fixture.return_host("a");
     fixture.assert_no_effect(fixture.create_report("a", incremental)).unwrap();
     fixture.report("a", fixture.create_stored_event("a", SnapshotPurpose::Checkpoint));
@@ -172,7 +172,7 @@ fn vm_follows_the_lease_of_the_incarnation_that_last_reported_it() {
 
     let mut unreported = Fixture { state: fixture.state.clone(), index: fixture.index };
     unreported.commit(old_expiry.clone());
-    unreported.assert_state(Unreachable, 1);
+    unreported.assert_state(Unreachable, 2);
     assert_eq!(unreported.get_host("a").state(), HostState::Ready);
 
     fixture.report("a", VmEvent::Present);
@@ -218,7 +218,7 @@ fn vms_lost_with_a_disk_take_no_capacity_on_the_returned_host() {
     let lease = fixture.get_lease_id("a");
     fixture.register_host("a");
     fixture.commit(Command::DegradeLease { lease, term: TERM, state: LeaseState::Lost });
-    fixture.commit(create_rollback(1));
+    fixture.commit(create_rollback(2));
     assert_eq!(fixture.get_session().host(), Some(&parse_name("a")));
 }
 
@@ -249,7 +249,7 @@ fn only_a_silent_host_can_be_confirmed_lost() {
     );
     fixture.degrade_lease("a", LeaseState::Suspect);
     fixture.commit(confirmation);
-    fixture.assert_state(Idle, 1);
+    fixture.assert_state(Idle, 2);
     assert!(fixture.get_session().is_rollback_required());
 }
 
@@ -288,9 +288,9 @@ fn an_unfrozen_vm_never_moves_to_a_shorter_lease() {
     fixture.assert_no_effect(fixture.create_report("a", VmEvent::Located)).unwrap();
 
     fixture.commit(Command::DegradeLease { lease, term: TERM, state: LeaseState::Expired });
-    fixture.assert_state(Unreachable, 1);
+    fixture.assert_state(Unreachable, 2);
     fixture.report("a", VmEvent::Located);
-    fixture.assert_state(Active, 2);
+    fixture.assert_state(Active, 3);
 }
 
 #[test]
@@ -312,5 +312,5 @@ fn vm_stops_blocking_a_drain_once_it_is_absent_and_its_lease_is_lost() {
     fixture.register_host("a");
     assert_eq!(fixture.get_host("a").state(), HostState::Draining);
     fixture.report("a", VmEvent::Present);
-    fixture.assert_state(SessionState::Evicting, 2);
+    fixture.assert_state(SessionState::Evicting, 3);
 }

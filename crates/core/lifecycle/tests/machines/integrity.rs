@@ -78,9 +78,9 @@ fn revived_session_still_needs_its_rollback() {
     let mut fixture = Fixture::with_saved_session();
     fixture.report("a", VmEvent::Exited);
     verify_snapshot(&mut fixture, Corrupt);
-    assert_eq!(fixture.apply(create_rollback(1)), DEAD);
+    assert_eq!(fixture.apply(create_rollback(2)), DEAD);
     verify_snapshot(&mut fixture, Intact);
-    assert_eq!(fixture.resume(), Err(Refusal::RollbackRequired(Epoch(1))));
+    assert_eq!(fixture.resume(), Err(Refusal::RollbackRequired(Epoch(2))));
 }
 
 #[test]

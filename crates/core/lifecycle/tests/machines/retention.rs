@@ -15,11 +15,11 @@ fn unrecorded_objects_are_kept_until_their_vm_is_retired() {
     assert!(retention.is_collectable(older));
     assert!(!retention.is_collectable(newer));
     assert!(
-        !retention.is_collectable(SnapshotId { vm: VmId(2), ..older }),
-        "a later state can assign VM 2"
+        !retention.is_collectable(SnapshotId { vm: VmId(3), ..older }),
+        "a later state can assign VM 3"
     );
 
-    fixture.commit(create_rollback(1));
+    fixture.commit(create_rollback(2));
     fixture.report("b", VmEvent::Restored);
     assert!(fixture.get_session().retention().unwrap().is_collectable(newer));
 }

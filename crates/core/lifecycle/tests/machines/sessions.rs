@@ -177,17 +177,17 @@ fn exit_needs_a_rollback_or_kills_an_unsaved_session() {
 
     let mut fixture = Fixture::with_saved_session();
     fixture.report("a", VmEvent::Exited);
-    fixture.assert_state(Idle, 1);
-    assert_eq!(fixture.resume(), Err(Refusal::RollbackRequired(Epoch(1))));
-    fixture.commit(create_rollback(1));
-    fixture.assert_no_effect(create_rollback(1)).unwrap();
+    fixture.assert_state(Idle, 2);
+    assert_eq!(fixture.resume(), Err(Refusal::RollbackRequired(Epoch(2))));
+    fixture.commit(create_rollback(2));
+    fixture.assert_no_effect(create_rollback(2)).unwrap();
     fixture.report("b", VmEvent::Restored);
     assert_eq!(fixture.get_session().rollback_count(), 1);
 
     fixture.report("b", VmEvent::Exited);
     assert_eq!(
-        fixture.assert_no_effect(create_rollback(1)),
-        Err(Refusal::RollbackRequired(Epoch(2)))
+        fixture.assert_no_effect(create_rollback(2)),
+        Err(Refusal::RollbackRequired(Epoch(4)))
     );
 }
 
@@ -257,7 +257,7 @@ fn exit_reason_is_shown_until_the_next_activation() {
     fixture.report("a", VmEvent::ExitedWithReason(ExitReason::new("no kernel".to_owned())));
     assert_eq!(fixture.get_session().exit_reason(), Some("no kernel"));
     fixture.report("a", VmEvent::Destroyed { was_found: true });
-    fixture.commit(create_rollback(1));
+    fixture.commit(create_rollback(2));
     fixture.report("a", VmEvent::Restored);
     assert_eq!(fixture.get_session().exit_reason(), None);
 }

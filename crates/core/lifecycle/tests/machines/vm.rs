@@ -221,7 +221,8 @@ fn expired_lease_blocks_responses_and_a_new_grant_does_not_start_a_held_vm() {
     agent.cluster.degrade_lease("a", LeaseState::Expired);
     agent.commit(Command::RenewLease(agent.cluster.get_lease_id("a")));
     agent.view.lease.extend(agent.view.now, agent.view.now, LEASE_DURATION);
-    assert_eq!(agent.admit_request(1), Err(AdmissionError::NotServing));
+    assert!(matches!(agent.admit_request(1), Err(AdmissionError::StaleEpoch { .. })));
+    assert_eq!(agent.admit_request(2), Err(AdmissionError::NotServing));
     agent.perform(Action::Freeze, Observation::Frozen);
     agent.send_report();
     assert_eq!(agent.next_action(), Action::Run(LeasePeriod(2)));

@@ -21,7 +21,6 @@ use super::{CommandResult, PROGRAM, WAIT_TIMEOUT, create_command, run_command, w
 const LOG_TAIL_LINES: usize = 40;
 
 pub(crate) struct TestCluster {
-    /// Never hedges, so that no late duplicate of a resume can wake a session.
     pub(crate) client: Client,
     cluster: LocalCluster,
     directory: TempDir,
@@ -190,7 +189,6 @@ fn create_client_config(cluster: &LocalCluster) -> ClientConfig {
     ClientConfig {
         timeout: WAIT_TIMEOUT,
         transfer_timeout: WAIT_TIMEOUT,
-        max_hedge_delay: WAIT_TIMEOUT,
         attempt_timeout: WAIT_TIMEOUT,
         ..cluster.get_description().create_client_config()
     }

@@ -14,6 +14,7 @@ use sandplane_vm::Geometry;
 
 use super::hosts::HostCommand;
 use super::restore::restore_snapshot;
+use super::resumes::check_late_duplicate;
 use super::truth::{SessionTruth, VerifiedSnapshot, VmTruth};
 use super::undisturbed::check_binding;
 use super::vms::{check_running_vms, find_assignment};
@@ -25,7 +26,7 @@ impl Monitor {
     pub(crate) fn observe_command(&self, applied: AppliedCommand) {
         let AppliedCommand { term, index, command } = applied;
         let state = &mut *self.state.lock();
-        let MonitorState { committed, log, .. } = state;
+        let MonitorState { committed, log, completed_resumes, .. } = state;
         let checksum = crc32fast::hash(&encode_message(&(term, &command)));
         if log.last_key_value().is_some_and(|(last_index, _)| index <= *last_index) {
             if log.get(&index) != Some(&checksum) {
@@ -40,9 +41,10 @@ impl Monitor {
         let previous_state = committed.clone();
         let described = self.timeline.is_enabled().then(|| describe_command(&command));
         let rollback_epoch = match &command {
-            Command::Resume(_, options) if options.allow_rollback => options.epoch,
+            Command::FencedResume(_, options, _) if options.allow_rollback => options.epoch,
             _ => None,
         };
+        let is_late_duplicate = completed_resumes.is_late_duplicate(&command);
         let examined_index = match &command {
             Command::RecordVerification { examined_index, .. } => Some(*examined_index),
             _ => None,
@@ -110,6 +112,7 @@ impl Monitor {
                 check_binding(undisturbed, record),
                 change.check_epoch(),
                 change.check_rollback_request(rollback_epoch),
+                if is_late_duplicate { check_late_duplicate(records) } else { Ok(()) },
                 self.check_saved_snapshot(cluster, truth, record),
                 self.check_verdict((cluster, damage), truth, records, examined_index),
                 self.check_rewrite((cluster, damage), truth, records, rewrites.contains(id)),
@@ -223,7 +226,7 @@ fn describe_command(command: &Command) -> Vec<(Option<SessionId>, String)> {
             return reports.iter().map(describe).collect();
         }
         Command::CreateSession(request) => Some(&request.id),
-        Command::Resume(session, _)
+        Command::FencedResume(session, ..)
         | Command::Evict(session, _)
         | Command::Checkpoint(session, _)
         | Command::SetIdleTimeout(session, _)

@@ -15,6 +15,7 @@ mod paging;
 mod preloaded;
 mod recovery;
 mod restore;
+mod resumes;
 mod truth;
 mod undisturbed;
 mod vms;
@@ -95,6 +96,7 @@ pub(crate) struct MonitorState {
     /// A preloaded session is absent until its record changes.
     pub(crate) sessions: BTreeMap<SessionId, SessionTruth>,
     served_bindings: bindings::ServedBindings,
+    completed_resumes: resumes::CompletedResumes,
     preloaded: preloaded::PreloadedSnapshots,
     pub(crate) undisturbed: undisturbed::Undisturbed,
     /// The time until which a fault can explain that an intact VM becomes unreachable.

@@ -6,6 +6,7 @@
 mod activity;
 mod cleanup;
 mod damage;
+mod duplicates;
 mod moves;
 mod node_loss;
 mod saving;

@@ -32,7 +32,7 @@ fn an_eviction_that_never_reaches_its_host_keeps_the_last_snapshot() {
         "saved 1-1-1",
         "VM 1: Exited",
         "evicting at epoch 1, saved 1-1-1",
-        "idle at epoch 1, saved 1-1-1, rollback required",
+        "idle at epoch 2, saved 1-1-1, rollback required",
         "Restored from 1-1-1",
     ];
     run_script(&create_config(), &order, async |script| {
@@ -52,7 +52,7 @@ fn a_session_whose_host_is_removed_resumes_from_its_snapshot() {
         "active at epoch 1, saved 1-1-1",
         "VM 1: Exited",
         "ConfirmLost",
-        "idle at epoch 1, saved 1-1-1, rollback required",
+        "idle at epoch 2, saved 1-1-1, rollback required",
         "Restored from 1-1-1",
     ];
     run_script(&create_config(), &order, async |script| {
@@ -129,7 +129,7 @@ fn a_coordinator_that_dies_during_a_resume_does_not_block_the_next() {
 /// rollback was applied, so its request must not be answered as a plain refusal.
 #[test]
 fn a_rollback_that_a_delete_overtakes_has_an_unknown_outcome() {
-    let order = ["rollback required", "active at epoch 2", "dead at epoch 3"];
+    let order = ["rollback required", "active at epoch 3", "dead at epoch 4"];
     run_script(&create_config(), &order, async |script| {
         script.save_checkpoint().await;
         script.cluster.cut_power(FIRST_HOST);

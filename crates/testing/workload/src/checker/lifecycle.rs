@@ -140,6 +140,11 @@ impl LifecycleModel {
             }
             Outcome::Session(view) => {
                 self.check_accepted_epoch(operation, before)?;
+                if let Operation::Resume { epoch, .. } = *operation
+                    && (Some(view.epoch) == epoch || view.rollback_count == before.rollback_count)
+                {
+                    self.withdraw_rollback_request(operation, before);
+                }
                 check_view(operation, view, before)?;
                 self.check_death(operation, view, before)?;
                 self.learn_view(operation, view, before);
@@ -163,20 +168,31 @@ impl LifecycleModel {
         Ok(())
     }
 
+    /// Records that `operation` has ended without a rollback, so it authorizes none any more.
+    fn withdraw_rollback_request(&mut self, operation: &Operation, before: &Knowledge) {
+        if let Operation::Resume { allow_rollback: true, epoch: Some(epoch), .. } = *operation
+            && !before.is_stale(Some(epoch))
+            && let Ok(index) = self.rollback_epochs.binary_search(&epoch)
+        {
+            self.rollback_epochs.remove(index);
+        }
+    }
+
+    /// Returns whether a rollback at `epoch` may have produced the binding that was current at
+    /// `before`, or one that was still to come.
+    fn is_rollback_repeatable(&self, epoch: Epoch, before: &Knowledge) -> bool {
+        self.rollback_epochs.contains(&epoch)
+            && !self.bindings.iter().any(|it| epoch < it.epoch && it.epoch < before.epoch)
+    }
+
     fn check_refusal(
         &mut self,
         operation: &Operation,
         code: ErrorCode,
         before: &Knowledge,
     ) -> Result<(), Finding> {
+        self.withdraw_rollback_request(operation, before);
         match *operation {
-            Operation::Resume { allow_rollback: true, epoch: Some(epoch), .. }
-                if !before.is_stale(Some(epoch)) =>
-            {
-                if let Ok(index) = self.rollback_epochs.binary_search(&epoch) {
-                    self.rollback_epochs.remove(index);
-                }
-            }
             Operation::Delete { epoch } if !before.is_stale(epoch) => self.delete_count -= 1,
             Operation::Get => {
                 require!(
@@ -198,7 +214,7 @@ impl LifecycleModel {
         let epoch = match *operation {
             // A repeat of an accepted rollback or delete succeeds with its original epoch.
             Operation::Resume { allow_rollback: true, epoch: Some(epoch), .. }
-                if self.rollback_epochs.contains(&epoch) =>
+                if self.is_rollback_repeatable(epoch, before) =>
             {
                 None
             }

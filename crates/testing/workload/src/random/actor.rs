@@ -216,6 +216,7 @@ impl<'a> Actor<'a> {
             && self.rng.random_bool(self.load.config.rollback_probability);
         self.note_response(target, response);
         if rolls_back {
+            self.update_notes(target, |notes| notes.rollback_epoch = Some(epoch));
             self.note_response(target, session.roll_back(epoch).await?);
         }
         Ok(())
@@ -267,11 +268,12 @@ impl<'a> Actor<'a> {
 
     fn choose_resume_request(&mut self, target: &Target) -> ResumeSession {
         let epoch = self.rng.random_bool(0.25).then(|| self.choose_epoch(target));
-        // With the current epoch, a late duplicate could roll back at any time, and the checker
-        // could attribute no proxied answer to a VM. `recover` requests the real rollbacks.
-        let newest_epoch =
-            self.update_notes(target, |notes| notes.bound_sessions.last().map(|it| it.epoch));
-        let allow_rollback = epoch.is_some() && epoch < newest_epoch;
+        // Such a request needs no rollback when it is sent. `recover` requests the real ones.
+        let allow_rollback = epoch.is_some() && self.rng.random_bool(0.6);
+        let rollback_epoch = self.update_notes(target, |notes| notes.rollback_epoch);
+        if let Some(epoch) = rollback_epoch.filter(|_| self.rng.random_bool(STALE_PROBABILITY)) {
+            return ResumeSession { allow_rollback: true, epoch: Some(epoch), host: None };
+        }
         let host = self.load.state.lock().hosts.choose(&mut self.rng).cloned();
         ResumeSession { allow_rollback, epoch, host: host.filter(|_| self.rng.random_bool(0.25)) }
     }

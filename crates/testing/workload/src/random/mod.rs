@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use sandplane_client::{Client, ClientError};
-use sandplane_lifecycle::{HostId, SessionId, TemplateName, VmSize};
+use sandplane_lifecycle::{Epoch, HostId, SessionId, TemplateName, VmSize};
 use sandplane_protocol::api::Session;
 use sandplane_protocol::guest::{ByteRange, Device};
 use sandplane_runtime::{Backoff, Instant, Runtime};
@@ -88,6 +88,8 @@ impl RandomLoadConfig {
 /// What the clients share about one session.
 #[derive(Default)]
 struct SessionNotes {
+    /// The epoch of the latest request for a required rollback, which later resumes repeat.
+    rollback_epoch: Option<Epoch>,
     is_declared: bool,
     is_created: bool,
     /// Recent responses with a binding, by ascending epoch. The older ones have stale tokens.
