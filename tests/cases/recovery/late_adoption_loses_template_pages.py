@@ -2,8 +2,8 @@
 """A restored session must keep its template's pages if its host learns of the adoption and of the resume at once.
 
 Steps: build a template, take a backup, and create s1 from the template. Restore the backup. Drop the replies to the
-host for about 5 s, from just before the adoption phase until a client has sent its resume with allow_rollback. The
-fault ends by closing the host's connections. No process restarts.
+host from just before the adoption phase until a client has sent its resume with allow_rollback, or for 10 s if the
+recovery waits for the host. The fault ends by closing the host's connections. No process restarts.
 Checkpoint, evict and read.
 Expected: the disk is the same before and after the eviction.
 With --control no reply is dropped.
@@ -38,9 +38,14 @@ def check_template_pages():
     time.sleep(19.5)
     for proxy in proxies:
         proxy.is_reply_blocked = not IS_CONTROL
-    wait_for_recovery(cluster)
-    assert wait_until(lambda: cluster.get_session("s1").get("rollback_required"), 5), "s1 was not recovered"
-    resume = start_task(cluster.accept_rollback, "s1")
+
+    def resume_after_recovery():
+        wait_for_recovery(cluster)
+        assert wait_until(lambda: cluster.get_session("s1").get("rollback_required"), 5), "s1 was not recovered"
+        return cluster.accept_rollback("s1")
+
+    resume = start_task(resume_after_recovery)
+    cluster.coordinators[0].wait_until_ready(10)
     time.sleep(0.5)
     for proxy, close_connections in zip(proxies, close_functions, strict=False):
         close_connections()

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use rand::RngExt;
-use sandplane_lifecycle::{Refusal, SessionId, SessionState};
+use sandplane_lifecycle::{DeadReason, Refusal, SessionId, SessionState};
 use sandplane_protocol::ApiError;
 use sandplane_snapshot::{DeleteError, RestoreError, SnapshotEngine, StallError};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use crate::changes::WorkSet;
 use crate::node::Node;
+use crate::tombstones::write_tombstone;
 
 const MAX_CONCURRENT_COLLECTIONS: usize = 16;
 /// Limits a queue to 640 collections a second however fast the store is, so that those of a wave
@@ -102,9 +103,8 @@ async fn collect_session(
     id: &SessionId,
 ) -> Result<(), CollectionError> {
     let mut objects = engine.list_session_objects(id).await?;
-    let Some(retention) = node.read(|state| state.get_session(id)?.retention()) else {
-        return Ok(());
-    };
+    let Some(session) = node.read(|state| state.get_session(id)) else { return Ok(()) };
+    let Some(retention) = session.retention() else { return Ok(()) };
     // This includes the objects that a root wrote, because a restarted upload abandons some.
     objects.retain(|object| retention.is_collectable(object.writer));
     for root in retention.roots() {
@@ -121,9 +121,21 @@ async fn collect_session(
             .await?
             .inspect_err(|_| record_coverage("stale_collection_rejected"))?;
     }
-    let keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
-    engine.delete_objects(&keys).await?;
+    // The request that committed the delete may have failed before it wrote the tombstone.
+    let is_deleted = session.dead_reason() == Some(DeadReason::Deleted);
+    if is_deleted {
+        write_tombstone(node, id).await?;
+    }
+    let object_count = objects.len();
+    // A recovery would take an unrecorded manifest without its packs for a damaged saved snapshot.
+    let (unrecorded_manifests, others): (Vec<_>, Vec<_>) = objects
+        .into_iter()
+        .partition(|it| it.is_manifest && !is_deleted && Some(it.writer) > session.saved_id());
+    for group in [unrecorded_manifests, others] {
+        let keys: Vec<_> = group.into_iter().map(|object| object.key).collect();
+        engine.delete_objects(&keys).await?;
+    }
     record_coverage("objects_collected");
-    tracing::debug!(session = %id, object_count = keys.len(), "objects collected");
+    tracing::debug!(session = %id, object_count, "objects collected");
     Ok(())
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use sandplane_consensus::{Backup, FormatError};
 use sandplane_lifecycle::{
-    ClusterState, Command, FoundSnapshot, LeaseState, RecoveryPhase, RecoveryStep, Refusal,
+    ClusterState, Command, LeaseState, RecoveryPhase, RecoveryStep, Refusal, SearchResult,
     SessionId,
 };
 use sandplane_protocol::{ApiError, ErrorCode};
@@ -17,11 +17,10 @@ use sandplane_snapshot::{ListedSession, RestoreError, SnapshotEngine, StallError
 use sandplane_testpoint::is_bug_planted;
 
 use crate::node::{Node, ReplicatedState};
-use crate::tombstones::record_lookup;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
-/// Covers a host's retry delay and the commit of its reports.
+/// Covers the retry delay of a host that has yet to register.
 const MIN_ADOPTION_PERIOD: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_SEARCHES: usize = 64;
 const MAX_SESSIONS_PER_COMMAND: usize = 256;
@@ -89,7 +88,12 @@ pub(crate) async fn run_recovery(node: &Node, engine: &SnapshotEngine) {
         let due_at = node.runtime.now() + delay;
         let mut backoff = Backoff::new(POLL_INTERVAL, MAX_RETRY_DELAY);
         while get_phase() == Some(phase) {
-            if node.runtime.now() < due_at || node.replica.leader_term().is_none() {
+            let awaits_host = || {
+                phase == RecoveryPhase::Adopting
+                    && node.read(|state| state.find_unreported_host().is_some())
+            };
+            if node.runtime.now() < due_at || node.replica.leader_term().is_none() || awaits_host()
+            {
                 node.runtime.sleep(POLL_INTERVAL).await;
             } else if let Err(error) = finish_phase(node, engine, phase).await {
                 tracing::warn!(?phase, %error, "recovery step failed; retrying");
@@ -109,7 +113,7 @@ async fn finish_phase(
 ) -> Result<(), RecoveryError> {
     let step = match phase {
         RecoveryPhase::Restored => RecoveryStep::Begin {
-            unix_micros: node.runtime.wall_time().as_microsecond().try_into().unwrap_or(0),
+            unix_micros: reserve_counter_floor(node, engine).await?,
             lease_duration: node.config.timeouts.lease_duration,
         },
         RecoveryPhase::Reconciling { .. } => {
@@ -122,47 +126,57 @@ async fn finish_phase(
     Ok(())
 }
 
-/// Records the newest complete snapshot of every session in the store or in the state.
+async fn check_marker(engine: &SnapshotEngine) -> Result<(), RecoveryError> {
+    engine.has_cluster_marker().await?.then_some(()).ok_or(RecoveryError::MarkerMissing)
+}
+
+/// Returns a value above every counter of the cluster, once later restores can see it.
+async fn reserve_counter_floor(node: &Node, engine: &SnapshotEngine) -> Result<u64, RecoveryError> {
+    check_marker(engine).await?;
+    let stored_floor = engine.read_counter_floor().await?;
+    let unix_micros = node.runtime.wall_time().as_microsecond().try_into().unwrap_or(0);
+    let floor = node.read(Clone::clone).choose_counter_floor(unix_micros, stored_floor);
+    engine.write_counter_floor(floor).await?;
+    Ok(floor)
+}
+
+/// Records what the store has of every session that is in it or in the state.
 async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), RecoveryError> {
-    let check_marker = async || match engine.has_cluster_marker().await? {
-        true => Ok(()),
-        false => Err(RecoveryError::MarkerMissing),
-    };
-    check_marker().await?;
+    check_marker(engine).await?;
     let state = node.read(Clone::clone);
     let mut unlisted_ids: BTreeSet<_> =
         state.list_sessions(None, None, None).map(|session| session.id().clone()).collect();
     let mut groups = pin!(engine.list_stored_sessions());
-    while let Some(group) = groups.try_next().await? {
+    while let Some(mut group) = groups.try_next().await? {
+        // A tombstone alone needs no record: it is looked up when its id is used.
+        group.retain(|session| session.has_objects() || state.get_record(&session.id).is_some());
         for session in &group {
             unlisted_ids.remove(&session.id);
         }
         let searches = stream::iter(group).map(|session| search_session(engine, session));
-        let results: Vec<_> = searches.buffered(MAX_CONCURRENT_SEARCHES).try_collect().await?;
-        // Late PUTs can have completed a snapshot of a session whose record was removed.
-        let lookups =
-            stream::iter(results.clone()).map(async |(id, _)| record_lookup(node, &id).await);
-        lookups.buffered(MAX_CONCURRENT_SEARCHES).try_collect::<()>().await?;
+        let results = searches.buffered(MAX_CONCURRENT_SEARCHES).try_collect().await?;
         record_results(node, results).await?;
     }
-    check_marker().await?;
-    record_results(node, unlisted_ids.into_iter().map(|id| (id, None)).collect()).await
+    check_marker(engine).await?;
+    let results = unlisted_ids.into_iter().map(|id| (id, SearchResult::NoManifest));
+    record_results(node, results.collect()).await
 }
-
-type SearchResult = (SessionId, Option<FoundSnapshot>);
 
 async fn search_session(
     engine: &SnapshotEngine,
     session: ListedSession,
-) -> Result<SearchResult, RestoreError> {
-    let found = engine.find_newest_snapshot(&session).await?;
-    Ok((session.id, found))
+) -> Result<(SessionId, SearchResult), RestoreError> {
+    let result = engine.find_newest_snapshot(&session).await?;
+    Ok((session.id, result))
 }
 
-async fn record_results(node: &Node, results: Vec<SearchResult>) -> Result<(), RecoveryError> {
+async fn record_results(
+    node: &Node,
+    results: Vec<(SessionId, SearchResult)>,
+) -> Result<(), RecoveryError> {
     let unix_millis = node.runtime.wall_time().as_millisecond();
     for batch in results.chunks(MAX_SESSIONS_PER_COMMAND) {
-        let step = RecoveryStep::RecordSnapshots { unix_millis, sessions: batch.to_vec() };
+        let step = RecoveryStep::RecordSearch { unix_millis, sessions: batch.to_vec() };
         node.propose(Command::Recover(step)).await??;
     }
     Ok(())

@@ -1,10 +1,11 @@
-//! Replacing the records of deleted sessions by tombstones in the object store.
+//! The tombstones of deleted sessions in the object store. A delete writes one, so that no restore
+//! of a backup undoes it, and it replaces the session's record later.
 
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use sandplane_lifecycle::{
-    Command, DeadReason, NewSession, Outcome, Refusal, SessionId, SessionState,
+    Command, DeadReason, NewSession, Outcome, Refusal, SessionId, SessionState, VmEvent, VmReport,
 };
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_snapshot::SnapshotEngine;
@@ -17,6 +18,7 @@ const MAX_SESSIONS_PER_REMOVAL: usize = 4096;
 const MAX_CONCURRENT_REQUESTS: usize = 16;
 const MAX_LOOKUP_COUNT: usize = 3;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// As the leader, removes the records that have been removable for `deleted_retention`. Until then
 /// the sweep collects the objects of PUTs that arrive late.
@@ -50,8 +52,20 @@ pub(crate) async fn remove_deleted_records(node: &Node, engine: &SnapshotEngine)
 async fn store_tombstone(node: &Node, engine: &SnapshotEngine, id: SessionId) -> Option<SessionId> {
     node.read(|state| state.get_record(&id)).filter(|session| session.is_removable())?;
     engine.list_session_objects(&id).await.ok().filter(Vec::is_empty)?;
-    engine.write_tombstone(&id).await.ok()?;
+    write_tombstone(node, &id).await.ok()?;
     Some(id)
+}
+
+/// Writes the tombstone of `id`, whose delete is committed.
+pub(crate) async fn write_tombstone(node: &Node, id: &SessionId) -> Result<(), ApiError> {
+    let to_error = |cause: &dyn std::fmt::Display| {
+        ErrorCode::Unavailable.with_message(format_args!(
+            "session {id} is deleted, but the object store has not recorded that yet: {cause}"
+        ))
+    };
+    let engine = node.engine.get().ok_or_else(|| to_error(&"the replica is starting"))?;
+    let write = node.runtime.timeout(WRITE_TIMEOUT, engine.write_tombstone(id));
+    write.await.map_err(|it| to_error(&it))?.map_err(|it| to_error(&it))
 }
 
 /// Commits the creation of a session, unless its id belonged to one whose record was removed.
@@ -94,8 +108,16 @@ pub(crate) async fn look_up_reported_sessions(node: &Node) {
     }
 }
 
+/// Looks up the sessions of the VMs in `reports` that have no assignment.
+pub(crate) async fn record_lookups(node: &Node, reports: &[VmReport]) -> Result<(), ApiError> {
+    let reports = reports.iter().filter(|it| matches!(it.event, VmEvent::Unassigned(_)));
+    let ids: Vec<_> = reports.map(|report| Ok(report.session.clone())).collect();
+    let look_up = async |id: SessionId| record_lookup(node, &id).await;
+    stream::iter(ids).try_for_each_concurrent(MAX_CONCURRENT_REQUESTS, look_up).await
+}
+
 /// Gives `id` a record that says whether it was deleted, if it may be that of a removed record.
-pub(crate) async fn record_lookup(node: &Node, id: &SessionId) -> Result<(), ApiError> {
+async fn record_lookup(node: &Node, id: &SessionId) -> Result<(), ApiError> {
     let Some(removal_index) = node.read(|state| state.get_required_lookup(id)) else {
         return Ok(());
     };

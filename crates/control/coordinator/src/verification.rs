@@ -123,7 +123,20 @@ impl<'a> Verifier<'a> {
         });
         let Some((examined_index, saved, template)) = request else { return Ok(()) };
         let template = template.as_deref();
-        let damage = match self.read_snapshot(&saved.snapshot, template, examined_index).await {
+        let result = if saved.snapshot.manifest.is_truncated() {
+            match self.engine.reread_manifest(&saved.snapshot).await {
+                // The verification stays pending, and continues with the completed record.
+                Ok(manifest) => {
+                    let command = Command::RecordManifest(id.clone(), Box::new(manifest));
+                    return Ok(self.node.propose(command).await.map(drop)?);
+                }
+                Err(RestoreError::Incompatible(cause)) => Err(RestoreError::Corrupt(cause)),
+                Err(error) => Err(error),
+            }
+        } else {
+            self.read_snapshot(&saved.snapshot, template, examined_index).await
+        };
+        let damage = match result {
             Ok(()) | Err(RestoreError::Incompatible(_)) => None,
             Err(error @ RestoreError::Corrupt(_)) => Some(truncate_message(error.to_string())),
             Err(error) => return Err(error.into()),

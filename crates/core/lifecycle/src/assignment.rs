@@ -7,7 +7,8 @@ use sandplane_testpoint::is_bug_planted;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Epoch, Incarnation, LogIndex, SessionId, SnapshotId, SnapshotRef, VmId, VmSize,
+    Attempt, Epoch, Incarnation, LogIndex, SessionId, SessionLineage, SnapshotId, SnapshotRef,
+    VmId, VmPlatform, VmSize,
 };
 
 /// The state toward which a host drives a VM.
@@ -55,6 +56,10 @@ pub struct Assignment {
     pub saved: Option<SnapshotRef>,
     /// The session's base image.
     pub template: Option<SnapshotRef>,
+    /// The platform of the session's VMs, or `None` for stand-in VMs.
+    pub platform: Option<VmPlatform>,
+    /// See [`SessionLineage::first_epoch`].
+    pub first_epoch: Epoch,
     /// Whether `saved` may be damaged, so that the next snapshot must write every page that the VM
     /// holds.
     pub is_rewrite_required: bool,
@@ -74,6 +79,12 @@ impl Assignment {
     /// Returns the id of the saved snapshot.
     pub fn saved_id(&self) -> Option<SnapshotId> {
         self.saved.as_ref().and_then(SnapshotRef::snapshot_id)
+    }
+
+    /// Returns what the VM and its manifests keep about the session.
+    pub fn to_lineage(&self) -> SessionLineage {
+        let (template, platform) = (self.template.clone(), self.platform.clone());
+        SessionLineage { template, platform, first_epoch: self.first_epoch }
     }
 
     /// Returns what a restore reads and what the next snapshot builds on.

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Epoch, LogIndex, ManifestDigest, SessionId, SnapshotId, VmId, VmSize};
+use crate::{
+    Attempt, Epoch, LogIndex, ManifestDigest, SessionId, SnapshotId, VmId, VmOrigin, VmSize,
+};
 
 /// An event of one VM. The host repeats it until the VM's assignment makes it obsolete.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,14 +91,33 @@ impl ExitReason {
 }
 
 /// What a host knows about a VM that an earlier agent created.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum VmContents {
     /// The VM has not answered, or is not frozen yet.
     Unknown,
     /// The VM has never run, or has exited. It holds no write that could be saved.
     Disposable,
-    /// The VM has run, has this size and is frozen.
+    /// [`Self::Traced`] without an origin. Only logs before format version 4 have it.
     Written(VmSize),
+    /// The VM has run, has this size and origin, and is frozen.
+    Traced(VmSize, Box<VmOrigin>),
+}
+
+impl VmContents {
+    /// Returns the VM's size if it may hold writes.
+    pub(crate) fn get_written_size(&self) -> Option<VmSize> {
+        match self {
+            Self::Unknown | Self::Disposable => None,
+            Self::Written(size) | Self::Traced(size, _) => Some(*size),
+        }
+    }
+
+    pub(crate) fn get_origin(&self) -> Option<&VmOrigin> {
+        match self {
+            Self::Traced(_, origin) => Some(origin),
+            _ => None,
+        }
+    }
 }
 
 /// Why a restore failed.

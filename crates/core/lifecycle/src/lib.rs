@@ -14,6 +14,7 @@ mod counters;
 mod event;
 mod host_lease;
 mod lease_timers;
+mod lineage;
 mod names;
 mod snapshot;
 mod spec;
@@ -24,10 +25,11 @@ mod vm;
 
 pub use assignment::{Assignment, AssignmentUpdate, Intent};
 pub use cluster::{
-    Accepted, CallId, ClusterState, Command, Effect, FoundSnapshot, Host, Integrity, Lease,
-    LeaseId, LeaseState, NewSession, Outcome, RecoveryPhase, RecoveryStep, Refusal, Registration,
-    ResumeFence, ResumeOptions, ResumeStage, Retention, RulesVersion, SavedSnapshot, Session,
-    SessionEvent, SessionSpec, StartFailure, StoreId, Template, TemplateDamage,
+    Accepted, CallId, ClusterState, Command, Effect, FoundManifest, FoundSnapshot, Host, Integrity,
+    Lease, LeaseId, LeaseState, NewSession, Outcome, RecoveryPhase, RecoveryStep, Refusal,
+    Registration, ResumeFence, ResumeOptions, ResumeStage, Retention, RulesVersion, SavedSnapshot,
+    SearchResult, Session, SessionEvent, SessionSpec, StartFailure, StoreId, Template,
+    TemplateDamage, VmInventory,
 };
 pub use counters::{Attempt, Epoch, Generation, Incarnation, LeasePeriod, LogIndex, Term, VmId};
 pub use event::{
@@ -36,6 +38,7 @@ pub use event::{
 };
 pub use host_lease::HostLease;
 pub use lease_timers::{GrantDecision, LeaseTimers};
+pub use lineage::{SessionLineage, VmOrigin};
 pub use names::{ClusterId, HostId, InvalidName, SessionId, TemplateName, VmKey, VmPlatform};
 pub use snapshot::{ManifestDigest, PackLocation, SnapshotId, SnapshotOrigin, SnapshotRef};
 pub use spec::{Capacity, VmSize};

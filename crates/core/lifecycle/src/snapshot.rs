@@ -70,6 +70,24 @@ pub struct ManifestDigest {
 }
 
 impl ManifestDigest {
+    /// Limit on the length of `working_set`, which the coordinator keeps in memory.
+    pub const MAX_WORKING_SET_PACKS: usize = 16;
+
+    /// Describes a manifest that has not been read, by the half of its hash that is in its key.
+    pub fn from_truncated_hash(length: u64, prefix: [u8; 16]) -> Self {
+        Self::new(length, std::array::from_fn(|index| prefix.get(index).copied().unwrap_or(0)))
+    }
+
+    /// Returns whether only the first half of `hash` is known.
+    pub fn is_truncated(&self) -> bool {
+        self.hash[16..] == [0; 16]
+    }
+
+    /// Returns whether a manifest with `hash` is the described one.
+    pub fn matches_hash(&self, hash: &[u8; 32]) -> bool {
+        self.hash == *hash || (self.is_truncated() && self.hash[..16] == hash[..16])
+    }
+
     /// Describes a manifest without working-set packs.
     pub const fn new(length: u64, hash: [u8; 32]) -> Self {
         Self { length, hash, working_set: Vec::new() }

@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use sandplane_lifecycle::{
-    AssignmentUpdate, Epoch, HostHealth, LogIndex, SessionId, StoreId, Term, Timeouts, VmReport,
+    AssignmentUpdate, Epoch, HostHealth, LogIndex, SessionId, StoreId, Term, Timeouts, VmInventory,
+    VmReport,
 };
 use serde::{Deserialize, Serialize};
 
@@ -80,6 +81,8 @@ pub enum HostRequest {
     /// Asks which of the sessions in the host's cache are deleted or unknown. The reply may be
     /// stale, which only delays a removal or costs a cache miss.
     FindDeletedSessions(Vec<SessionId>),
+    /// Commits the summary of the VMs that have no assignment.
+    Inventory(VmInventory),
 }
 
 /// A message from the replica.
@@ -105,7 +108,7 @@ pub enum HostReply {
     },
     /// Answers [`HostRequest::Heartbeat`].
     Heartbeat(HeartbeatReply),
-    /// Answers [`HostRequest::Report`].
+    /// Answers [`HostRequest::Report`] and [`HostRequest::Inventory`].
     Committed,
     /// Answers [`HostRequest::FindDeletedSessions`].
     DeletedSessions(Vec<SessionId>),

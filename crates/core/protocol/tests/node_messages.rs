@@ -30,6 +30,8 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         size: VmSize::DEFAULT,
         saved: None,
         template: Some(snapshot),
+        platform: None,
+        first_epoch: Epoch(1),
         idle_timeout: None,
         is_drain: false,
         is_rewrite_required: false,

@@ -1,7 +1,7 @@
 //! The state that an incarnation's tasks share.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -36,6 +36,8 @@ pub(crate) struct Host {
     pub(crate) restore_metrics: RestoreMetrics,
     pub(crate) link: Arc<CoordinatorLink>,
     pub(crate) identity: HostIdentity,
+    /// When the incarnation was registered.
+    pub(crate) start_time: Instant,
     pub(crate) request_limit: RequestLimit,
     /// Lock order: this, then one [`VmSlot::machine`].
     pub(crate) state: Mutex<HostState>,
@@ -63,6 +65,8 @@ pub(crate) struct VmSlot {
     pub(crate) machine: Mutex<VmMachine>,
     /// The index of the latest update that had an assignment for the VM.
     pub(crate) assigned_index: Mutex<LogIndex>,
+    /// Whether its contents were reported and committed while it had no assignment.
+    pub(crate) is_reported: AtomicBool,
     /// Set before the machine observes that the VM is alive.
     pub(crate) vm: Mutex<Option<Arc<dyn Vm>>>,
     /// Alive while the VM may lack a page.
@@ -98,6 +102,7 @@ impl Host {
         };
         Arc::new_cyclic(|host: &Weak<Self>| Self {
             engine,
+            start_time: runtime.now(),
             restore_metrics: RestoreMetrics::default(),
             request_limit: RequestLimit::new(config.max_requests, "guest requests on this host"),
             state: Mutex::new(state),
@@ -193,6 +198,7 @@ impl Host {
             machine: Mutex::new(VmMachine::new(key.clone(), was_listed, self.runtime.now())),
             key,
             assigned_index: Mutex::default(),
+            is_reported: AtomicBool::new(false),
             vm: Mutex::new(None),
             paging: Mutex::default(),
             task_signal: Notify::new(),

@@ -2,12 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use sandplane_lifecycle::{SessionId, SnapshotId, SnapshotRef};
-use sandplane_runtime::StoreError;
 use sandplane_testpoint::is_bug_planted;
 
-use crate::marker::MISSING_MARKER;
 use crate::store::requests::Operation;
 use crate::{DeleteError, RestoreError, SnapshotEngine, StallError};
 
@@ -20,33 +17,11 @@ pub struct StoredObject {
     pub key: String,
     /// The capture whose upload wrote the object.
     pub writer: SnapshotId,
+    /// `false` for a pack.
+    pub is_manifest: bool,
 }
 
 impl SnapshotEngine {
-    /// Writes the object that keeps the id of the deleted `session` from being used again.
-    pub async fn write_tombstone(&self, session: &SessionId) -> Result<(), StallError> {
-        let key = self.shared.keys.format_tombstone_key(session);
-        let operation = Operation::new(&self.shared);
-        let mut backoff = self.shared.create_backoff();
-        // Only the cluster's store counts. The second read detects a change of volume meanwhile.
-        loop {
-            if operation.read_marker().await? {
-                let put = || operation.put(&key, Bytes::from_static(b"deleted\n"));
-                operation.retry(&key, put).await?;
-                if operation.read_marker().await? {
-                    return Ok(());
-                }
-            }
-            operation.wait_for_retry(&mut backoff, &key, &MISSING_MARKER).await?;
-        }
-    }
-
-    /// Returns whether `session` has a tombstone. Sends one request, without retries.
-    pub async fn has_tombstone(&self, session: &SessionId) -> Result<bool, StoreError> {
-        let key = self.shared.keys.format_tombstone_key(session);
-        Operation::new(&self.shared).probe_object(&key).await
-    }
-
     /// Lists the packs and manifests of `session`, in key order. Other objects are omitted.
     pub async fn list_session_objects(
         &self,
@@ -56,8 +31,8 @@ impl SnapshotEngine {
         let prefix = keys.format_session_prefix(session);
         let lengths = Operation::new(&self.shared).list_objects(&prefix).await?;
         let parse_key = |key: String| {
-            let writer = keys.parse_session_key(&key)?.writer;
-            Some(StoredObject { key, writer })
+            let parts = keys.parse_session_key(&key)?;
+            Some(StoredObject { key, writer: parts.writer, is_manifest: parts.pack_id.is_none() })
         };
         Ok(lengths.into_keys().filter_map(parse_key).collect())
     }

@@ -3,12 +3,16 @@
 use std::collections::BTreeMap;
 
 use futures::{Stream, StreamExt, stream};
-use sandplane_lifecycle::{FoundSnapshot, SessionId, SnapshotOrigin, SnapshotRef};
+use sandplane_lifecycle::{
+    FoundManifest, FoundSnapshot, ManifestDigest, SearchResult, SessionId, SnapshotOrigin,
+    SnapshotRef,
+};
 use sandplane_runtime::CpuWork;
 
 use crate::corruption::ReadTarget;
+use crate::format::keys::parse_object_name;
 use crate::format::manifest::Manifest;
-use crate::format::{FormatError, MAX_MANIFEST_BYTES, ensure, hash_bytes};
+use crate::format::{FormatError, MAX_MANIFEST_BYTES, ensure};
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
 use crate::{RestoreError, SnapshotEngine, StallError};
@@ -16,100 +20,154 @@ use crate::{RestoreError, SnapshotEngine, StallError};
 /// Limits the memory of listings, each of which covers 1/32 of the sessions.
 const MAX_CONCURRENT_LISTINGS: usize = 4;
 
-/// A session that has objects in the store.
+/// A session that has objects or a tombstone in the store.
 #[derive(Clone, Debug)]
 pub struct ListedSession {
     /// The session's id.
     pub id: SessionId,
+    has_tombstone: bool,
     /// The length of each of its objects, by key.
     lengths: BTreeMap<String, u64>,
 }
 
+impl ListedSession {
+    /// Returns whether it has a pack or a manifest.
+    pub fn has_objects(&self) -> bool {
+        !self.lengths.is_empty()
+    }
+}
+
 impl SnapshotEngine {
-    /// Lists every session that has an object, in groups.
+    /// Lists every session that has an object or a tombstone, in groups.
     pub fn list_stored_sessions(
         &self,
     ) -> impl Stream<Item = Result<Vec<ListedSession>, StallError>> + Send {
         let roots = stream::iter(self.shared.keys.format_session_roots());
-        roots.map(|root| self.list_sessions_under(root)).buffered(MAX_CONCURRENT_LISTINGS)
+        roots.map(|roots| self.list_sessions_under(roots)).buffered(MAX_CONCURRENT_LISTINGS)
     }
 
-    async fn list_sessions_under(&self, root: String) -> Result<Vec<ListedSession>, StallError> {
-        let mut sessions = BTreeMap::<SessionId, BTreeMap<_, _>>::new();
-        for (key, length) in Operation::new(&self.shared).list_objects(&root).await? {
-            if let Some(parts) = self.shared.keys.parse_session_key(&key) {
-                sessions.entry(parts.session).or_default().insert(key, length);
+    async fn list_sessions_under(
+        &self,
+        [object_root, tombstone_root]: [String; 2],
+    ) -> Result<Vec<ListedSession>, StallError> {
+        let (operation, keys) = (Operation::new(&self.shared), &self.shared.keys);
+        let mut sessions = BTreeMap::<SessionId, (bool, BTreeMap<_, _>)>::new();
+        for (key, length) in operation.list_objects(&object_root).await? {
+            if let Some(parts) = keys.parse_session_key(&key) {
+                sessions.entry(parts.session).or_default().1.insert(key, length);
             }
         }
-        Ok(sessions.into_iter().map(|(id, lengths)| ListedSession { id, lengths }).collect())
+        for key in operation.list_objects(&tombstone_root).await?.into_keys() {
+            let id = key.strip_prefix(&tombstone_root).and_then(|id| id.parse().ok());
+            if let Some(id) = id.filter(|id| keys.format_tombstone_key(id) == key) {
+                sessions.entry(id).or_default().0 = true;
+            }
+        }
+        let to_session =
+            |(id, (has_tombstone, lengths))| ListedSession { id, has_tombstone, lengths };
+        Ok(sessions.into_iter().map(to_session).collect())
     }
 
-    /// Returns the newest snapshot whose manifest is intact and whose packs were all listed with
-    /// their full length. The packs' contents are verified when they are restored.
+    /// Reads the manifest of the session's newest capture, and compares its packs with the listing.
+    /// The packs' contents are verified when they are restored.
     pub async fn find_newest_snapshot(
         &self,
         session: &ListedSession,
-    ) -> Result<Option<FoundSnapshot>, RestoreError> {
-        let mut manifests = Vec::new();
-        for (key, &length) in &session.lengths {
-            let parts = self.shared.keys.parse_session_key(key).filter(|it| it.pack_id.is_none());
-            manifests.extend(parts.map(|parts| (parts.writer, key, length)));
+    ) -> Result<SearchResult, RestoreError> {
+        if session.has_tombstone {
+            return Ok(SearchResult::Deleted);
         }
-        manifests.sort();
-        let operation = Operation::new(&self.shared);
-        for (id, key, length) in manifests.into_iter().rev() {
-            let origin = SnapshotOrigin::Session { session: session.id.clone(), id };
-            let (snapshot, manifest) =
-                match operation.read_listed_manifest(origin, key, length).await {
-                    Err(RestoreError::Corrupt(_)) => continue,
-                    result => result?,
-                };
-            let is_listed = |source: &PackPages| {
-                session.lengths.get(&operation.format_pack_key(source))
-                    == Some(&source.pack.length())
-            };
-            if PackPages::from_manifest(&manifest, &snapshot.origin).iter().all(is_listed) {
-                let Manifest { geometry, template, .. } = manifest;
-                return Ok(Some(FoundSnapshot { snapshot, size: geometry.size, template }));
+        let mut snapshots: Vec<_> = (session.lengths.iter())
+            .filter_map(|(key, &length)| self.parse_manifest_key(key, length))
+            .collect();
+        // An upload that was restarted has stored several manifests of one capture.
+        let newest_id = snapshots.iter().filter_map(SnapshotRef::snapshot_id).max();
+        snapshots.retain(|snapshot| snapshot.snapshot_id() == newest_id);
+        let mut result = SearchResult::NoManifest;
+        for snapshot in snapshots {
+            match self.read_found_manifest(&snapshot, &session.lengths).await {
+                Ok(manifest) if manifest.is_complete => {
+                    return Ok(SearchResult::Manifest(manifest.into()));
+                }
+                Ok(_) if matches!(result, SearchResult::Unreadable(_)) => {}
+                Ok(manifest) => result = SearchResult::Manifest(manifest.into()),
+                Err(RestoreError::Corrupt(_)) => result = SearchResult::Unreadable(snapshot),
+                Err(error) => return Err(error),
             }
-            tracing::warn!(key, "skipping a snapshot whose packs are incomplete");
         }
-        Ok(None)
+        Ok(result)
+    }
+
+    /// Reads the manifest of a [`SearchResult::Unreadable`] again. It lists first, because a manifest
+    /// that was truncated has another length once it is put back.
+    pub async fn reread_manifest(
+        &self,
+        snapshot: &SnapshotRef,
+    ) -> Result<FoundManifest, RestoreError> {
+        let keys = &self.shared.keys;
+        let prefix = keys.format_owner_prefix(&snapshot.origin);
+        let lengths = Operation::new(&self.shared).list_objects(&prefix).await?;
+        let mut listed = snapshot.clone();
+        if let Some(&length) = lengths.get(&keys.format_manifest_key(snapshot)) {
+            listed.manifest.length = length;
+        }
+        self.read_found_manifest(&listed, &lengths).await
+    }
+
+    /// Returns the snapshot of which `key` is the manifest, with a truncated digest.
+    fn parse_manifest_key(&self, key: &str, length: u64) -> Option<SnapshotRef> {
+        let parts = self.shared.keys.parse_session_key(key).filter(|it| it.pack_id.is_none())?;
+        let origin = SnapshotOrigin::Session { session: parts.session, id: parts.writer };
+        let manifest = ManifestDigest::from_truncated_hash(length, parse_object_name(key)?.0);
+        Some(SnapshotRef { origin, manifest })
+    }
+
+    async fn read_found_manifest(
+        &self,
+        listed: &SnapshotRef,
+        lengths: &BTreeMap<String, u64>,
+    ) -> Result<FoundManifest, RestoreError> {
+        let operation = Operation::new(&self.shared);
+        let (digest, manifest) = operation.read_listed_manifest(listed).await?;
+        let is_listed = |source: &PackPages| {
+            lengths.get(&operation.format_pack_key(source)) == Some(&source.pack.length())
+        };
+        let is_complete = PackPages::from_manifest(&manifest, &listed.origin).iter().all(is_listed);
+        let Manifest { geometry, template, lineage, .. } = manifest;
+        let snapshot = SnapshotRef { origin: listed.origin.clone(), manifest: digest };
+        let found = FoundSnapshot { snapshot, size: geometry.size, template };
+        Ok(FoundManifest { found, lineage, is_complete })
     }
 }
 
 impl Operation<'_> {
-    /// Reads a manifest whose hash is known only from its key.
+    /// Reads a manifest whose hash is known only from its key, and returns its whole digest too.
     async fn read_listed_manifest(
         &self,
-        origin: SnapshotOrigin,
-        key: &str,
-        length: u64,
-    ) -> Result<(SnapshotRef, Manifest), RestoreError> {
+        listed: &SnapshotRef,
+    ) -> Result<(ManifestDigest, Manifest), RestoreError> {
+        let key = self.engine.keys.format_manifest_key(listed);
+        let length = listed.manifest.length;
         if !(1..=MAX_MANIFEST_BYTES).contains(&length) {
-            return Err(RestoreError::from_corruption(
-                &origin,
-                key,
-                &format!("length is {length}"),
-            ));
+            let cause = format!("length is {length}");
+            return Err(RestoreError::from_corruption(&listed.origin, &key, &cause));
         }
         let target = ReadTarget {
-            writer: origin.clone(),
-            key: key.to_owned(),
+            writer: listed.origin.clone(),
+            key: key.clone(),
             range: 0..length,
             output_bytes: length,
             work: CpuWork::Serialize(length),
         };
-        let expected_key = key.to_owned();
+        let expected = listed.manifest.clone();
         let decode = move |data: &[u8]| {
-            let name = format!("/{}.manifest", hex::encode(hash_bytes(data)));
-            ensure!(expected_key.ends_with(&name), "the manifest does not match its key");
+            let hash = blake3::hash(data);
+            ensure!(expected.matches_hash(hash.as_bytes()), "the manifest does not match its key");
             Ok(Manifest::decode(data).map(|manifest| (manifest.create_digest(data), manifest)))
         };
         let (decoded, _) = self.read_verified(target, decode).await?;
-        let (digest, manifest) = decoded.map_err(|FormatError(cause)| {
+        decoded.map_err(|FormatError(cause)| {
             RestoreError::Incompatible(format!("manifest {key}: {cause}"))
-        })?;
-        Ok((SnapshotRef { origin, manifest: digest }, manifest))
+        })
     }
 }

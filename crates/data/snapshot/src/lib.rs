@@ -7,6 +7,7 @@ mod cache;
 mod collection;
 mod config;
 mod corruption;
+mod counter_floor;
 mod discovery;
 mod engine;
 mod error;
@@ -17,6 +18,7 @@ mod restore;
 mod stats;
 mod store;
 mod template_image;
+mod tombstones;
 mod upload;
 mod verification;
 
@@ -28,7 +30,9 @@ pub use engine::SnapshotEngine;
 pub use error::{DeleteError, RestoreError, StallError, UploadError};
 pub use format::keys::format_session_prefix;
 pub use format::pack::{count_pack_pages, measure_pack_range};
-pub use restore::{LoadScope, OpenSnapshot, PageLoader, PageSource, ServedFault};
+pub use restore::{
+    LoadScope, OpenSnapshot, PageLoader, PageSource, ServedFault, read_vm_origin, write_vm_lineage,
+};
 pub use stats::EngineStats;
 pub use template_image::{ImageCapture, ImageError};
 pub use upload::{

@@ -101,14 +101,11 @@ async fn stale_backup_recovers_every_write_that_reached_the_store_or_a_vm() {
     // The second restore of the same file must not issue the epochs of the first again.
     for round in 0..2 {
         restore_backup(&cluster, &["host-1", "host-2"]).await;
-        assert_eq!(deleted.fetch_session().await.dead_reason, Some(DeadReason::HostLost));
+        assert_eq!(deleted.fetch_session().await.dead_reason, Some(DeadReason::Deleted));
         for sandbox in &mut sandboxes {
             verify_recovered_session(sandbox).await;
             sandbox.write(Device::Memory, round, 5000).await;
         }
-        // Nothing separates a delete after the backup from a loss, so the operator repeats it.
-        cluster.run_cli("fleet verify").expect_failure(1, &["findings: 1"]);
-        client.delete_session(&deleted.id, None).await.unwrap();
         assert_eq!(cluster.run_cli("fleet verify --json").expect_json()["snapshot_count"], 7);
     }
 }

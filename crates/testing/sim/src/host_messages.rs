@@ -23,7 +23,10 @@ pub fn classify_message<'a>(message: &Message<'a>) -> (&'a str, bool) {
                 Some((HEARTBEAT_PATH, false))
             }
             Ok(
-                HostMessage::Request { request: HostRequest::Report(_), .. }
+                HostMessage::Request {
+                    request: HostRequest::Report(_) | HostRequest::Inventory(_),
+                    ..
+                }
                 | HostMessage::Serving(_),
             ) => Some((REPORT_PATH, false)),
             Ok(HostMessage::Applied(_)) => Some((ASSIGNMENTS_PATH, true)),

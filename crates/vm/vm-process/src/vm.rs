@@ -46,6 +46,10 @@ impl Vm for Connection {
         self.has_pager.then(|| Arc::new(self.clone()) as _)
     }
 
+    async fn set_page_source(&self, source: Bytes) -> Result<(), VmError> {
+        self.submit(Command::MarkMissing(Default::default()), source).await.map(drop)
+    }
+
     async fn take_accessed_pages(&self) -> Result<AccessedPages, VmError> {
         match self.submit(Command::TakeAccessedPages, Bytes::new()).await?.message {
             Reply::AccessedPages(pages) => Ok(pages),

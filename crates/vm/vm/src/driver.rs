@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use sandplane_lifecycle::{DestroyPermit, Instant, LeasePeriod, SnapshotId, VmKey, VmSize};
 use sandplane_runtime::{Request, Response};
 
-use crate::{AccessedPages, Capture, Geometry, PageWriter, Pager};
+use crate::{AccessedPages, Capture, Geometry, MissingPages, PageWriter, Pager};
 
 /// An operation on a VM failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -75,6 +75,12 @@ pub trait Vm: PageWriter {
     /// Returns the VM's pager, or `None` if the driver needs every page before the VM runs.
     fn get_pager(&self) -> Option<Arc<dyn Pager>> {
         None
+    }
+    /// Sets [`MissingPages::source`] of a new VM that lacks no page, whether or not it has a pager.
+    /// A VM that [`VmDriver::find_vm`] returns has a pager that reads it.
+    async fn set_page_source(&self, source: Bytes) -> Result<(), VmError> {
+        let Some(pager) = self.get_pager() else { return Ok(()) };
+        pager.mark_missing(MissingPages { source, ..MissingPages::default() }).await
     }
     /// Returns the pages accessed since the previous call, as a hint for prefetching. The result of
     /// a cancelled call is lost. A driver that does not track accesses returns no pages.

@@ -21,7 +21,8 @@ pub struct PageFault {
 pub struct MissingPages {
     /// The pages that were neither installed nor overwritten whole.
     pub pages: PageSets,
-    /// The host's description of where to load them from. The driver does not interpret it.
+    /// The host's description of where to load them from, and of the VM's session. The driver does
+    /// not interpret it, and keeps it when no page is missing.
     pub source: Bytes,
 }
 

@@ -16,7 +16,7 @@ use super::resume::wait_for_binding;
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, describe_removal, wait_for_session};
 use crate::node::Node;
 use crate::recovery::read_recovered_state;
-use crate::tombstones::propose_creation;
+use crate::tombstones::{propose_creation, write_tombstone};
 
 const MAX_METADATA_BYTES: usize = 4096;
 const DEFAULT_PAGE_SIZE: u32 = 100;
@@ -204,11 +204,13 @@ pub(super) async fn delete_session(
     Checked(Query(query)): Checked<Query<api::DeleteSession>>,
 ) -> Result<StatusCode, ApiError> {
     commit(&node, Command::Delete(id.clone(), query.epoch)).await?;
-    wait_for_session(
+    let destruction = wait_for_session(
         &node,
         &id,
         (HOST_TIMEOUT, "the host to destroy the deleted session's VM"),
-        |_, session| (!session.has_answering_retired_vm()).then_some(Ok(StatusCode::NO_CONTENT)),
-    )
-    .await
+        |_, session| (!session.has_answering_retired_vm()).then_some(Ok(())),
+    );
+    // Neither cancels the other, so that the tombstone is written while the host is away.
+    let (destruction, tombstone) = futures::join!(destruction, write_tombstone(&node, &id));
+    destruction.and(tombstone).map(|()| StatusCode::NO_CONTENT)
 }

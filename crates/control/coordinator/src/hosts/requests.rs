@@ -22,6 +22,7 @@ use super::stream::OpenStream;
 use super::{find_sender, propose_host_command};
 use crate::leases::{Heartbeat, grant_lease};
 use crate::node::Node;
+use crate::tombstones::record_lookups;
 
 /// Replica to leader: the heartbeat of a host that does not reach the leader.
 #[derive(Serialize, Deserialize)]
@@ -56,6 +57,12 @@ pub(super) async fn answer_request(
         }
         HostRequest::Report(reports) => {
             stream.push_after(node, commit_reports(node, &stream.identity, reports)).await?;
+            HostReply::Committed
+        }
+        HostRequest::Inventory(inventory) => {
+            let HostIdentity { host, incarnation, .. } = stream.identity.clone();
+            let command = Command::ReportInventory { host, incarnation, inventory };
+            commit_for_host(node, &stream.identity, command).await?;
             HostReply::Committed
         }
         HostRequest::FindDeletedSessions(sessions) => {
@@ -98,16 +105,28 @@ async fn commit_reports(
     sender: &HostIdentity,
     reports: Vec<VmReport>,
 ) -> Result<(), RequestFailure> {
-    // Hosts repeat their reports, which would fill the log while none can be applied.
-    if let Some(RecoveryPhase::Reconciling { .. }) = node.read(ClusterState::recovery_phase) {
-        return Err(ErrorCode::Unavailable.with_message(Refusal::Recovering).into());
+    match node.read(ClusterState::recovery_phase) {
+        // Hosts repeat their reports, which would fill the log while none can be applied.
+        Some(RecoveryPhase::Reconciling { .. }) => {
+            return Err(ErrorCode::Unavailable.with_message(Refusal::Recovering).into());
+        }
+        // The host takes the commit to mean that its VMs are decided, which ends the recovery.
+        Some(RecoveryPhase::Adopting) => record_lookups(node, &reports).await?,
+        _ => {}
     }
+    let (host, incarnation) = (sender.host.clone(), sender.incarnation);
+    let unix_millis = node.runtime.wall_time().as_millisecond();
+    commit_for_host(node, sender, Command::Report { host, incarnation, unix_millis, reports }).await
+}
+
+async fn commit_for_host(
+    node: &Node,
+    sender: &HostIdentity,
+    command: Command,
+) -> Result<(), RequestFailure> {
     if node.read(|state| state.id() == Some(&sender.cluster)) {
-        let (host, incarnation) = (sender.host.clone(), sender.incarnation);
-        let unix_millis = node.runtime.wall_time().as_millisecond();
         // The only refusal is of the sender, which the state below shows as well.
-        propose_host_command(node, Command::Report { host, incarnation, unix_millis, reports })
-            .await?;
+        propose_host_command(node, command).await?;
     } else if node.read_linearizable(|state| state.id() == Some(&sender.cluster)).await? {
         return Err(ErrorCode::Unavailable.with_message("the replica was catching up").into());
     }

@@ -6,10 +6,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Capacity, ClusterId, DeadReason, Epoch, Generation, HostHealth, HostId, Incarnation,
-    LeaseId, LeaseState, LogIndex, RecoveryPhase, RecoveryStep, ResumeFence, ResumeStage,
-    RulesVersion, SessionEvent, SessionId, SessionState, SnapshotId, Template, TemplateName, Term,
-    VmId, VmPlatform, VmReport,
+    Attempt, Capacity, ClusterId, DeadReason, Epoch, FoundManifest, Generation, HostHealth, HostId,
+    Incarnation, LeaseId, LeaseState, LogIndex, RecoveryPhase, RecoveryStep, ResumeFence,
+    ResumeStage, RulesVersion, SessionEvent, SessionId, SessionState, SnapshotId, Template,
+    TemplateName, Term, VmId, VmInventory, VmPlatform, VmReport,
 };
 
 /// A request to change the cluster's state. Each names the version that it expects and is checked
@@ -141,6 +141,17 @@ pub enum Command {
     BindStore(crate::StoreId),
     /// Makes a session active.
     FencedResume(SessionId, ResumeOptions, ResumeFence),
+    /// Records what a host has said about its VMs that have no assignment.
+    ReportInventory {
+        /// The reporting host.
+        host: HostId,
+        /// The reporting incarnation.
+        incarnation: Incarnation,
+        /// The report.
+        inventory: VmInventory,
+    },
+    /// Records a saved snapshot's manifest, which the recovery from a backup could not read.
+    RecordManifest(SessionId, Box<FoundManifest>),
 }
 
 impl Command {
@@ -150,6 +161,7 @@ impl Command {
             Self::RegisterHost(_)
             | Self::DegradeLease { .. }
             | Self::RenewLease(_)
+            | Self::ReportInventory { .. }
             | Self::RecordLookup { .. } => phase != RecoveryPhase::Restored,
             Self::Report { .. } => phase == RecoveryPhase::Adopting,
             Self::UpgradeRules(_) | Self::BindStore(_) => true,

@@ -7,8 +7,10 @@ use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
 
-use super::{CallId, Session};
-use crate::{ExitReason, Generation, Incarnation, LogIndex};
+use super::recovered_spec::RecoveredPlatform;
+use super::session::Placement;
+use super::{CallId, Session, VmInventory};
+use crate::{ExitReason, Generation, Incarnation, LogIndex, VmId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct SessionExtension {
@@ -32,11 +34,19 @@ pub(super) struct SessionExtension {
 pub(super) struct Version4SessionFields {
     /// The call of the latest resume that raised the epoch, if it named one.
     pub(super) resume_request_id: Option<CallId>,
+    pub(super) platform: RecoveredPlatform,
+    /// The latest VM that was adopted since the latest restore.
+    pub(super) adopted_vm: Option<VmId>,
+    /// A VM that is adopted once that of an earlier session with the same id is saved.
+    pub(super) awaited_vm: Option<Placement>,
 }
 
 /// The fields of a host that format version 4 adds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Version4HostFields {}
+pub(super) struct Version4HostFields {
+    /// `None` until the current incarnation has sent one.
+    pub(super) inventory: Option<VmInventory>,
+}
 
 /// The fields of the cluster that format version 4 adds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

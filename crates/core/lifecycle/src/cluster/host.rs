@@ -127,9 +127,10 @@ impl Host {
         self.health
     }
 
-    /// Returns the number of VMs that are assigned to it, and neither destroyed nor lost.
+    /// Returns the number of VMs that are neither destroyed nor lost, with or without an assignment.
     pub fn vm_count(&self) -> u64 {
-        self.list_present_vms().count() as u64
+        let unassigned_count = self.get_inventory().map_or(0, |it| it.unassigned_count);
+        self.list_present_vms().count() as u64 + u64::from(unassigned_count)
     }
 
     fn list_present_vms(&self) -> impl Iterator<Item = &Assignment> {
@@ -168,7 +169,11 @@ impl Host {
     pub fn state(&self) -> HostState {
         match self.lease().state {
             LeaseState::Live if !self.is_draining => HostState::Ready,
-            LeaseState::Live if self.list_present_vms().next().is_none() => HostState::Drained,
+            LeaseState::Live
+                if self.has_only_assigned_vms() && self.list_present_vms().next().is_none() =>
+            {
+                HostState::Drained
+            }
             LeaseState::Live => HostState::Draining,
             LeaseState::Suspect => HostState::Suspect,
             LeaseState::Expired => HostState::Expired,

@@ -2,7 +2,10 @@
 
 use super::session_commands::validate_size;
 use super::{Command, Refusal};
-use crate::{MAX_MESSAGE_BYTES, RestoreFailure, VmContents, VmEvent, VmReport};
+use crate::{
+    MAX_MESSAGE_BYTES, ManifestDigest, RestoreFailure, SnapshotOrigin, VmContents, VmEvent,
+    VmOrigin, VmReport,
+};
 
 const MAX_URL_BYTES: usize = 2048;
 
@@ -37,8 +40,34 @@ fn validate_report(report: &VmReport) -> Result<(), Refusal> {
             check_limit("the length of the exit reason", reason.as_str().len(), MAX_MESSAGE_BYTES)
         }
         VmEvent::Unassigned(VmContents::Written(size)) => validate_size(*size),
+        VmEvent::Unassigned(VmContents::Traced(size, origin)) => {
+            validate_size(*size).and_then(|()| validate_origin(report, origin))
+        }
         _ => Ok(()),
     }
+}
+
+fn validate_origin(report: &VmReport, origin: &VmOrigin) -> Result<(), Refusal> {
+    let lineage = origin.lineage.as_ref();
+    check_limit("first_epoch", lineage.map_or(0, |it| it.first_epoch.0), report.vm.0)?;
+    let template = lineage.and_then(|lineage| lineage.template.as_ref());
+    for snapshot in origin.base.iter().chain(template) {
+        let pack_count = snapshot.manifest.working_set.len();
+        check_limit(
+            "the length of working_set",
+            pack_count,
+            ManifestDigest::MAX_WORKING_SET_PACKS,
+        )?;
+        if let SnapshotOrigin::Session { session, .. } = &snapshot.origin
+            && (*session != report.session || Some(snapshot) == template)
+        {
+            return Err(Refusal::OutOfRange(format!(
+                "a snapshot of session {session} cannot be the template or base of VM {}",
+                report.vm
+            )));
+        }
+    }
+    Ok(())
 }
 
 fn check_limit<T: Ord + std::fmt::Display>(name: &str, value: T, limit: T) -> Result<(), Refusal> {

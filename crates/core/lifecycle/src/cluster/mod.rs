@@ -1,5 +1,6 @@
 //! The coordinators' replicated state machine.
 
+mod adoption;
 mod command;
 mod encoding;
 mod extension;
@@ -7,15 +8,18 @@ mod history;
 mod host;
 mod host_commands;
 mod integrity;
+mod inventory;
 mod limits;
 mod placement;
 mod records;
+mod recovered_spec;
 mod recovery;
 mod reports;
 mod resume;
 mod resume_stage;
 mod retention;
 mod rules;
+mod search;
 mod session;
 mod session_commands;
 mod shared_specs;
@@ -37,6 +41,7 @@ pub use self::history::SessionEvent;
 pub use self::host::{Host, Lease, LeaseId, LeaseState};
 pub use self::integrity::Integrity;
 use self::integrity::VerificationKey;
+pub use self::inventory::VmInventory;
 use self::placement::{AvailableHosts, HostRing, RebalancingBudget, TemplateHosts};
 use self::records::SessionRecords;
 pub use self::recovery::{FoundSnapshot, RecoveryPhase, RecoveryStep};
@@ -44,6 +49,7 @@ pub use self::resume::{CallId, ResumeFence};
 pub use self::resume_stage::ResumeStage;
 pub use self::retention::Retention;
 pub use self::rules::RulesVersion;
+pub use self::search::{FoundManifest, SearchResult};
 pub use self::session::{SavedSnapshot, Session, SessionSpec, StartFailure, Template};
 use self::shared_specs::SharedSpecs;
 pub use self::store_binding::StoreId;
@@ -147,6 +153,10 @@ impl ClusterState {
             Command::Report { host, incarnation, unix_millis, reports } => {
                 transaction.apply_reports(&host, incarnation, unix_millis, reports)
             }
+            Command::ReportInventory { host, incarnation, inventory } => {
+                transaction.record_inventory(&host, incarnation, inventory)
+            }
+            Command::RecordManifest(id, manifest) => transaction.record_manifest(&id, &manifest),
             Command::SetDraining { host, generation, is_draining } => {
                 transaction.set_draining(&host, generation, is_draining)
             }

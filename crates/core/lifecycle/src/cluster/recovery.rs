@@ -13,16 +13,14 @@ use std::time::Duration;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use serde::{Deserialize, Serialize};
 
-use super::session::{Eviction, Placement};
 use super::session_commands::validate_size;
 use super::transaction::Transaction;
 use super::{
-    ClusterState, Integrity, Lease, LeaseState, Refusal, SavedSnapshot, Session, SessionSpec,
-    Template,
+    ClusterState, Integrity, Lease, LeaseState, Refusal, RulesVersion, SavedSnapshot, SearchResult,
+    Session, SessionSpec, Template,
 };
 use crate::{
-    Epoch, Generation, Incarnation, LogIndex, SessionId, SnapshotOrigin, SnapshotRef, VmContents,
-    VmSize,
+    Epoch, Generation, Incarnation, LogIndex, SessionId, SnapshotOrigin, SnapshotRef, VmSize,
 };
 
 /// More than the lost cluster can have added to any counter after the backup.
@@ -51,12 +49,12 @@ pub enum RecoveryPhase {
 pub enum RecoveryStep {
     /// Raises every counter, and makes every session unverified.
     Begin {
-        /// The proposer's wall time, which separates two restores of one backup.
+        /// A lower bound of the new counters, from [`ClusterState::choose_counter_floor`].
         unix_micros: u64,
         /// The proposer's lease duration.
         lease_duration: Duration,
     },
-    /// Records the newest complete snapshot of each of some sessions, or that it has none.
+    /// [`Self::RecordSearch`] before [`RulesVersion::Version4`]. Only earlier logs have it.
     RecordSnapshots {
         /// The proposer's wall time, for display.
         unix_millis: i64,
@@ -65,11 +63,18 @@ pub enum RecoveryStep {
     },
     /// States that the lost cluster's leases have expired and that the whole store was searched.
     StartAdoption,
-    /// Admits clients.
+    /// Admits clients, once each host that holds a lease has reported its VMs.
     Finish,
+    /// Records what the store has of each of some sessions.
+    RecordSearch {
+        /// The proposer's wall time, for display.
+        unix_millis: i64,
+        /// The results of the search.
+        sessions: Vec<(SessionId, SearchResult)>,
+    },
 }
 
-/// A session's snapshot whose objects are all in the store.
+/// A session's snapshot that a listing of the store showed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FoundSnapshot {
     /// The snapshot.
@@ -84,6 +89,10 @@ impl ClusterState {
     /// Marks a state that was read from a backup.
     pub fn mark_restored(&mut self) {
         self.recovery_phase = Some(RecoveryPhase::Restored);
+        for id in self.hosts.clone().keys() {
+            let host = self.hosts.get_mut(id).expect("the key is from this map");
+            Arc::make_mut(host).version4.inventory = None;
+        }
     }
 
     /// Returns the phase of the recovery from a backup, while one is in progress.
@@ -94,6 +103,19 @@ impl ClusterState {
     /// Returns whether `incarnation` was issued before the latest restore.
     pub fn is_incarnation_before_restore(&self, incarnation: Incarnation) -> bool {
         self.recovery_phase == Some(RecoveryPhase::Restored) || incarnation.0 <= self.counter_floor
+    }
+
+    /// Returns the value to which a restore of this backup raises the counters. `stored_floor` is the
+    /// highest of all earlier restores of the cluster, which the backup may not know. The wall time
+    /// covers the restores of releases that stored none.
+    pub fn choose_counter_floor(&self, unix_micros: u64, stored_floor: u64) -> u64 {
+        let stored_floor =
+            if is_bug_planted("r1_restore_repeats_counters") { 0 } else { stored_floor };
+        self.compute_counter_floor(unix_micros.max(stored_floor.saturating_add(COUNTER_GAP)))
+    }
+
+    fn compute_counter_floor(&self, min_floor: u64) -> u64 {
+        (self.find_highest_counter() + COUNTER_GAP).max(min_floor.min(MAX_UNIX_MICROS))
     }
 
     fn find_highest_counter(&self) -> u64 {
@@ -130,10 +152,24 @@ impl Transaction<'_> {
                 }
                 phase
             }
+            (
+                phase @ Some(RecoveryPhase::Reconciling { .. }),
+                RecoveryStep::RecordSearch { unix_millis, sessions },
+            ) => {
+                for (id, result) in sessions {
+                    self.record_search(&id, result, unix_millis);
+                }
+                phase
+            }
             (Some(RecoveryPhase::Reconciling { .. }), RecoveryStep::StartAdoption) => {
                 Some(RecoveryPhase::Adopting)
             }
-            (Some(RecoveryPhase::Adopting), RecoveryStep::Finish) => None,
+            (Some(RecoveryPhase::Adopting), RecoveryStep::Finish)
+                if self.state.rules_version < RulesVersion::Version4
+                    || self.state.find_unreported_host().is_none() =>
+            {
+                None
+            }
             _ => return Err(Refusal::StaleObservation),
         };
         Ok(())
@@ -141,9 +177,12 @@ impl Transaction<'_> {
 
     /// Also forgets every VM. Hosts report the ones that still exist as unassigned.
     fn raise_counters(&mut self, unix_micros: u64) {
-        let floor =
-            (self.state.find_highest_counter() + COUNTER_GAP).max(unix_micros.min(MAX_UNIX_MICROS));
+        let floor = self.state.compute_counter_floor(unix_micros);
         self.state.counter_floor = floor;
+        let is_version4 = self.state.rules_version >= RulesVersion::Version4;
+        if is_version4 {
+            self.require_lookups();
+        }
         for mut session in self.state.sessions.clone().list_after(None).map(Arc::unwrap_or_clone) {
             (session.starting, session.activated, session.retired) = (None, None, Vec::new());
             (session.start_failure, session.alarm_epoch) = (None, None);
@@ -157,7 +196,9 @@ impl Transaction<'_> {
         }
         for id in self.state.hosts.clone().keys() {
             self.update_host(id, |host| {
-                let lease = Lease { state: LeaseState::Expired, ..*host.lease() };
+                let is_lost = is_version4 && host.lease().state == LeaseState::Lost;
+                let state = if is_lost { LeaseState::Lost } else { LeaseState::Expired };
+                let lease = Lease { state, ..*host.lease() };
                 (host.incarnation, host.generation) = (Incarnation(floor), Generation(floor));
                 host.start_nonce = floor;
                 host.leases = BTreeMap::from([(host.incarnation, lease)]);
@@ -170,7 +211,14 @@ impl Transaction<'_> {
         session.was_activated = true;
         session.is_unverified = !is_bug_planted("r14_restored_session_is_current");
         // A client that compares counts must notice the next rollback, whatever it saw last.
-        session.rollback_count = self.state.counter_floor;
+        let floor = self.state.counter_floor;
+        session.rollback_count = floor;
+        if self.state.rules_version >= RulesVersion::Version4 {
+            let extension = session.extension_mut();
+            (extension.idle_timeout_generation, extension.reboot_count) =
+                (Generation(floor), floor);
+            (extension.version4.adopted_vm, extension.version4.awaited_vm) = (None, None);
+        }
     }
 
     /// Returns the record of a session of the lost cluster, which may have been created after the
@@ -185,6 +233,9 @@ impl Transaction<'_> {
         };
         record_coverage("session_after_backup_recovered");
         session.first_epoch = Epoch::default();
+        if self.state.rules_version >= RulesVersion::Version4 {
+            session.reset_spec(size);
+        }
         self.mark_unverified(&mut session);
         session
     }
@@ -224,52 +275,14 @@ impl Transaction<'_> {
     }
 
     /// Returns the template of a found snapshot, and registers it if its name is unused.
-    fn recover_template(&mut self, snapshot: SnapshotRef, size: VmSize) -> Option<Arc<Template>> {
+    pub(super) fn recover_template(
+        &mut self,
+        snapshot: SnapshotRef,
+        size: VmSize,
+    ) -> Option<Arc<Template>> {
         let SnapshotOrigin::Template { name, .. } = snapshot.origin.clone() else { return None };
         let template = Arc::new(Template { name: name.clone(), size, snapshot });
         let registered = self.state.templates.entry(name).or_insert_with(|| template.clone());
         Some(if *registered == template { registered.clone() } else { template })
-    }
-
-    /// Decides on a VM that is not in its session's record.
-    pub(super) fn handle_unassigned_vm(
-        &self,
-        session: &mut Session,
-        reporter: Placement,
-        contents: VmContents,
-    ) {
-        let is_known = session.unretired_placements().any(|placement| placement.vm == reporter.vm)
-            || session.placements().any(|placement| placement.is_same_vm(&reporter));
-        if is_known || session.has_epoch_alarm() {
-            return;
-        }
-        let is_other_session =
-            session.deleted_at_epoch.is_none() && reporter.vm.0 < session.first_epoch.0;
-        // A VM runs only after every earlier VM of its session was retired.
-        let newest_vm = session.activated.as_ref().map(|vm| vm.placement.vm);
-        let is_superseded = newest_vm.max(session.saved_id().map(|id| id.vm)) > Some(reporter.vm);
-        let may_hold_writes = is_other_session || (session.is_unverified && !is_superseded);
-        if !may_hold_writes || contents == VmContents::Disposable {
-            // Except in a restore, a VM leaves the record only after its retirement.
-            record_coverage("forgotten_vm_retired");
-            return session.retire(reporter, false);
-        }
-        let is_leased = self.state.hosts[&reporter.host].lease().state < LeaseState::Expired;
-        let is_adoptable = !is_other_session && is_leased && session.starting.is_none();
-        if let VmContents::Written(size) = contents
-            && is_adoptable
-        {
-            self.adopt_for_eviction(session, reporter, size);
-        }
-    }
-
-    /// Saves a VM of the lost cluster. It stays frozen unless a client accepts its state.
-    fn adopt_for_eviction(&self, session: &mut Session, placement: Placement, size: VmSize) {
-        record_coverage("vm_after_backup_adopted");
-        session.retire_activated_vm();
-        session.spec = Arc::new(SessionSpec { size, ..SessionSpec::clone(&session.spec) });
-        session.epoch = session.epoch.next();
-        session.set_activated_vm(placement, self.index(), None);
-        session.start_eviction(Eviction::Forced);
     }
 }

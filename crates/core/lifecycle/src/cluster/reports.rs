@@ -32,6 +32,8 @@ impl Transaction<'_> {
             self.cause = report.event.get_cause();
             if report.epoch > session.epoch {
                 self.raise_epoch_alarm(&mut session, report.epoch);
+            } else if let VmEvent::Unassigned(contents) = &report.event {
+                self.handle_unassigned_vm(&mut session, reporter, contents);
             } else {
                 self.record_template_suspicion(&session, &report.event);
                 if matches!(report.event, VmEvent::RestoreFailed(_))
@@ -56,13 +58,13 @@ impl Transaction<'_> {
     /// from the state.
     fn find_reported_session(&mut self, report: &VmReport) -> Option<Session> {
         let record = self.state.copy_record(&report.session);
-        match report.event {
+        match &report.event {
             VmEvent::Unassigned(_) if self.state.get_required_lookup(&report.session).is_some() => {
                 self.effect.unknown_sessions.push(report.session.clone());
                 None
             }
-            VmEvent::Unassigned(VmContents::Written(size)) => {
-                Some(self.get_recovered_session(&report.session, size))
+            VmEvent::Unassigned(VmContents::Written(size) | VmContents::Traced(size, _)) => {
+                Some(self.get_recovered_session(&report.session, *size))
             }
             // The record approves the VM's destruction, and stays invisible to clients.
             VmEvent::Unassigned(VmContents::Disposable) if record.is_none() => {
@@ -113,11 +115,18 @@ impl Transaction<'_> {
                 session.extension_mut().last_vm.exit_reason = Some(reason);
             }
             VmEvent::DamageFound if is_activated => session.request_verification(self.index()),
+            // The same incarnation reported it, so that report was late and the VM is destroyed.
+            VmEvent::Absent
+                if session.has_adopted_vm()
+                    && session.unretired_placements().any(|it| *it == reporter)
+                    && is_activated =>
+            {
+                session.record_exit();
+            }
             VmEvent::Absent if is_activated => {
                 session.extension_mut().last_vm.absent_in = Some(reporter.incarnation);
             }
             VmEvent::Rebooted { count } if is_activated => session.record_reboots(count),
-            VmEvent::Unassigned(contents) => self.handle_unassigned_vm(session, reporter, contents),
             VmEvent::Destroyed { was_found } => session.retired.retain_mut(|vm| {
                 if !vm.placement.is_same_vm(&reporter) {
                     return true;
@@ -166,6 +175,9 @@ impl Transaction<'_> {
             record_coverage("rollback_completed");
             session.retire_activated_vm();
             session.rollback_count += 1;
+        }
+        if session.is_platform_unknown() {
+            self.learn_platform(session, &starting.placement.host);
         }
         session.set_activated_vm(starting.placement, self.index(), starting.rollback_epoch);
         session.set_template_suspect(self.state.has_damaged_template(session));

@@ -123,6 +123,7 @@ impl Transaction<'_> {
             if !options.allow_rollback || !is_current {
                 return Err(Refusal::RollbackRequired(session.epoch));
             }
+            self.state.check_vms_adopted(session)?;
             let Some(vm) = session.activated.as_mut().filter(|vm| vm.contact == Contact::Leased)
             else {
                 return self.roll_back(session, options);

@@ -49,8 +49,8 @@ pub struct SessionSpec {
 }
 
 impl SessionSpec {
-    /// Returns the platform of its VMs, or `None` for stand-in VMs.
-    pub fn get_platform(&self) -> Option<&VmPlatform> {
+    /// Returns the platform that its template names.
+    pub(super) fn get_platform(&self) -> Option<&VmPlatform> {
         match &self.template.as_ref()?.snapshot.origin {
             SnapshotOrigin::Template { platform, .. } => platform.as_ref(),
             SnapshotOrigin::Session { .. } => None,
@@ -368,9 +368,11 @@ impl Session {
                 size: self.spec.size,
                 saved: self.saved().map(|saved| saved.snapshot.clone()),
                 template: self.spec.template.as_ref().map(|template| template.snapshot.clone()),
-                // The template of a session that was recovered from its VM alone is unknown.
+                platform: self.get_platform().cloned(),
+                first_epoch: self.first_epoch,
+                // A session that was recovered from its VM alone may have an unknown template.
                 is_rewrite_required: self.has_suspect_parent()
-                    || (self.is_unverified && self.saved.is_none()),
+                    || (self.saved.is_none() && (self.is_unverified || self.has_adopted_vm())),
                 pending_checkpoint: activated.and_then(|vm| vm.pending_checkpoint),
                 idle_timeout: self.idle_timeout,
                 resume_index: activated.map(|vm| vm.resume_index).unwrap_or_default(),

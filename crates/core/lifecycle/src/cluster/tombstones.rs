@@ -66,6 +66,11 @@ impl ClusterState {
 }
 
 impl Transaction<'_> {
+    /// Counts a restore as a removal, since the backup lacks the sessions that were deleted later.
+    pub(super) fn require_lookups(&mut self) {
+        self.state.removals.last_index = Some(self.index());
+    }
+
     pub(super) fn remove_records(&mut self, ids: &[SessionId]) {
         for id in ids {
             let Some(session) = self.state.get_record(id).filter(|it| it.is_removable()) else {

@@ -14,7 +14,7 @@ impl VmMachine {
     pub fn get_pending_report(&self, host: &HostView) -> Option<VmReport> {
         let (epoch, event) = match self.assignment() {
             Some(assignment) => (assignment.epoch, self.get_pending_event(assignment, host)?),
-            None => (Epoch(self.key.vm.0), VmEvent::Unassigned(self.describe_contents())),
+            None => (Epoch(self.key.vm.0), VmEvent::Unassigned(self.describe_contents(host))),
         };
         Some(self.create_report(epoch, event))
     }
@@ -38,9 +38,17 @@ impl VmMachine {
         self.get_idle_deadline(host).filter(|_| is_serving)
     }
 
-    fn describe_contents(&self) -> VmContents {
+    /// Returns whether the VM has no assignment, and its process may exist.
+    pub fn is_unassigned(&self) -> bool {
+        self.assignment.is_none() && !matches!(self.process, Process::Absent | Process::Exited)
+    }
+
+    /// A coordinator adopts a VM only under a lease, so its contents are reported only under one.
+    fn describe_contents(&self, host: &HostView) -> VmContents {
         match self.process {
-            Process::Alive(RunState::Frozen) => self.found_contents,
+            Process::Alive(RunState::Frozen) if host.lease.valid_period(host.now).is_some() => {
+                self.found_contents.clone()
+            }
             Process::Exited => VmContents::Disposable,
             _ => VmContents::Unknown,
         }

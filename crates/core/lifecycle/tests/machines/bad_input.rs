@@ -76,8 +76,8 @@ fn absurd_epoch_does_not_prevent_a_delete_or_a_restore() {
     assert!(fixture.get_session().epoch() < Epoch(1 << 53));
 }
 
-fn choose_item<T: Copy, const N: usize>(rng: &mut ChaCha8Rng, items: [T; N]) -> T {
-    items[rng.random_range(0..N)]
+fn choose_item<T: Clone, const N: usize>(rng: &mut ChaCha8Rng, items: [T; N]) -> T {
+    items[rng.random_range(0..N)].clone()
 }
 
 /// Returns a command whose fields mostly match the state, so that it passes the version checks.

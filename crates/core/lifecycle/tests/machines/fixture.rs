@@ -99,6 +99,13 @@ impl Fixture {
 
     pub(crate) fn register_host(&mut self, host: &str) {
         self.commit(self.create_registration(host));
+        let inventory = VmInventory { sequence: 1, unassigned_count: 0, is_reported: true };
+        self.report_inventory(host, inventory);
+    }
+
+    pub(crate) fn report_inventory(&mut self, host: &str, inventory: VmInventory) {
+        let incarnation = self.get_host(host).incarnation();
+        self.commit(Command::ReportInventory { host: parse_name(host), incarnation, inventory });
     }
 
     pub(crate) fn get_host(&self, host: &str) -> &Host {

@@ -1,8 +1,12 @@
 //! Recovery from a backup, and the epoch alarm.
 
+mod adoption;
+mod search;
+
 use std::time::Duration;
 
 use sandplane_lifecycle::*;
+use sandplane_testpoint::run_with_planted_bug;
 
 use crate::fixture::*;
 
@@ -13,7 +17,58 @@ fn create_snapshot_id(vm: u64) -> SnapshotId {
     SnapshotId { vm: VmId(vm), incarnation: Incarnation(1), sequence: 100 }
 }
 
+/// Returns a complete manifest of version 3 that VM `vm` of session `s` wrote.
+fn create_manifest(vm: u64) -> FoundManifest {
+    let origin = SnapshotOrigin::Session { session: get_session_id(), id: create_snapshot_id(vm) };
+    let snapshot = SnapshotRef { origin, manifest: ManifestDigest::new(1, [1; 32]) };
+    let found = FoundSnapshot { snapshot, size: VmSize::DEFAULT, template: None };
+    FoundManifest { found, lineage: None, is_complete: true }
+}
+
+fn create_template(platform: Option<&str>) -> Template {
+    let (name, platform) = (parse_name::<TemplateName>("base"), platform.map(parse_name));
+    let origin = SnapshotOrigin::Template { name: name.clone(), upload_id: 1, platform };
+    let snapshot = SnapshotRef { origin, manifest: ManifestDigest::new(1, [2; 32]) };
+    Template { name, size: VmSize::DEFAULT, snapshot }
+}
+
+fn create_lineage(first_epoch: u64) -> SessionLineage {
+    SessionLineage { first_epoch: Epoch(first_epoch), ..SessionLineage::default() }
+}
+
+fn trace_vm(base: Option<SnapshotRef>, lineage: Option<SessionLineage>) -> VmContents {
+    VmContents::Traced(VmSize::DEFAULT, Box::new(VmOrigin { base, lineage }))
+}
+
 impl Fixture {
+    /// Returns a cluster in which session `s` of the template `base` is saved and active on host `a`.
+    fn with_template_session() -> Self {
+        let mut fixture = Self::new();
+        fixture.commit(Command::AddTemplate(create_template(None)));
+        let metadata = [("owner".to_owned(), "first".to_owned())].into();
+        let template = Some(parse_name("base"));
+        fixture.commit(Command::CreateSession(NewSession {
+            template,
+            metadata,
+            ..create_request("s")
+        }));
+        fixture.report("a", VmEvent::Restored);
+        fixture.report("a", fixture.create_stored_event("a", SnapshotPurpose::Checkpoint));
+        fixture
+    }
+
+    fn register_linux_host(&mut self, host: &str) {
+        let Command::RegisterHost(registration) = self.create_registration(host) else {
+            panic!("the command is not a registration")
+        };
+        let platform = Some(parse_name("qemu_anycpu"));
+        self.commit(Command::RegisterHost(Registration { platform, ..registration }));
+        self.report_inventory(
+            host,
+            VmInventory { sequence: 1, unassigned_count: 0, is_reported: true },
+        );
+    }
+
     fn begin_recovery(&mut self, unix_micros: u64) {
         self.state.mark_restored();
         let lease_duration = Duration::from_secs(1);
@@ -22,28 +77,33 @@ impl Fixture {
 
     /// Recovers with a store whose newest snapshot of session `s` is by VM `snapshot_vm`.
     fn recover(&mut self, snapshot_vm: Option<u64>) {
+        let manifest = snapshot_vm.map(|vm| SearchResult::Manifest(create_manifest(vm).into()));
+        let has_record = self.state.get_session(&get_session_id()).is_some();
+        self.recover_with(manifest.or(has_record.then_some(SearchResult::NoManifest)));
+    }
+
+    /// Recovers with a search that gives `result` for session `s`, or that does not meet its id.
+    fn recover_with(&mut self, result: Option<SearchResult>) {
         self.begin_recovery(UNIX_MICROS);
         self.register_host("a");
         self.register_host("b");
-        let found = snapshot_vm.map(|vm| FoundSnapshot {
-            snapshot: SnapshotRef {
-                origin: SnapshotOrigin::Session {
-                    session: get_session_id(),
-                    id: create_snapshot_id(vm),
-                },
-                manifest: ManifestDigest::new(1, [1; 32]),
-            },
-            size: VmSize::DEFAULT,
-            template: None,
-        });
-        let sessions = vec![(get_session_id(), found)];
-        self.commit(Command::Recover(RecoveryStep::RecordSnapshots { unix_millis: 0, sessions }));
+        let sessions = Vec::from_iter(result.map(|result| (get_session_id(), result)));
+        self.commit(Command::Recover(RecoveryStep::RecordSearch { unix_millis: 0, sessions }));
         self.commit(Command::Recover(RecoveryStep::StartAdoption));
         self.commit(Command::Recover(RecoveryStep::Finish));
     }
 
+    /// Records that session `s` has no tombstone, if that must be looked up.
+    fn look_up_session(&mut self) {
+        let session = get_session_id();
+        if let Some(removal_index) = self.state.get_required_lookup(&session) {
+            self.commit(Command::RecordLookup { session, removal_index, has_tombstone: false });
+        }
+    }
+
     /// Reports an unassigned VM, and returns the intent that `host` then has for it.
     fn report_unassigned(&mut self, host: &str, vm: u64, contents: VmContents) -> Option<Intent> {
+        self.look_up_session();
         let event = VmEvent::Unassigned(contents);
         let report = VmReport { session: get_session_id(), vm: VmId(vm), epoch: Epoch(vm), event };
         self.commit(self.wrap_report(host, report));
@@ -88,11 +148,42 @@ fn counters_exceed_the_backup_and_an_earlier_restore_of_it() {
         assert_eq!(fixture.get_host("new").incarnation().0, epoch + 1);
         assert_eq!(fixture.get_host("a").incarnation().0, epoch);
         assert_eq!(fixture.get_session().rollback_count(), epoch);
+        assert_eq!(fixture.get_session().reboot_count(), epoch);
+        assert_eq!(fixture.get_session().idle_timeout_generation(), Generation(epoch));
         epoch
     };
     assert!(get_epoch(0) > 1 << 32);
     assert_eq!(get_epoch(UNIX_MICROS + 1_000_000), get_epoch(UNIX_MICROS) + 1_000_000);
     assert!(get_epoch(u64::MAX) < 1 << 53);
+}
+
+#[test]
+fn counter_floor_exceeds_every_stored_one_whatever_the_backup_and_the_clock() {
+    let first_backup = Fixture::with_saved_session();
+    let mut restored = Fixture::with_saved_session();
+    restored.recover(None);
+    let mut stored_floor = UNIX_MICROS;
+    for (backup, unix_micros) in
+        [(&restored, UNIX_MICROS), (&restored, UNIX_MICROS), (&first_backup, 0)]
+    {
+        let mut fixture = Fixture { state: backup.state.clone(), index: backup.index };
+        let floor = fixture.state.choose_counter_floor(unix_micros, stored_floor);
+        assert!(floor >= stored_floor + (1 << 32), "{floor} after {stored_floor}");
+        fixture.begin_recovery(floor);
+        assert_eq!(fixture.get_session().epoch(), Epoch(floor));
+        stored_floor = floor;
+    }
+    let choose_floor = || restored.state.choose_counter_floor(UNIX_MICROS, stored_floor);
+    assert!(run_with_planted_bug("r1_restore_repeats_counters", choose_floor) < stored_floor);
+}
+
+#[test]
+fn lost_host_stays_lost() {
+    let mut fixture = Fixture::new();
+    fixture.degrade_lease("a", LeaseState::Lost);
+    fixture.begin_recovery(UNIX_MICROS);
+    let states = ["a", "b"].map(|host| fixture.get_host(host).state());
+    assert_eq!(states, [HostState::Lost, HostState::Expired]);
 }
 
 #[test]
@@ -156,6 +247,7 @@ fn session_without_a_snapshot_is_dead_until_its_host_returns() {
 fn id_that_is_created_again_keeps_the_earlier_vm_and_objects_until_its_delete() {
     let mut fixture = Fixture::new();
     fixture.recover(None);
+    fixture.look_up_session();
     fixture.commit(Command::CreateSession(create_request("s")));
     fixture.report("a", VmEvent::Restored);
     fixture.assert_state(SessionState::Active, UNIX_MICROS + 1);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use sandplane_lifecycle::{AssignmentUpdate, Instant, LogIndex, Timeouts, VmEvent, VmReport};
 use sandplane_testpoint::record_coverage;
 
+use crate::coordinator::inventory::record_committed_report;
 use crate::coordinator::link::{LinkHandler, VmReports};
 use crate::host::Host;
 
@@ -36,7 +37,9 @@ impl LinkHandler for Host {
 
     fn record_commit(&self, reports: Vec<VmReport>, applied_index: LogIndex) {
         let mut state = self.state.lock();
-        for VmReport { session, vm, event, .. } in reports {
+        for report in reports {
+            record_committed_report(self, &state, &report);
+            let VmReport { session, vm, event, .. } = report;
             let key = (session, vm);
             // A late `Unassigned` report can retire the VM again after its destruction is recorded.
             let is_reassigned =

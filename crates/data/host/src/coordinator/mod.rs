@@ -1,6 +1,7 @@
 //! The agent's messages to the coordinators.
 
 pub(crate) mod handler;
+mod inventory;
 pub mod link;
 pub(crate) mod registration;
 pub(crate) mod report_schedule;

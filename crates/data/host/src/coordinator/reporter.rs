@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use sandplane_lifecycle::{VmEvent, VmReport};
 
+use crate::coordinator::inventory::update_inventory;
 use crate::coordinator::link::{SlotKey, VmReports};
 use crate::coordinator::report_schedule::CheckTimes;
 use crate::host::Host;
@@ -15,12 +16,14 @@ const RECHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Examines each VM that has changed or whose check is due. It never waits for a coordinator.
 pub(crate) async fn examine_vms(host: Arc<Host>) {
     let (runtime, mut check_times) = (&host.runtime, CheckTimes::default());
+    let mut has_unassigned_vms = true;
     loop {
         while let Some(key) =
             check_times.pop_due(runtime.now()).or_else(|| host.changed_vms.pop_first())
         {
             examine_vm(&host, &key, &mut check_times);
         }
+        has_unassigned_vms = has_unassigned_vms && update_inventory(&host);
         let change = host.changed_vms.wait_for_change();
         match check_times.get_earliest_time() {
             Some(time) => runtime.timeout(time - runtime.now(), change).await.unwrap_or(()),

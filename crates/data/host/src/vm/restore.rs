@@ -9,7 +9,7 @@ use futures::{FutureExt, TryFutureExt};
 use sandplane_lifecycle::{
     Assignment, Observation, RestoreFailure, RestoreFailureKind, SnapshotRef,
 };
-use sandplane_snapshot::RestoreError;
+use sandplane_snapshot::{RestoreError, write_vm_lineage};
 use sandplane_vm::Vm;
 
 use crate::RestoreMode;
@@ -80,6 +80,7 @@ async fn restore_eagerly(
     vm: Arc<dyn Vm>,
     assignment: &Assignment,
 ) -> Result<Arc<dyn Vm>, RestoreError> {
+    write_vm_lineage(&*vm, assignment.to_lineage()).await.map_err(RestoreError::Writer)?;
     let device_state = match assignment.parent() {
         Some(snapshot) => host.engine.restore(snapshot, vm.geometry(), vm.clone()).await?,
         None => Bytes::new(),
@@ -101,6 +102,7 @@ async fn restore_lazily(
         drop(open_snapshot);
         return restore_eagerly(host, vm, assignment).await;
     };
+    let open_snapshot = open_snapshot.with_lineage(assignment.to_lineage());
     let (loader, install) = open_snapshot.start_restore(pager, vm.geometry()).await?;
     let fault_error = pin!(start_paging(host, slot, &vm, Some(loader)).map(Err));
     let device_state = host.measure_phase(RestorePhase::WorkingSet, install).await?;

@@ -11,7 +11,7 @@ use sandplane_lifecycle::{
     Action, DirtySizes, ExitReason, Instant, Observation, SnapshotId, VmContents,
 };
 use sandplane_runtime::Backoff;
-use sandplane_snapshot::VmStart;
+use sandplane_snapshot::{VmStart, read_vm_origin};
 use sandplane_vm::{Vm, VmError, VmLookup};
 
 use crate::host::{Host, VmSlot};
@@ -229,8 +229,11 @@ async fn find_vm(host: &Arc<Host>, slot: &Arc<VmSlot>) -> Result<Observation, Vm
             slot.machine.lock().observe(Observation::Located, host.runtime.now());
             host.changed_vms.insert(&slot.key);
             let is_frozen = vm.is_frozen().await?;
+            let is_assigned = slot.machine.lock().assignment().is_some();
             let contents = match vm.has_run().await? {
-                true => VmContents::Written(vm.geometry().size),
+                // Only the contents of a VM without an assignment are reported.
+                true if is_assigned => VmContents::Unknown,
+                true => VmContents::Traced(vm.geometry().size, read_vm_origin(&*vm).await?.into()),
                 false => VmContents::Disposable,
             };
             drop(start_paging(host, slot, &vm, None));

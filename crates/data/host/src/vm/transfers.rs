@@ -69,6 +69,7 @@ async fn capture_and_upload(
         working_set: create_hint(host, slot).await,
         handle: slot.upload_handle.clone(),
         rewrite,
+        lineage: Some(assignment.to_lineage()),
     };
     Ok(host.engine.upload_with_options(request, options).await?.manifest)
 }

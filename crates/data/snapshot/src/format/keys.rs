@@ -18,6 +18,12 @@ pub(crate) struct SessionKey {
     pub(crate) pack_id: Option<Hash>,
 }
 
+/// Returns the hash in the last segment of `key`, and the extension after it.
+pub(crate) fn parse_object_name(key: &str) -> Option<(Hash, &str)> {
+    let (id, extension) = key.rsplit('/').next()?.split_once('.')?;
+    Some((hex::FromHex::from_hex(id).ok()?, extension))
+}
+
 /// The keys of one cluster.
 pub(crate) struct KeySpace {
     pub(crate) cluster: ClusterId,
@@ -55,9 +61,17 @@ impl KeySpace {
         format!("{}/tombstones/{session}", self.format_root(session.as_str()))
     }
 
-    /// Returns the prefixes under which all objects of the cluster's sessions are.
-    pub(crate) fn format_session_roots(&self) -> Vec<String> {
-        (0..PREFIX_COUNT).map(|prefix| format!("{prefix:02x}/{}/sessions/", self.cluster)).collect()
+    /// Returns the prefix of the objects that record the counter floor of each restore.
+    pub(crate) fn format_restore_prefix(&self) -> String {
+        format!("{}/restores/", self.format_root(self.cluster.as_str()))
+    }
+
+    /// Returns, for each group of session ids, the prefixes of its objects and of its tombstones.
+    pub(crate) fn format_session_roots(&self) -> Vec<[String; 2]> {
+        let format_prefixes = |prefix| {
+            ["sessions", "tombstones"].map(|kind| format!("{prefix:02x}/{}/{kind}/", self.cluster))
+        };
+        (0..PREFIX_COUNT).map(format_prefixes).collect()
     }
 
     pub(crate) fn format_session_prefix(&self, session: &SessionId) -> String {
@@ -101,8 +115,7 @@ impl KeySpace {
         let numbers: Option<Vec<u64>> = writer.split('-').map(|it| it.parse().ok()).collect();
         let [vm, incarnation, sequence] = numbers?.try_into().ok()?;
         let writer = SnapshotId { vm: VmId(vm), incarnation: Incarnation(incarnation), sequence };
-        let (id, extension) = name.split_once('.')?;
-        let id: Hash = hex::FromHex::from_hex(id).ok()?;
+        let (id, extension) = parse_object_name(name).filter(|_| !name.contains('/'))?;
         match extension {
             "pack" => Some(SessionKey { session, writer, pack_id: Some(id) }),
             "manifest" => Some(SessionKey { session, writer, pack_id: None }),

@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roaring::RoaringBitmap;
-use sandplane_lifecycle::{ManifestDigest, PackLocation, SnapshotId, SnapshotOrigin, SnapshotRef};
+use sandplane_lifecycle::{
+    ManifestDigest, PackLocation, SessionLineage, SnapshotId, SnapshotOrigin, SnapshotRef,
+};
 use sandplane_testpoint::is_bug_planted;
 use sandplane_vm::{Device, Geometry};
 use serde::{Deserialize, Serialize};
@@ -21,8 +23,9 @@ use super::{FormatError, decode_value, encode_record, ensure, split_header};
 const MAGIC: &[u8; 4] = b"SPMF";
 /// The version that appends an [`AccessHistory`] to the other fields.
 const HISTORY_VERSION: u8 = 3;
-/// Limit on the pack locations in a [`ManifestDigest`], which the coordinator keeps in memory.
-pub(crate) const MAX_WORKING_SET_PACKS: usize = 16;
+/// The version that appends a [`SessionLineage`] to the history.
+const LINEAGE_VERSION: u8 = 4;
+pub(crate) const MAX_WORKING_SET_PACKS: usize = ManifestDigest::MAX_WORKING_SET_PACKS;
 
 /// A pack from which a snapshot takes at least one page.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,6 +43,7 @@ pub(crate) struct PackEntry {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     pub(crate) geometry: Geometry,
+    /// The source of the pages that it does not define. A rewrite has none.
     pub(crate) template: Option<SnapshotRef>,
     /// Pages of the template that are zero in this snapshot.
     pub(crate) zero_pages: RoaringBitmap,
@@ -50,6 +54,9 @@ pub(crate) struct Manifest {
     /// Encoded after the other fields. Empty in a manifest of version 2.
     #[serde(skip)]
     pub(crate) history: AccessHistory,
+    /// Encoded last. A manifest without one, such as a template's, has version 3 or 2.
+    #[serde(skip)]
+    pub(crate) lineage: Option<SessionLineage>,
 }
 
 impl PackEntry {
@@ -70,7 +77,10 @@ impl PackEntry {
 
 impl Manifest {
     pub(crate) fn encode(&self) -> Bytes {
-        encode_record(MAGIC, HISTORY_VERSION, &(self, &self.history)).into()
+        Bytes::from(match &self.lineage {
+            Some(lineage) => encode_record(MAGIC, LINEAGE_VERSION, &(self, &self.history, lineage)),
+            None => encode_record(MAGIC, HISTORY_VERSION, &(self, &self.history)),
+        })
     }
 
     /// Returns the digest of this manifest, whose encoding is `data`.
@@ -88,10 +98,13 @@ impl Manifest {
     }
 
     pub(crate) fn decode(data: &[u8]) -> Result<Self, FormatError> {
-        let (version, body) = split_header(MAGIC, HISTORY_VERSION, data)?;
+        let (version, body) = split_header(MAGIC, LINEAGE_VERSION, data)?;
         let (mut manifest, mut rest) = decode_value::<Self>(body)?;
-        if version == HISTORY_VERSION {
+        if version >= HISTORY_VERSION {
             (manifest.history, rest) = decode_value(rest)?;
+        }
+        if version >= LINEAGE_VERSION {
+            (manifest.lineage, rest) = decode_value(rest).map(|(it, rest)| (Some(it), rest))?;
         }
         ensure!(rest.is_empty(), "{} bytes follow the manifest", rest.len());
         manifest.validate()?;
@@ -102,8 +115,9 @@ impl Manifest {
         validate_geometry(self.geometry)?;
         let period_count = self.history.periods.len();
         ensure!(period_count <= MAX_PERIODS, "{period_count} periods; the limit is {MAX_PERIODS}");
+        let session_template = self.lineage.as_ref().and_then(|it| it.template.as_ref());
         ensure!(
-            self.template.as_ref().is_none_or(|template| template.snapshot_id().is_none()),
+            self.template.iter().chain(session_template).all(|it| it.snapshot_id().is_none()),
             "the template reference names a session's snapshot"
         );
         let mut definition_count = self.zero_pages.len();

@@ -7,6 +7,7 @@ pub(crate) mod manifest;
 pub(crate) mod pack;
 #[cfg(test)]
 mod tests;
+pub(crate) mod vm_origin;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

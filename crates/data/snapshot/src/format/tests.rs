@@ -8,7 +8,10 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use roaring::RoaringBitmap;
 use sandplane_fuzzing::{assert_bounded_allocation, mutate_bytes, scale_count};
-use sandplane_lifecycle::{Incarnation, SnapshotId, SnapshotOrigin, VmId, VmSize};
+use sandplane_lifecycle::{
+    Epoch, Incarnation, ManifestDigest, SessionLineage, SnapshotId, SnapshotOrigin, SnapshotRef,
+    VmId, VmOrigin, VmSize,
+};
 use sandplane_vm::Geometry;
 
 use super::hash_bytes;
@@ -16,6 +19,7 @@ use super::history::{AccessHistory, Period};
 use super::keys::{KeySpace, SessionKey};
 use super::manifest::{Manifest, PackEntry};
 use super::pack::{Pack, decode_index, encode_pack, verify_pack};
+use super::vm_origin::{decode_vm_origin, encode_vm_origin};
 
 const PAGE_BYTES: u32 = 16;
 const WRITER: SnapshotId = SnapshotId { vm: VmId(3), incarnation: Incarnation(2), sequence: 1 };
@@ -54,6 +58,7 @@ fn create_manifest() -> Manifest {
             periods: vec![Period { first_answer: [3].into(), ..Period::default() }],
             ..AccessHistory::default()
         },
+        lineage: Some(SessionLineage { first_epoch: Epoch(2), ..SessionLineage::default() }),
     }
 }
 
@@ -210,6 +215,17 @@ fn version_2_objects_stay_readable() {
     let expected: Vec<u8> = pages.iter().flat_map(create_page).collect();
     assert_eq!((pages.len(), read_pages(&entry.pack, data, &pages, 0)), (15, Some(expected)));
     assert_eq!((entry.writer, &manifest.device_state[..]), (Some(WRITER), &b"registers"[..]));
+}
+
+#[test]
+fn vm_origin_is_read_from_vms_of_this_and_of_earlier_releases() {
+    let origin = SnapshotOrigin::Session { session: "s".parse().unwrap(), id: WRITER };
+    let base = SnapshotRef { origin, manifest: ManifestDigest::new(1, [1; 32]) };
+    let released = VmOrigin { base: Some(base.clone()), lineage: None };
+    assert_eq!(decode_vm_origin(&postcard::to_vec(&base).unwrap()), Ok(released.clone()));
+    assert_eq!(decode_vm_origin(&[]), Ok(VmOrigin::default()));
+    let current = VmOrigin { lineage: create_manifest().lineage, ..released };
+    assert_eq!(decode_vm_origin(&encode_vm_origin(&current)), Ok(current));
 }
 
 #[test]

@@ -18,8 +18,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{self, BoxFuture, Either};
-use sandplane_lifecycle::SnapshotRef;
-use sandplane_vm::{Geometry, MissingPages, Pager};
+use sandplane_lifecycle::{SessionLineage, SnapshotRef, VmOrigin};
+use sandplane_vm::{Geometry, MissingPages, Pager, Vm, VmError};
 
 pub use self::faults::ServedFault;
 pub use self::loader::{LoadScope, PageLoader};
@@ -28,6 +28,7 @@ pub(crate) use self::template_admission::TemplateTable;
 use self::working_set::WorkingSetFetch;
 use crate::format::address::split_page_sets;
 use crate::format::manifest::Manifest;
+use crate::format::vm_origin::{decode_vm_origin, encode_vm_origin};
 use crate::io::IoClass;
 use crate::stats::GaugeGuard;
 use crate::store::requests::Operation;
@@ -39,6 +40,19 @@ pub struct OpenSnapshot {
     manifest: Manifest,
     source: PageSource,
     fetch: WorkingSetFetch,
+    lineage: Option<SessionLineage>,
+}
+
+/// Makes a new VM that is restored eagerly keep `lineage`.
+pub async fn write_vm_lineage(vm: &dyn Vm, lineage: SessionLineage) -> Result<(), VmError> {
+    vm.set_page_source(encode_vm_origin(&VmOrigin { base: None, lineage: Some(lineage) })).await
+}
+
+/// Returns what a VM that an earlier agent created keeps about its creation.
+pub async fn read_vm_origin(vm: &dyn Vm) -> Result<VmOrigin, VmError> {
+    let Some(pager) = vm.get_pager() else { return Ok(VmOrigin::default()) };
+    // No page can be loaded from a source that is invalid, so it protects no object.
+    Ok(decode_vm_origin(&pager.get_missing_pages().await?.source).unwrap_or_default())
 }
 
 impl SnapshotEngine {
@@ -68,7 +82,7 @@ impl SnapshotEngine {
         };
         let source = operation.create_page_source(snapshot, &manifest).await?;
         source.get_template().inspect(|it| self.shared.templates.lock().record_restore(it));
-        Ok(OpenSnapshot { engine: self.clone(), manifest, source, fetch })
+        Ok(OpenSnapshot { engine: self.clone(), manifest, source, fetch, lineage: None })
     }
 
     /// Continues the restore of a VM that an earlier agent started, from the snapshot that the VM
@@ -82,7 +96,9 @@ impl SnapshotEngine {
         if missing.pages.iter().all(|pages| pages.is_empty()) {
             return Ok(None);
         }
-        let snapshot = postcard::from_bytes(&missing.source).map_err(|error| {
+        let base = decode_vm_origin(&missing.source).map_err(|error| error.0);
+        let base = base.and_then(|origin| origin.base.ok_or("it names no snapshot".to_owned()));
+        let snapshot = base.map_err(|error| {
             RestoreError::Incompatible(format!("the VM's page source is invalid: {error}"))
         })?;
         self.create_loader(&snapshot, pager, geometry).await.map(Some)
@@ -107,6 +123,12 @@ impl SnapshotEngine {
 }
 
 impl OpenSnapshot {
+    /// Makes the new VM keep `lineage`.
+    #[must_use]
+    pub fn with_lineage(self, lineage: SessionLineage) -> Self {
+        Self { lineage: Some(lineage), ..self }
+    }
+
     /// Marks the snapshot's pages as missing in a new VM. Returns their loader, and a future that
     /// installs the working set and yields the device state.
     ///
@@ -117,16 +139,15 @@ impl OpenSnapshot {
         geometry: Geometry,
     ) -> Result<(Arc<PageLoader>, BoxFuture<'static, Result<Bytes, RestoreError>>), RestoreError>
     {
-        let Self { engine: SnapshotEngine { shared }, manifest, source, fetch } = self;
+        let Self { engine: SnapshotEngine { shared }, manifest, source, fetch, lineage } = self;
         let _gauge = GaugeGuard::new(&shared.stats, |stats| &mut stats.restores_in_flight);
         manifest.check_fit(geometry).map_err(|cause| {
             let key = shared.keys.format_manifest_key(&source.snapshot);
             RestoreError::Incompatible(format!("manifest {key}: {cause}"))
         })?;
-        let encoded_snapshot =
-            postcard::to_vec(&source.snapshot).expect("a reference has no fallible serializer");
+        let origin = VmOrigin { base: Some(source.snapshot.clone()), lineage };
         let pages = split_page_sets(&(&source.own_pages | &source.template_pages));
-        let missing = MissingPages { pages, source: encoded_snapshot.into() };
+        let missing = MissingPages { pages, source: encode_vm_origin(&origin) };
         pager.mark_missing(missing).await.map_err(RestoreError::Writer)?;
         let mut loader = PageLoader::new(shared.clone(), source, pager, geometry);
         let packs = loader.claim_working_set();

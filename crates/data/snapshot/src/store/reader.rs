@@ -82,7 +82,7 @@ impl Operation<'_> {
     ) -> Result<Manifest, RestoreError> {
         let key = self.engine.keys.format_manifest_key(snapshot);
         let reject = |cause| RestoreError::Incompatible(format!("manifest {key}: {cause}"));
-        let (length, hash) = (snapshot.manifest.length, snapshot.manifest.hash);
+        let (length, digest) = (snapshot.manifest.length, snapshot.manifest.clone());
         if !(1..=MAX_MANIFEST_BYTES).contains(&length) {
             return Err(reject(format!("length is {length}; expected 1 to {MAX_MANIFEST_BYTES}")));
         }
@@ -96,7 +96,10 @@ impl Operation<'_> {
         // Bytes that match the hash are what the writer stored, so failing to decode them is not
         // corruption: a later version of the program may have written them.
         let decode = move |data: &[u8]| {
-            ensure!(blake3::hash(data) == hash, "the manifest does not match its recorded hash");
+            ensure!(
+                digest.matches_hash(blake3::hash(data).as_bytes()),
+                "the manifest does not match its recorded hash"
+            );
             Ok(Manifest::decode(data).and_then(|manifest| {
                 geometry.map_or(Ok(()), |geometry| manifest.check_fit(geometry))?;
                 Ok(manifest)

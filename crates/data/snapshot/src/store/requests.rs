@@ -16,6 +16,7 @@ use sandplane_testpoint::record_coverage;
 
 use crate::engine::Shared;
 use crate::io::{BulkQueue, BulkSlot, IoClass, PrioritySemaphore, ReadSample, Reservation, Signal};
+use crate::marker::MISSING_MARKER;
 use crate::{ObjectCache, StallError};
 
 #[derive(Default)]
@@ -183,6 +184,25 @@ impl<'a> Operation<'a> {
             cache.write_range(key, 0, data);
         }
         Ok(())
+    }
+
+    /// Writes a small object, and retries until it is in the store that has the cluster's marker.
+    pub(crate) async fn put_in_cluster_store(
+        &self,
+        key: &str,
+        data: &'static [u8],
+    ) -> Result<(), StallError> {
+        let mut backoff = self.engine.create_backoff();
+        // The second read detects a change of volume meanwhile.
+        loop {
+            if self.read_marker().await? {
+                self.retry(key, || self.put(key, Bytes::from_static(data))).await?;
+                if self.read_marker().await? {
+                    return Ok(());
+                }
+            }
+            self.wait_for_retry(&mut backoff, key, &MISSING_MARKER).await?;
+        }
     }
 
     pub(crate) fn record_progress(&self) {

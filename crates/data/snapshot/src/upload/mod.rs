@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use futures::future::{Either, select, try_join};
 use roaring::RoaringBitmap;
-use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef, UploadPriority};
+use sandplane_lifecycle::{SessionLineage, SnapshotOrigin, SnapshotRef, UploadPriority};
 use sandplane_runtime::CpuWork;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use sandplane_vm::{Capture, Geometry};
@@ -68,6 +68,8 @@ pub struct UploadOptions {
     /// Set if the parent or the template may be damaged. The capture must then hold every page
     /// that its VM holds.
     pub rewrite: Option<Rewrite>,
+    /// What the manifest says about the session, for a recovery from a backup.
+    pub lineage: Option<SessionLineage>,
 }
 
 /// Why one attempt at an upload ended.
@@ -103,6 +105,7 @@ struct Upload<'a> {
     readable_pages: RoaringBitmap,
     working_set_hint: WorkingSetHint,
     rewrite: Option<Rewrite>,
+    lineage: Option<SessionLineage>,
     /// Whether an earlier attempt could not read an object that it would have depended on.
     has_unusable_dependency: bool,
     queued: QueuedUpload,
@@ -154,6 +157,7 @@ impl SnapshotEngine {
             request,
             working_set_hint: options.working_set,
             rewrite: options.rewrite,
+            lineage: options.lineage,
             has_unusable_dependency: false,
             queued: self.shared.upload_scheduler.add_upload(options.handle),
             admission: tokio::sync::Mutex::new(()),
@@ -277,6 +281,7 @@ impl Upload<'_> {
             zero_pages,
             working_set: prediction.working_set,
             history: prediction.history,
+            lineage: self.lineage.clone(),
             packs: packs.iter().map(PackPages::to_entry).collect(),
             device_state: self.request.capture.info().device_state.clone(),
         };

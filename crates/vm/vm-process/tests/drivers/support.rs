@@ -44,6 +44,8 @@ fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
         size: SMALL,
         saved: None,
         template: None,
+        platform: None,
+        first_epoch: Default::default(),
         idle_timeout: None,
         is_drain: false,
         is_rewrite_required: false,

@@ -166,7 +166,8 @@ fn compute_cost(host: &Host) -> u64 {
 }
 
 pub(super) fn is_compatible(host: &Host, session: &Session) -> bool {
-    match (&host.platform, session.spec.get_platform()) {
+    match (&host.platform, session.get_platform()) {
+        _ if session.is_platform_unknown() => true,
         (Some(platform), Some(required)) => platform.can_run(required),
         (platform, required) => platform.is_none() && required.is_none(),
     }

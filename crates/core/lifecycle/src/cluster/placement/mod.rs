@@ -82,7 +82,7 @@ impl Transaction<'_> {
         {
             return Refusal::NoCapacity;
         }
-        Refusal::NoCompatibleHost(session.spec.get_platform().cloned())
+        Refusal::NoCompatibleHost(session.get_platform().cloned())
     }
 
     fn choose_host(

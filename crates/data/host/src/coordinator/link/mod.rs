@@ -5,6 +5,7 @@
 //! to the others.
 
 mod heartbeat;
+mod inventory;
 mod registration;
 mod report_queue;
 mod reports;
@@ -18,7 +19,7 @@ use futures::{FutureExt, select_biased};
 use parking_lot::Mutex;
 use sandplane_lifecycle::{
     AssignmentUpdate, Epoch, HostHealth, Instant, LogIndex, SessionId, Term, Timeouts, VmId,
-    VmReport,
+    VmInventory, VmReport,
 };
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::host_stream::{
@@ -69,6 +70,7 @@ pub struct CoordinatorLink {
     /// Lock order: any lock of the handler, then this.
     state: Mutex<LinkState>,
     reports: ReportQueue,
+    inventory_signal: Notify,
     /// For each replica, signals that the host needs to know at once whether it leads.
     ping_signals: Vec<Notify>,
 }
@@ -84,6 +86,7 @@ struct LinkState {
     timeouts: Timeouts,
     applied_index: LogIndex,
     health: HostHealth,
+    inventory: VmInventory,
     /// The bindings that the host serves and the log does not show yet.
     unconfirmed_bindings: BTreeMap<SlotKey, Epoch>,
 }
@@ -135,11 +138,22 @@ impl CoordinatorLink {
             timeouts,
             applied_index: registration.update.index,
             health: HostHealth::default(),
+            inventory: VmInventory::default(),
             unconfirmed_bindings: BTreeMap::new(),
         };
         let ping_signals = urls.iter().map(|_| Notify::new()).collect();
         let (state, reports) = (Mutex::new(state), ReportQueue::default());
-        Arc::new(Self { runtime, rpc, urls, identity, handler, state, reports, ping_signals })
+        Arc::new(Self {
+            runtime,
+            rpc,
+            urls,
+            identity,
+            handler,
+            state,
+            reports,
+            inventory_signal: Notify::new(),
+            ping_signals,
+        })
     }
 
     /// Keeps the streams and the lease, and sends reports, until the coordinators fence this
@@ -152,7 +166,8 @@ impl CoordinatorLink {
         // Heartbeats have a task of their own, so that no other work delays them.
         let heartbeats = runtime.spawn(heartbeat::send_heartbeats(self.clone()));
         let reports = runtime.spawn(reports::send_reports(self.clone()));
-        futures::future::select(heartbeats, reports).await.factor_first().0
+        let inventories = runtime.spawn(inventory::send_inventories(self.clone()));
+        futures::future::select_all([heartbeats, reports, inventories]).await.0
     }
 
     /// Sets what the coordinators have yet to learn about the VM `key`. Each report is sent until

@@ -15,13 +15,14 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// See [`confirm_reception`].
 const MAX_SILENCE_BEFORE_ACTIVATION: Duration = Duration::from_millis(5);
 
+pub(super) fn create_report_policy() -> HedgePolicy {
+    HedgePolicy::new(HedgeConfig { max_delay: MAX_HEDGE_DELAY, ..super::create_hedge_config() })
+}
+
 /// Sends reports until the coordinators fence this incarnation.
 pub(super) async fn send_reports(link: Arc<CoordinatorLink>) -> Fenced {
     let (runtime, queue) = (&link.runtime, &link.reports);
-    let policy = HedgePolicy::new(HedgeConfig {
-        max_delay: MAX_HEDGE_DELAY,
-        ..super::create_hedge_config()
-    });
+    let policy = create_report_policy();
     loop {
         let (now, change) = (runtime.now(), queue.signal.notified());
         match queue.get_earliest_time() {
@@ -60,29 +61,44 @@ async fn commit_batch(
     link: &Arc<CoordinatorLink>,
     policy: &HedgePolicy,
 ) -> Result<(Vec<VmReport>, LogIndex), Fenced> {
-    let (runtime, replica_count) = (&link.runtime, link.urls.len());
     let first_index = link.state.lock().current_index;
-    let start_attempt = |target: usize| async move {
-        let (applied_index, timeout) = {
-            let state = link.state.lock();
-            (state.applied_index, state.timeouts.lease_duration.max(state.get_stall_timeout()))
-        };
-        let reports = link.reports.select_batch(runtime.now());
+    let send_batch = |index: usize, timeout| async move {
+        let applied_index = link.state.lock().applied_index;
+        let reports = link.reports.select_batch(link.runtime.now());
         if !reports.is_empty() {
-            let index = (first_index + target) % replica_count;
             if reports.iter().any(|report| report.event == VmEvent::Restored) {
                 confirm_reception(link, index, timeout).await?;
             }
             link.call_or_leave(index, HostRequest::Report(reports.clone()), timeout).await?;
-            if target > 0 {
+            if index != first_index {
                 link.leave_replica(first_index, index);
             }
         }
         Ok((reports, applied_index))
     };
-    let mut call = HedgedCall::new(runtime, policy, replica_count);
+    call_until_committed(link, policy, send_batch).await
+}
+
+/// Hedges and repeats `send`, which takes a replica's index and a timeout, until it succeeds.
+pub(super) async fn call_until_committed<
+    T,
+    F: Future<Output = Result<T, RequestFailure>> + Send,
+>(
+    link: &CoordinatorLink,
+    policy: &HedgePolicy,
+    send: impl Fn(usize, Duration) -> F,
+) -> Result<T, Fenced> {
+    let (first_index, replica_count) = (link.state.lock().current_index, link.urls.len());
+    let start_attempt = |target: usize| {
+        let timeout = {
+            let state = link.state.lock();
+            state.timeouts.lease_duration.max(state.get_stall_timeout())
+        };
+        send((first_index + target) % replica_count, timeout)
+    };
+    let mut call = HedgedCall::new(&link.runtime, policy, replica_count);
     loop {
-        match call.wait_for_result(start_attempt).await.1 {
+        match call.wait_for_result(&start_attempt).await.1 {
             Ok(committed) => return Ok(committed),
             Err(RequestFailure::Fenced(fenced)) => return Err(fenced),
             Err(RequestFailure::Error(error)) => tracing::debug!(%error, "report failed; retrying"),

@@ -1,0 +1,121 @@
+//! Deciding on the VMs that hosts have without an assignment.
+
+use std::sync::Arc;
+
+use sandplane_testpoint::{is_bug_planted, record_coverage};
+
+use super::session::{Contact, Eviction, Placement};
+use super::transaction::Transaction;
+use super::{ClusterState, LeaseState, Refusal, RulesVersion, Session, SessionSpec};
+use crate::{VmContents, VmOrigin, VmSize};
+
+impl Transaction<'_> {
+    /// Decides on a VM that is not in its session's record.
+    pub(super) fn handle_unassigned_vm(
+        &mut self,
+        session: &mut Session,
+        reporter: Placement,
+        contents: &VmContents,
+    ) {
+        let is_known = session.unretired_placements().any(|placement| placement.vm == reporter.vm)
+            || session.placements().any(|placement| placement.is_same_vm(&reporter));
+        if is_known || session.has_epoch_alarm() {
+            return;
+        }
+        let is_other_session =
+            session.deleted_at_epoch.is_none() && reporter.vm.0 < session.first_epoch.0;
+        // A VM runs only after every earlier VM of its session was retired.
+        let newest_vm = session.activated.as_ref().map(|vm| vm.placement.vm);
+        let is_superseded = newest_vm.max(session.saved_id().map(|id| id.vm)) > Some(reporter.vm)
+            // A late duplicate of its report must not adopt a VM that was saved and destroyed.
+            || session.extension().version4.adopted_vm >= Some(reporter.vm);
+        let may_hold_writes = is_other_session || (session.is_unverified && !is_superseded);
+        if !may_hold_writes || *contents == VmContents::Disposable {
+            // Except in a restore, a VM leaves the record only after its retirement.
+            record_coverage("forgotten_vm_retired");
+            session.stop_awaiting_vm(&reporter);
+            return session.retire(reporter, false);
+        }
+        let is_leased = self.state.hosts[&reporter.host].lease().state < LeaseState::Expired;
+        if let Some(size) = contents.get_written_size()
+            && !is_other_session
+            && is_leased
+            && session.starting.is_none()
+        {
+            self.adopt_for_eviction(session, reporter, size, contents.get_origin());
+        }
+    }
+
+    /// Saves a VM of the lost cluster. It stays frozen unless a client accepts its state.
+    fn adopt_for_eviction(
+        &mut self,
+        session: &mut Session,
+        placement: Placement,
+        size: VmSize,
+        origin: Option<&VmOrigin>,
+    ) {
+        let lineage = origin.and_then(|origin| origin.lineage.as_ref());
+        let first_epoch = lineage.map(|lineage| lineage.first_epoch).unwrap_or_default();
+        // The VM of an earlier session with this id is not superseded, so it is saved first.
+        match session.activated.as_deref().filter(|vm| vm.placement.vm.0 < first_epoch.0) {
+            Some(vm) if vm.contact == Contact::Lost => session.activated = None,
+            Some(_) => return session.extension_mut().version4.awaited_vm = Some(placement),
+            None => session.retire_activated_vm(),
+        }
+        record_coverage("vm_after_backup_adopted");
+        session.spec = Arc::new(SessionSpec { size, ..SessionSpec::clone(&session.spec) });
+        session.epoch = session.epoch.next();
+        session.set_activated_vm(placement.clone(), self.index(), None);
+        session.start_eviction(Eviction::Forced);
+        if self.state.rules_version < RulesVersion::Version4 {
+            return;
+        }
+        session.stop_awaiting_vm(&placement);
+        session.extension_mut().version4.adopted_vm = Some(placement.vm);
+        let base = origin.and_then(|origin| origin.base.as_ref());
+        let template = base.filter(|base| base.snapshot_id().is_none());
+        self.apply_lineage(session, size, lineage, template);
+        self.learn_platform(session, &placement.host);
+        session.set_template_suspect(self.state.has_damaged_template(session));
+        if let Some(vm) = &mut session.activated
+            && origin.is_some()
+            && !is_bug_planted("r16_adoption_forgets_base")
+        {
+            vm.base = base.filter(|base| base.snapshot_id().is_some()).cloned();
+        }
+    }
+}
+
+impl Session {
+    /// Returns whether the activated VM is one of the lost cluster's.
+    pub(super) fn has_adopted_vm(&self) -> bool {
+        let adopted_vm = self.extension().version4.adopted_vm;
+        self.activated.as_ref().is_some_and(|vm| Some(vm.placement.vm) == adopted_vm)
+    }
+
+    fn stop_awaiting_vm(&mut self, placement: &Placement) {
+        if self.extension().version4.awaited_vm.as_ref().is_some_and(|it| it.is_same_vm(placement))
+        {
+            self.extension_mut().version4.awaited_vm = None;
+        }
+    }
+}
+
+impl ClusterState {
+    /// Refuses the rollback of a recovered session while a host that holds a lease may have a newer
+    /// VM of it, which the rollback would give up.
+    pub(super) fn check_vms_adopted(&self, session: &Session) -> Result<(), Refusal> {
+        if !session.is_unverified || self.rules_version < RulesVersion::Version4 {
+            return Ok(());
+        }
+        let awaited_vm = session.extension().version4.awaited_vm.as_ref();
+        let awaited_host = awaited_vm.map(|vm| (&self.hosts[&vm.host], vm.incarnation));
+        let is_vm_awaited = awaited_host.is_some_and(|(host, incarnation)| {
+            host.incarnation == incarnation && host.lease().state < LeaseState::Expired
+        });
+        if is_vm_awaited || self.find_unreported_host().is_some() {
+            return Err(Refusal::Recovering);
+        }
+        Ok(())
+    }
+}

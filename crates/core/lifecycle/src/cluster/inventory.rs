@@ -1,0 +1,62 @@
+//! What an agent has said about its VMs that have no assignment.
+//!
+//! The absence of an assignment is no evidence of an empty host. After a restore no VM has one, and
+//! some VMs are kept without one.
+
+use sandplane_testpoint::is_bug_planted;
+use serde::{Deserialize, Serialize};
+
+use super::transaction::Transaction;
+use super::{ClusterState, Host, LeaseState, Refusal};
+use crate::{HostId, Incarnation};
+
+/// One incarnation's summary of its VMs that have no assignment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VmInventory {
+    /// Rises with each change, so that a late duplicate replaces nothing.
+    pub sequence: u64,
+    /// Number of those VMs whose process may exist.
+    pub unassigned_count: u32,
+    /// Whether the report of each is committed, so that any that can be adopted has been.
+    pub is_reported: bool,
+}
+
+impl Host {
+    /// Returns the current incarnation's latest inventory.
+    pub fn get_inventory(&self) -> Option<VmInventory> {
+        self.version4.inventory
+    }
+
+    /// Returns whether the current incarnation has said that each of its VMs has an assignment.
+    pub(super) fn has_only_assigned_vms(&self) -> bool {
+        self.get_inventory().is_some_and(|inventory| inventory.unassigned_count == 0)
+            || is_bug_planted("r12_drained_without_inventory")
+    }
+}
+
+impl ClusterState {
+    /// Returns a host that holds a lease and may have a VM that it has not reported yet.
+    pub fn find_unreported_host(&self) -> Option<&Host> {
+        let mut hosts = self.hosts().filter(|_| !is_bug_planted("r14_adoption_ends_by_timer"));
+        hosts.find(|host| {
+            host.lease().state < LeaseState::Expired
+                && host.get_inventory().is_none_or(|inventory| !inventory.is_reported)
+        })
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn record_inventory(
+        &mut self,
+        id: &HostId,
+        incarnation: Incarnation,
+        inventory: VmInventory,
+    ) -> Result<(), Refusal> {
+        let host = self.state.require_host(id)?;
+        host.check_incarnation(incarnation)?;
+        if host.get_inventory().is_none_or(|recorded| recorded.sequence < inventory.sequence) {
+            self.update_host(id, |host| host.version4.inventory = Some(inventory));
+        }
+        Ok(())
+    }
+}

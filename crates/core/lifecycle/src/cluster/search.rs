@@ -1,0 +1,110 @@
+//! Recording what the search of the object store found after a restore.
+//!
+//! Only a session's newest manifest counts. If it is unusable the session is dead until a
+//! verification succeeds or a VM rewrites it: an older snapshot could lack saved work.
+
+use std::sync::Arc;
+
+use sandplane_testpoint::{is_bug_planted, record_coverage};
+use serde::{Deserialize, Serialize};
+
+use super::session_commands::validate_size;
+use super::transaction::Transaction;
+use super::{FoundSnapshot, Integrity, Refusal, SavedSnapshot, Session};
+use crate::{Epoch, LogIndex, SessionId, SessionLineage, SnapshotId, SnapshotRef, VmSize};
+
+/// What the object store has of one session id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SearchResult {
+    /// A tombstone.
+    Deleted,
+    /// No manifest. It may have packs.
+    NoManifest,
+    /// A newest manifest that reads as damaged, so that its digest is truncated.
+    Unreadable(SnapshotRef),
+    /// A newest manifest that was read.
+    Manifest(Box<FoundManifest>),
+}
+
+/// A manifest that a listing showed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FoundManifest {
+    /// Its snapshot.
+    pub found: FoundSnapshot,
+    /// `None` before manifest version 4.
+    pub lineage: Option<SessionLineage>,
+    /// Whether each of its packs was listed with its full length.
+    pub is_complete: bool,
+}
+
+impl SearchResult {
+    /// Returns the newest snapshot, whether or not it is usable.
+    fn get_snapshot(&self) -> Option<&SnapshotRef> {
+        match self {
+            Self::Deleted | Self::NoManifest => None,
+            Self::Unreadable(snapshot) => Some(snapshot),
+            Self::Manifest(manifest) => Some(&manifest.found.snapshot),
+        }
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn record_search(&mut self, id: &SessionId, result: SearchResult, unix_millis: i64) {
+        let mut session = self.get_recovered_session(id, VmSize::DEFAULT);
+        if session.deleted_at_epoch.is_some() {
+            return;
+        }
+        if result == SearchResult::Deleted && !is_bug_planted("r14_restore_ignores_tombstones") {
+            record_coverage("delete_after_backup_recovered");
+            self.store_session(session);
+            return self.delete(id, None).expect("the session exists, and no epoch is expected");
+        }
+        let manifest = match &result {
+            SearchResult::Manifest(it) if validate_size(it.found.size).is_ok() => Some(it),
+            _ => None,
+        };
+        let newest = result.get_snapshot().and_then(|it| Some((it.snapshot_id()?, it.clone())));
+        let is_newer = |(id, _): &(SnapshotId, _)| {
+            id.vm.0 >= session.first_epoch.0 && Some(*id) > session.saved_id()
+        };
+        if let Some((id, snapshot)) = newest.filter(is_newer) {
+            if id.vm.0 > session.epoch.0 {
+                self.raise_epoch_alarm(&mut session, Epoch(id.vm.0));
+            }
+            let (covered_index, integrity) = (LogIndex::default(), Integrity::Intact);
+            let saved = SavedSnapshot { id, snapshot, unix_millis, covered_index, integrity };
+            session.saved = Some(Arc::new(saved));
+            manifest.inspect(|manifest| self.apply_manifest(&mut session, manifest));
+        }
+        let usable = manifest.filter(|it| it.is_complete).map(|it| &it.found.snapshot);
+        if session.saved().is_some_and(|saved| Some(&saved.snapshot) != usable) {
+            record_coverage("unusable_snapshot_recovered");
+            session.set_integrity(Integrity::Corrupt);
+            session.request_verification(self.index());
+        }
+        self.store_session(session);
+    }
+
+    /// Completes the record of a saved snapshot whose manifest the search could not read.
+    pub(super) fn record_manifest(
+        &mut self,
+        id: &SessionId,
+        manifest: &FoundManifest,
+    ) -> Result<(), Refusal> {
+        validate_size(manifest.found.size)?;
+        let mut session = Arc::unwrap_or_clone(self.state.require_session(id)?);
+        let snapshot = &manifest.found.snapshot;
+        let saved = session.saved.as_mut().filter(|saved| {
+            saved.snapshot.manifest.is_truncated() && saved.snapshot.origin == snapshot.origin
+        });
+        Arc::make_mut(saved.ok_or(Refusal::StaleObservation)?).snapshot = snapshot.clone();
+        self.apply_manifest(&mut session, manifest);
+        self.store_session(session);
+        Ok(())
+    }
+
+    fn apply_manifest(&mut self, session: &mut Session, manifest: &FoundManifest) {
+        let FoundSnapshot { size, template, .. } = &manifest.found;
+        self.apply_lineage(session, *size, manifest.lineage.as_ref(), template.as_ref());
+    }
+}

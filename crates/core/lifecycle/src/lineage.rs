@@ -1,0 +1,25 @@
+//! What VMs and manifests carry about their session, so that a recovery can rebuild its record.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, SnapshotRef, VmPlatform};
+
+/// The parameters of a session that its pages do not show.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionLineage {
+    /// The session's base image, whether or not any page still comes from it.
+    pub template: Option<SnapshotRef>,
+    /// The platform of its VMs, or `None` for stand-in VMs.
+    pub platform: Option<VmPlatform>,
+    /// VMs and objects below this epoch belong to an earlier session with the same id.
+    pub first_epoch: Epoch,
+}
+
+/// What a VM keeps about its creation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VmOrigin {
+    /// The snapshot or template from which it loads missing pages. `None` after an eager restore.
+    pub base: Option<SnapshotRef>,
+    /// `None` if an agent of release 9804ebf or earlier created the VM.
+    pub lineage: Option<SessionLineage>,
+}

@@ -1,0 +1,160 @@
+//! The VMs that hosts report after a restore, and the hosts' inventories.
+
+use super::*;
+
+fn create_inventory(sequence: u64, unassigned_count: u32, is_reported: bool) -> VmInventory {
+    VmInventory { sequence, unassigned_count, is_reported }
+}
+
+#[test]
+fn adopted_vm_without_a_snapshot_is_rewritten_also_after_the_client_accepts_it() {
+    let mut fixture = Fixture::new();
+    fixture.recover(None);
+    fixture.report_unassigned("b", 1, trace_vm(None, None));
+    fixture.accept_rollback();
+    assert!(fixture.get_assignment("b").is_rewrite_required);
+    fixture.report("b", fixture.create_stored_event("b", SnapshotPurpose::Checkpoint));
+    assert!(!fixture.get_assignment("b").is_rewrite_required);
+}
+
+#[test]
+fn session_keeps_the_platform_of_its_adopted_vm() {
+    let template = create_template(Some("qemu_max_1cpu")).snapshot;
+    let lineage = SessionLineage { template: Some(template.clone()), ..create_lineage(0) };
+    for (contents, expected_template) in [
+        (trace_vm(None, Some(lineage)), Some(template.clone())),
+        (trace_vm(Some(template.clone()), None), Some(template)),
+        (trace_vm(None, None), None),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.recover(None);
+        fixture.register_linux_host("c");
+        fixture.report_unassigned("c", 1, contents);
+        fixture.commit(fixture.create_completion("c"));
+        fixture.report("c", VmEvent::Destroyed { was_found: true });
+        fixture.state = postcard::from_bytes(&postcard::to_vec(&fixture.state).unwrap()).unwrap();
+        fixture.accept_rollback();
+        assert_eq!(fixture.get_assignment("c").template, expected_template);
+        fixture.report("c", create_restore_failure(RestoreFailureKind::Other));
+        assert_eq!(fixture.get_session().host(), None, "no stand-in host is tried");
+    }
+}
+
+#[test]
+fn base_of_an_adopted_vm_is_kept_although_a_newer_snapshot_was_found() {
+    let base = create_manifest(1).found.snapshot;
+    let is_base_kept = || {
+        let mut fixture = Fixture::new();
+        fixture.recover(Some(2));
+        fixture.report_unassigned("b", 3, trace_vm(Some(base.clone()), None));
+        fixture.accept_rollback();
+        fixture.get_session().retention().unwrap().roots().contains(&base)
+    };
+    assert!(is_base_kept());
+    assert!(!run_with_planted_bug("r16_adoption_forgets_base", is_base_kept));
+}
+
+#[test]
+fn adopted_vm_of_a_damaged_template_is_rewritten() {
+    let mut fixture = Fixture::with_template_session();
+    fixture.commit(Command::ReportTemplateDamage(parse_name("base")));
+    fixture.recover(Some(1));
+    fixture.report_unassigned("a", 1, trace_vm(None, None));
+    assert!(fixture.get_assignment("a").is_rewrite_required);
+}
+
+#[test]
+fn late_report_does_not_adopt_a_vm_that_was_saved_and_destroyed() {
+    let mut fixture = Fixture::new();
+    fixture.recover(None);
+    fixture.report_unassigned("a", 1, WRITTEN);
+    fixture.commit(fixture.create_completion("a"));
+    fixture.report("a", VmEvent::Destroyed { was_found: true });
+    assert_eq!(fixture.report_unassigned("a", 1, WRITTEN), Some(Intent::Retire));
+    assert_eq!(fixture.get_session().state(), SessionState::Idle);
+}
+
+#[test]
+fn vm_that_exited_before_its_late_report_is_given_up_once_it_is_absent() {
+    let mut fixture = Fixture::new();
+    fixture.recover(Some(1));
+    fixture.report_unassigned("a", 1, VmContents::Disposable);
+    fixture.report("a", VmEvent::Destroyed { was_found: true });
+    fixture.report_unassigned("a", 1, WRITTEN);
+    fixture.report("a", VmEvent::Absent);
+    assert_eq!(fixture.get_session().state(), SessionState::Idle);
+}
+
+#[test]
+fn vms_of_two_sessions_with_one_id_are_not_destroyed_unsaved_in_either_order() {
+    let (earlier, later) = (trace_vm(None, None), trace_vm(None, Some(create_lineage(50))));
+    let mut fixture = Fixture::new();
+    fixture.recover(None);
+    assert!(matches!(
+        fixture.report_unassigned("b", 51, later.clone()),
+        Some(Intent::Evict { .. })
+    ));
+    assert_eq!(fixture.report_unassigned("a", 1, earlier.clone()), None);
+
+    let mut fixture = Fixture::new();
+    fixture.recover(None);
+    fixture.report_unassigned("a", 1, earlier);
+    assert_eq!(fixture.report_unassigned("b", 51, later.clone()), None);
+    fixture.commit(fixture.create_completion("a"));
+    let rollback = create_rollback(fixture.get_session().epoch().0);
+    assert_eq!(fixture.assert_no_effect(rollback), Err(Refusal::Recovering));
+    assert!(matches!(fixture.report_unassigned("b", 51, later), Some(Intent::Evict { .. })));
+    assert_eq!(fixture.get_session().saved(), None, "the snapshot is the earlier session's");
+    fixture.accept_rollback();
+    assert!(!fixture.get_session().retention().unwrap().is_collectable(create_snapshot_id(1)));
+}
+
+#[test]
+fn recovery_ends_only_when_each_host_with_a_lease_has_reported() {
+    let mut fixture = Fixture::with_saved_session();
+    fixture.begin_recovery(UNIX_MICROS);
+    for host in ["a", "b"] {
+        fixture.commit(fixture.create_registration(host));
+    }
+    fixture.commit(Command::Recover(RecoveryStep::StartAdoption));
+    let finish = Command::Recover(RecoveryStep::Finish);
+    fixture.degrade_lease("b", LeaseState::Expired);
+    fixture.degrade_lease("a", LeaseState::Suspect);
+    fixture.report_inventory("a", create_inventory(1, 1, false));
+    assert_eq!(fixture.assert_no_effect(finish.clone()), Err(Refusal::StaleObservation));
+    let mut timed = Fixture { state: fixture.state.clone(), index: fixture.index };
+    run_with_planted_bug("r14_adoption_ends_by_timer", || timed.commit(finish.clone()));
+    fixture.report_inventory("a", create_inventory(2, 1, true));
+    fixture.commit(finish);
+}
+
+#[test]
+fn rollback_waits_for_the_reports_of_a_host_that_has_just_returned() {
+    let mut fixture = Fixture::with_saved_session();
+    fixture.recover(Some(1));
+    fixture.commit(fixture.create_registration("c"));
+    assert_eq!(fixture.assert_no_effect(create_rollback(UNIX_MICROS)), Err(Refusal::Recovering));
+    fixture.report_inventory("c", create_inventory(1, 0, true));
+    fixture.accept_rollback();
+}
+
+#[test]
+fn host_is_drained_only_when_its_current_agent_has_no_unassigned_vm() {
+    let mut fixture = Fixture::new();
+    let (host, generation) = (parse_name("a"), Generation(0));
+    fixture.commit(Command::SetDraining { host, generation, is_draining: true });
+    let get_status = |it: &Fixture| (it.get_host("a").state(), it.get_host("a").vm_count());
+    assert_eq!(get_status(&fixture), (HostState::Drained, 0));
+    fixture.state.mark_restored();
+    assert_eq!(get_status(&fixture), (HostState::Draining, 0));
+    fixture.begin_recovery(UNIX_MICROS);
+    fixture.commit(fixture.create_registration("a"));
+    assert_eq!(get_status(&fixture), (HostState::Draining, 0));
+    fixture.report_inventory("a", create_inventory(2, 1, true));
+    fixture.report_inventory("a", create_inventory(1, 0, true));
+    assert_eq!(get_status(&fixture), (HostState::Draining, 1));
+    let (state, _) = run_with_planted_bug("r12_drained_without_inventory", || get_status(&fixture));
+    assert_eq!(state, HostState::Drained);
+    fixture.report_inventory("a", create_inventory(3, 0, true));
+    assert_eq!(get_status(&fixture), (HostState::Drained, 0));
+}

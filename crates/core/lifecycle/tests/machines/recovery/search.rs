@@ -1,0 +1,147 @@
+//! What a restore records from the search of the store.
+
+use super::*;
+
+fn find_manifest(manifest: FoundManifest) -> Option<SearchResult> {
+    Some(SearchResult::Manifest(manifest.into()))
+}
+
+#[test]
+fn manifest_without_a_template_keeps_that_of_the_record() {
+    let mut fixture = Fixture::with_template_session();
+    fixture.recover(Some(5));
+    assert_eq!(fixture.get_session().saved_id(), Some(create_snapshot_id(5)));
+    assert_eq!(fixture.get_session().spec().template.as_deref(), Some(&create_template(None)));
+    assert_eq!(fixture.get_session().spec().metadata["owner"], "first");
+}
+
+#[test]
+fn rewritten_session_gets_its_template_and_platform_from_the_lineage() {
+    let template = create_template(Some("qemu_max_1cpu"));
+    let lineage = SessionLineage { template: Some(template.snapshot.clone()), ..create_lineage(0) };
+    let mut fixture = Fixture::new();
+    fixture.recover_with(find_manifest(FoundManifest {
+        lineage: Some(lineage),
+        ..create_manifest(5)
+    }));
+    assert_eq!(Vec::from_iter(fixture.state.templates()), [&template]);
+    let refusal = Refusal::NoCompatibleHost(Some(parse_name("qemu_max_1cpu")));
+    assert_eq!(fixture.apply(create_rollback(UNIX_MICROS)), Err(refusal));
+    fixture.register_linux_host("c");
+    fixture.accept_rollback();
+    assert_eq!(fixture.get_assignment("c").intent, Intent::Restore);
+}
+
+#[test]
+fn released_manifest_without_a_template_runs_on_the_host_that_can_restore_it() {
+    let mut fixture = Fixture::new();
+    fixture.recover(Some(5));
+    fixture.register_linux_host("c");
+    fixture.accept_rollback();
+    while let Some(host) = fixture.get_session().host().filter(|it| it.as_str() != "c").cloned() {
+        fixture.report(host.as_str(), create_restore_failure(RestoreFailureKind::Other));
+    }
+    fixture.report("c", VmEvent::Restored);
+    assert_eq!(fixture.get_assignment("c").to_lineage().platform, Some(parse_name("qemu_anycpu")));
+}
+
+#[test]
+fn older_snapshot_never_replaces_the_recorded_one() {
+    let mut fixture = Fixture::new();
+    fixture.recover(Some(5));
+    fixture.recover(Some(3));
+    let session = fixture.get_session();
+    assert_eq!(session.saved_id(), Some(create_snapshot_id(5)));
+    assert_eq!((session.state(), session.retention()), (SessionState::Dead, None));
+    fixture.commit(fixture.create_verdict(Integrity::Intact));
+    assert_eq!(fixture.get_session().state(), SessionState::Idle);
+}
+
+#[test]
+fn newest_snapshot_that_lacks_a_pack_is_corrupt_until_it_is_verified() {
+    let mut fixture = Fixture::with_saved_session();
+    fixture.recover_with(find_manifest(FoundManifest { is_complete: false, ..create_manifest(5) }));
+    assert_eq!(fixture.get_session().saved_id(), Some(create_snapshot_id(5)));
+    assert_eq!(fixture.get_session().state(), SessionState::Dead);
+    fixture.commit(fixture.create_verdict(Integrity::Intact));
+    assert_eq!(fixture.get_session().state(), SessionState::Idle);
+}
+
+#[test]
+fn unreadable_manifest_is_recorded_and_completed_by_a_later_read() {
+    let mut manifest = FoundManifest { lineage: Some(create_lineage(4)), ..create_manifest(5) };
+    manifest.found.size.memory_bytes = 1 << 20;
+    let digest = ManifestDigest::from_truncated_hash(1, [1; 16]);
+    assert!(digest.matches_hash(&[1; 32]) && !digest.matches_hash(&[2; 32]));
+    let mut fixture = Fixture::new();
+    let listed = SnapshotRef { manifest: digest, ..manifest.found.snapshot.clone() };
+    fixture.recover_with(Some(SearchResult::Unreadable(listed)));
+    assert_eq!(fixture.get_session().state(), SessionState::Dead);
+
+    let command = Command::RecordManifest(get_session_id(), manifest.clone().into());
+    fixture.commit(command.clone());
+    assert_eq!(fixture.assert_no_effect(command), Err(Refusal::StaleObservation));
+    fixture.commit(fixture.create_verdict(Integrity::Intact));
+    fixture.accept_rollback();
+    let assignment = fixture.get_assignment("a");
+    assert_eq!(assignment.saved, Some(manifest.found.snapshot));
+    assert_eq!((assignment.size, assignment.first_epoch), (manifest.found.size, Epoch(4)));
+}
+
+#[test]
+fn snapshot_of_an_earlier_session_with_the_id_is_ignored() {
+    let mut fixture = Fixture::new();
+    fixture.recover(None);
+    fixture.look_up_session();
+    fixture.commit(Command::CreateSession(create_request("s")));
+    fixture.report("a", VmEvent::Restored);
+    fixture.recover(Some(1));
+    assert_eq!(fixture.get_session().saved_id(), None);
+    assert_eq!(fixture.get_session().state(), SessionState::Dead);
+}
+
+#[test]
+fn snapshot_of_a_later_session_with_the_id_replaces_the_record_and_keeps_the_earlier_vm() {
+    let mut fixture = Fixture::with_template_session();
+    let manifest = FoundManifest { lineage: Some(create_lineage(50)), ..create_manifest(51) };
+    fixture.recover_with(find_manifest(manifest.clone()));
+    let spec = SessionSpec { size: VmSize::DEFAULT, template: None, metadata: Default::default() };
+    assert_eq!(*fixture.get_session().spec(), spec);
+    assert_eq!(fixture.report_unassigned("a", 1, WRITTEN), None);
+
+    let mut fixture = Fixture::with_template_session();
+    let recover = || fixture.recover_with(find_manifest(manifest));
+    run_with_planted_bug("r14_restore_ignores_lineage", recover);
+    assert_eq!(fixture.report_unassigned("a", 1, WRITTEN), Some(Intent::Retire));
+}
+
+#[test]
+fn session_with_a_tombstone_stays_deleted() {
+    let mut fixture = Fixture::with_template_session();
+    fixture.recover_with(Some(SearchResult::Deleted));
+    let session = fixture.get_session();
+    assert_eq!((session.dead_reason(), session.saved()), (Some(DeadReason::Deleted), None));
+    assert!(session.spec().metadata.is_empty());
+    assert_eq!(fixture.report_unassigned("a", 1, WRITTEN), Some(Intent::Retire));
+
+    let mut fixture = Fixture::with_template_session();
+    let recover = || fixture.recover_with(Some(SearchResult::Deleted));
+    run_with_planted_bug("r14_restore_ignores_tombstones", recover);
+    assert_eq!(fixture.get_session().dead_reason(), Some(DeadReason::HostLost));
+}
+
+#[test]
+fn id_that_the_backup_lacks_needs_a_tombstone_lookup() {
+    let mut fixture = Fixture::new();
+    fixture.recover(None);
+    assert!(fixture.state.get_required_lookup(&get_session_id()).is_some());
+}
+
+#[test]
+fn session_that_has_only_packs_can_be_deleted() {
+    let mut fixture = Fixture::new();
+    fixture.recover_with(Some(SearchResult::NoManifest));
+    assert_eq!(fixture.get_session().dead_reason(), Some(DeadReason::HostLost));
+    fixture.commit(Command::Delete(get_session_id(), None));
+    assert!(fixture.get_session().retention().unwrap().is_collectable(create_snapshot_id(1)));
+}

@@ -1,0 +1,44 @@
+//! Summarizing the VMs that have no assignment.
+
+use std::sync::atomic::Ordering;
+
+use sandplane_lifecycle::{VmContents, VmEvent, VmReport};
+
+use crate::host::{Host, HostState};
+
+/// Passes the inventory to the link. Returns whether any VM has no assignment; once none has, none
+/// ever will.
+pub(crate) fn update_inventory(host: &Host) -> bool {
+    let state = host.state.lock();
+    // A VM that does not answer must not delay the recovery of all other sessions without limit.
+    let is_overdue = host.runtime.now() >= host.start_time + state.timeouts.lease_duration;
+    let view = host.create_view(&state);
+    let (mut unassigned_count, mut is_reported, mut may_change) = (0, true, false);
+    for slot in state.vms.values() {
+        let machine = slot.machine.lock();
+        may_change |= machine.assignment().is_none();
+        if machine.is_unassigned() {
+            unassigned_count += 1;
+            let is_silent = view.lease.valid_period(view.now).is_some()
+                && machine.get_pending_report(&view).is_some_and(|it| !describes_contents(&it));
+            is_reported &= slot.is_reported.load(Ordering::Relaxed) || (is_silent && is_overdue);
+        }
+    }
+    host.link.set_inventory(unassigned_count, is_reported);
+    may_change
+}
+
+/// Notes that `report` is committed, if the coordinators could decide on its VM.
+pub(crate) fn record_committed_report(host: &Host, state: &HostState, report: &VmReport) {
+    let slot = state.vms.get(&(report.session.clone(), report.vm));
+    if let Some(slot) = slot.filter(|_| describes_contents(report))
+        && slot.machine.lock().get_pending_report(&host.create_view(state)).as_ref() == Some(report)
+    {
+        slot.is_reported.store(true, Ordering::Relaxed);
+        host.changed_vms.insert(&slot.key);
+    }
+}
+
+fn describes_contents(report: &VmReport) -> bool {
+    matches!(&report.event, VmEvent::Unassigned(contents) if *contents != VmContents::Unknown)
+}
