@@ -104,7 +104,7 @@ The guess that the streams would raise the rate of `cycle` 1.6 times by themselv
 resumes a second against 2,358, in one run each. The leader's profile is flat, a third of it is in the kernel, and its largest
 entries are thread switches. A frame costs about as many wakeups as a request did, so only fewer messages help.
 
-## Open: a host that is lost after its partition has ended
+## A host that was lost after its partition has ended
 
 `swarm` seed 43221845 of 980af5e fails with `unexplained_expiry`, by 41 ms. The host's clock is so slow that its
 heartbeats are 3.7 s apart. Its one-way partition ends at 45.4 s. A stalled expiry commits at 47.41 s, and the host's
@@ -112,3 +112,4 @@ reports reach the leader from then on. Its next heartbeat goes to a follower at 
 stalled one, and has no result by 50.17 s, when the leader declares it lost. We logged the host's side only. It is not
 known whether the new stream, or the follower's batch of forwarded heartbeats, held it. The monitor also does not count
 the two seconds for which the injected stall outlasts its fault, but that does not explain the missing reply.
+Neither guess was right: see `bugs/heartbeat-waits-behind-lost-request.md`.

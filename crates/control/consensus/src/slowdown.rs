@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::FutureExt;
-use futures::future::{BoxFuture, select_ok};
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::RwLock;
 use sandplane_runtime::{
     CpuWork, Instant, Request, Response, Runtime, Scheduler, Transport, TransportError,
@@ -22,6 +23,8 @@ use crate::node::Node;
 
 /// A peer that is slower than this counts as unreachable.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
+/// A new connection needs up to three round trips for its first reply: TCP, TLS and the request.
+const QUERY_TIMEOUT: Duration = MAX_ROUND_TRIP.saturating_mul(3);
 /// A sleep notices within this time that the clock has become faster.
 const RATE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -151,16 +154,18 @@ impl<M: StateMachine> Node<M> {
     /// Measures round trips after a slow call, until they and the factor are normal again.
     pub(crate) async fn adapt_to_latency(&self) {
         let Shared { base, normal_round_trip, slow_call_signal, .. } = &*self.slowdown.0;
-        let mut previous_round_trip = Duration::ZERO;
+        let (mut previous_round_trip, mut queries) = (Duration::ZERO, FuturesUnordered::new());
         loop {
             let was_normal = self.slowdown.get_factor() == 1;
-            if was_normal && previous_round_trip <= *normal_round_trip {
+            if was_normal && previous_round_trip <= *normal_round_trip && queries.is_empty() {
                 slow_call_signal.notified().await;
             }
-            let round_trip = self.measure_round_trip().await.unwrap_or_default();
+            let round_trip = self.measure_round_trip(&mut queries).await.unwrap_or_default();
             // One late reply can come from a pause or a partition that has ended.
             self.slowdown.adapt_factor(round_trip.min(previous_round_trip));
-            previous_round_trip = round_trip;
+            if queries.is_empty() {
+                previous_round_trip = round_trip;
+            }
             if was_normal && self.slowdown.get_factor() > 1 {
                 let replica_id = self.config.id;
                 tracing::warn!(replica_id, ?round_trip, "peers are slow; extending the timeouts");
@@ -171,13 +176,25 @@ impl<M: StateMachine> Node<M> {
 
     /// Returns the round trip to the fastest peer, with which this replica forms a majority of three.
     /// A peer answers floor queries from memory, so its disk does not count.
-    async fn measure_round_trip(&self) -> Option<Duration> {
+    ///
+    /// Without a reply it leaves its queries in `queries`, where the next call finds them: they may
+    /// be waiting for a connection.
+    async fn measure_round_trip<'a>(
+        &'a self,
+        queries: &mut FuturesUnordered<BoxFuture<'a, Option<Duration>>>,
+    ) -> Option<Duration> {
         let base = &self.slowdown.0.base;
         let started_at = base.now();
-        let peer_ids = self.config.peers.keys().filter(|&&id| id != self.config.id);
-        let queries =
-            peer_ids.map(|&id| self.call(id, QueryFloor { nonce: 0 }, MAX_ROUND_TRIP).boxed());
-        drop(base.timeout(MAX_ROUND_TRIP, select_ok(queries)).await.ok()?.ok()?);
-        Some(base.now() - started_at)
+        for &id in self.config.peers.keys().filter(|&&id| id != self.config.id) {
+            let query = self.call(id, QueryFloor { nonce: 0 }, QUERY_TIMEOUT);
+            queries.push(Box::pin(async move {
+                base.timeout(QUERY_TIMEOUT, query).await.ok()?.ok()?;
+                Some((base.now() - started_at).min(MAX_ROUND_TRIP))
+            }));
+        }
+        let mut replies = queries.filter_map(std::future::ready);
+        let round_trip = base.timeout(MAX_ROUND_TRIP, replies.next()).await.ok()?;
+        queries.clear();
+        round_trip
     }
 }

@@ -8,6 +8,7 @@
 
 mod clock;
 mod connections;
+mod connector;
 mod disk;
 mod request_body;
 mod s3;

@@ -10,18 +10,18 @@ use http::{Extensions, Uri};
 use hyper::body::Incoming;
 use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
 use hyper_util::client::legacy::connect::{
-    CaptureConnection, Connect, Connected, HttpConnector, capture_connection,
+    CaptureConnection, Connect, Connected, capture_connection,
 };
 use hyper_util::client::legacy::{self, Builder, Client, ResponseFuture};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use rustls::{CertificateError, ClientConfig};
-use sandplane_runtime::{Body, CONNECT_TIMEOUT, Request, Response, Transport, TransportError};
-use tokio::net::TcpStream;
+use sandplane_runtime::{Body, Request, Response, Transport, TransportError};
 use tower::timeout::Timeout;
-use tower::util::{BoxCloneSyncService, MapResponse};
+use tower::util::BoxCloneSyncService;
 use tower::{BoxError, ServiceExt};
 
+use crate::connector::Connector;
 use crate::server::is_node_path;
 use crate::socket::{SharedStream, SocketHandle};
 use crate::tls::{
@@ -31,16 +31,9 @@ use crate::tls::{
 /// Shorter than the idle timeouts of our servers and of common load balancers (60 s), so that a
 /// server does not close a connection just as a request is sent on it.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(50);
-/// Limit on name resolution and the TCP and TLS handshakes together.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A silent connection is probed at this interval, and closed after `KEEPALIVE_PROBE_COUNT` probes
-/// without a reply. A request on a connection to a dead machine would have an unknown outcome.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
-const KEEPALIVE_PROBE_COUNT: u32 = 3;
+/// Limit on name resolution and the TCP and TLS handshakes together, in connect timeouts.
+const HANDSHAKE_TIMEOUT_FACTOR: u32 = 4;
 const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(10);
-
-pub(crate) type Connector =
-    MapResponse<HttpConnector, fn(TokioIo<TcpStream>) -> TokioIo<SharedStream>>;
 
 /// Uses TLS for `https` URLs.
 pub(crate) type TlsConnector = BoxCloneSyncService<Uri, ClientStream, BoxError>;
@@ -88,7 +81,7 @@ impl Default for HttpTransport {
     fn default() -> Self {
         Self {
             config: TransportConfig::default(),
-            plaintext_pools: Pools::new(create_connector(), create_connector()),
+            plaintext_pools: Pools::new(Connector::default(), Connector::default()),
             tls_pools: Mutex::default(),
             last_logged_failure: Mutex::default(),
         }
@@ -205,24 +198,12 @@ pub(crate) fn create_client_builder() -> Builder {
 }
 
 pub(crate) fn create_tls_connector(config: ClientConfig) -> TlsConnector {
-    let connector = HttpsConnector::from((create_connector(), config));
-    BoxCloneSyncService::new(Timeout::new(connector, HANDSHAKE_TIMEOUT))
-}
-
-fn create_connector() -> Connector {
-    configure_connector(HttpConnector::new())
-        .map_response(|stream| TokioIo::new(SharedStream::new(stream.into_inner())))
-}
-
-fn configure_connector<R>(mut connector: HttpConnector<R>) -> HttpConnector<R> {
-    connector.set_nodelay(true);
-    // hyper divides this among the addresses of a name, and tries them in sequence.
-    connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-    connector.set_keepalive(Some(KEEPALIVE_INTERVAL));
-    connector.set_keepalive_interval(Some(KEEPALIVE_INTERVAL));
-    connector.set_keepalive_retries(Some(KEEPALIVE_PROBE_COUNT));
-    connector.enforce_http(false);
-    connector
+    let tcp_connector = Connector::default();
+    let connector = HttpsConnector::from((tcp_connector.clone(), config));
+    BoxCloneSyncService::new(tower::service_fn(move |uri: Uri| {
+        let timeout = tcp_connector.get_connect_timeout(&uri) * HANDSHAKE_TIMEOUT_FACTOR;
+        Timeout::new(connector.clone(), timeout).oneshot(uri)
+    }))
 }
 
 /// Returns `None` while the request has no connection.
@@ -266,32 +247,4 @@ pub(crate) fn list_causes<'a>(
 
 pub(crate) fn format_causes(error: &(dyn Error + 'static)) -> String {
     list_causes(error).map(ToString::to_string).collect::<Vec<_>>().join(": ")
-}
-
-#[cfg(test)]
-mod tests {
-    use std::convert::Infallible;
-    use std::net::SocketAddr;
-
-    use tokio::net::{TcpListener, TcpSocket};
-
-    use super::*;
-
-    #[tokio::test]
-    async fn next_address_is_tried_when_the_first_drops_connection_attempts() {
-        let socket = TcpSocket::new_v4().unwrap();
-        socket.bind(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
-        let silent = socket.listen(0).unwrap();
-        // One connection fills the accept queue, so the kernel drops each further SYN.
-        let _queued = TcpStream::connect(silent.local_addr().unwrap()).await.unwrap();
-        let healthy = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let addresses = [&silent, &healthy].map(|listener| listener.local_addr().unwrap());
-        let resolver = tower::service_fn(move |_| {
-            std::future::ready(Ok::<_, Infallible>(addresses.into_iter()))
-        });
-        let connector = configure_connector(HttpConnector::new_with_resolver(resolver));
-        let connect = connector.oneshot(Uri::from_static("http://store.invalid"));
-        let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, connect).await.unwrap().unwrap();
-        assert_eq!(stream.inner().peer_addr().unwrap(), addresses[1]);
-    }
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 pub use axum::body::Body;
 
-/// Limit on a TCP handshake, which permits one retransmission.
+/// Limit on a TCP handshake, which permits one retransmission. A destination whose round trip is
+/// measured to be longer gets more.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// An HTTP request with a streaming body.

@@ -1,4 +1,5 @@
-//! Whether a request to an unreachable machine is lost on a pooled connection, or is never sent.
+//! Whether a request has a pooled connection. Without one it waits for the handshake on a slow link,
+//! and is never sent to an unreachable machine.
 
 use std::time::Duration;
 
@@ -22,13 +23,20 @@ impl Machine {
     /// Takes an idle connection to `server`, or opens one. See `NetworkConfig::connect_timeout`.
     pub(crate) async fn take_connection(&self, server: &Self) -> Result<(), TransportError> {
         let (network, executor) = (&self.0.network, &self.0.executor);
-        let timeout = network.update_idle_connections(self, server, |idle, timeout| {
+        let has_connection = network.update_idle_connections(self, server, |idle| {
             let is_expired = self.get_time() >= idle.last_used_at + KEEPALIVE_TIMEOUT;
             let remaining_count = idle.count.checked_sub(1).filter(|_| !is_expired);
             idle.count = remaining_count.unwrap_or(0);
-            remaining_count.is_none().then_some(timeout)
+            remaining_count.is_some()
         });
-        let Some(timeout) = timeout.flatten() else { return Ok(()) };
+        if has_connection {
+            return Ok(());
+        }
+        let extra_latency = network.get_extra_latency(self, server);
+        if !extra_latency.is_zero() {
+            executor.sleep(2 * extra_latency).await;
+        }
+        let Some(timeout) = network.get_connect_timeout() else { return Ok(()) };
         let first_delay = SYN_RETRANSMISSION_DELAY.min(timeout);
         for delay in [first_delay, timeout - first_delay] {
             if server.is_powered() && network.is_connected(self, server) {
@@ -41,7 +49,7 @@ impl Machine {
 
     /// Makes the connection of a request to `server` idle, after its response.
     pub(crate) fn release_connection(&self, server: &Self) {
-        self.0.network.update_idle_connections(self, server, |idle, _| {
+        self.0.network.update_idle_connections(self, server, |idle| {
             *idle = IdleConnections { count: idle.count + 1, last_used_at: self.get_time() };
         });
     }

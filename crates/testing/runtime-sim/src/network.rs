@@ -185,7 +185,7 @@ impl Network {
         set_membership(&mut self.0.state.lock().isolated, machine.0.index, is_isolated);
     }
 
-    /// Adds `latency` to every later message from or to `machine`.
+    /// Adds `latency` to every later message from or to `machine`, those of a TCP handshake included.
     pub fn set_extra_latency(&self, machine: &Machine, latency: Duration) {
         let latencies = &mut self.0.state.lock().extra_latencies;
         match latency.is_zero() {
@@ -222,16 +222,24 @@ impl Network {
         self.0.state.lock().servers.get(authority).cloned()
     }
 
-    /// Calls `update` with the `connect_timeout`, if there is one.
     pub(crate) fn update_idle_connections<T>(
         &self,
         client: &Machine,
         server: &Machine,
-        update: impl FnOnce(&mut IdleConnections, Duration) -> T,
-    ) -> Option<T> {
-        let NetworkState { config, idle_connections, .. } = &mut *self.0.state.lock();
-        let timeout = config.connect_timeout?;
-        Some(update(idle_connections.entry((client.0.index, server.0.index)).or_default(), timeout))
+        update: impl FnOnce(&mut IdleConnections) -> T,
+    ) -> T {
+        let idle_connections = &mut self.0.state.lock().idle_connections;
+        update(idle_connections.entry((client.0.index, server.0.index)).or_default())
+    }
+
+    pub(crate) fn get_connect_timeout(&self) -> Option<Duration> {
+        self.0.state.lock().config.connect_timeout
+    }
+
+    /// Returns what [`Self::set_extra_latency`] adds to each message between two machines.
+    pub(crate) fn get_extra_latency(&self, first: &Machine, second: &Machine) -> Duration {
+        let latencies = &self.0.state.lock().extra_latencies;
+        [first, second].iter().filter_map(|machine| latencies.get(&machine.0.index)).sum()
     }
 
     pub(crate) fn clear(&self) {
@@ -301,10 +309,9 @@ impl Network {
     }
 
     pub(crate) fn draw_latency(&self, (source, destination): (&Machine, &Machine)) -> Duration {
-        let NetworkState { config, rng, extra_latencies, .. } = &mut *self.0.state.lock();
-        let get_extra_latency = |machine: &&Machine| extra_latencies.get(&machine.0.index);
-        rng.random_range(config.min_latency..=config.max_latency)
-            + [source, destination].iter().filter_map(get_extra_latency).sum()
+        let extra_latency = self.get_extra_latency(source, destination);
+        let NetworkState { config, rng, .. } = &mut *self.0.state.lock();
+        rng.random_range(config.min_latency..=config.max_latency) + extra_latency
     }
 
     pub(crate) fn is_blocked(&self, source: usize, destination: usize) -> bool {

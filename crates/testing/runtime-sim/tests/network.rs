@@ -126,11 +126,14 @@ fn streamed_body_ends_cleanly_or_fails_when_its_sender_is_killed() {
 }
 
 #[test]
-fn extra_latency_delays_both_the_request_and_the_response() {
+fn extra_latency_delays_the_handshake_the_request_and_the_response() {
     let fixture = Fixture::new();
     fixture.simulation.network().set_extra_latency(fixture.client.machine(), 2 * SECOND);
     assert!(matches!(fixture.call("/", 10 * SECOND), Ok(Ok(()))));
-    assert_eq!(fixture.simulation.now().as_secs(), 5);
+    assert_eq!(fixture.simulation.now().as_secs(), 9);
+    // The second request has a connection.
+    assert!(matches!(fixture.call("/", 10 * SECOND), Ok(Ok(()))));
+    assert_eq!(fixture.simulation.now().as_secs(), 9 + 5);
 }
 
 #[test]

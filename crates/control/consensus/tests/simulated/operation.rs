@@ -233,6 +233,21 @@ fn round_trips_above_the_election_timeout_keep_a_leader() {
 }
 
 #[test]
+fn latency_that_also_delays_each_connect_keeps_a_leader() {
+    for (seed, round_trip_ms) in (0..).zip([3500, 6000, 9500].repeat(3)) {
+        let cluster = Cluster::start_three(seed, &Tuning::default());
+        let round_trip = round_trip_ms * MILLISECOND;
+        for machine in &cluster.machines {
+            cluster.simulation.network().set_extra_latency(machine, round_trip / 4);
+        }
+        cluster.simulation.run_for(30 * round_trip);
+        let [leader, follower, _] = cluster.get_roles();
+        cluster.simulation.block_on(cluster.get_member(leader).confirm()).unwrap();
+        cluster.append(follower, 1);
+    }
+}
+
+#[test]
 fn neither_one_slow_peer_nor_a_partition_extends_the_timeouts() {
     let cluster = Cluster::start_three(1, &Tuning::default());
     let [leader, slow_follower, _] = cluster.get_roles();

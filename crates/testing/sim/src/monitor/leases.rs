@@ -177,9 +177,14 @@ impl LeaseMonitor {
 
         // The time from one grant, or from the end of an obstacle, to the next grant.
         let (mut attempt_count, mut reply_time) = (1, ROUND_TRIPS_PER_GRANT * self.round_trip_time);
+        // A partition or a restart also costs the handshake of a new connection.
+        let mut connect_time = Duration::ZERO;
         for (obstacle, _) in &periods {
             match *obstacle {
-                Obstacle::SlowHost(_, delay) => reply_time += delay,
+                Obstacle::SlowHost(_, delay) => {
+                    reply_time += delay;
+                    connect_time += delay;
+                }
                 Obstacle::SlowReplicas(delay) => {
                     reply_time += ROUND_TRIPS_PER_GRANT * delay;
                     attempt_count = self.replica_count;
@@ -190,6 +195,7 @@ impl LeaseMonitor {
         }
         let renewal_time = attempt_count * interval + HEARTBEATS_PER_GRANT * reply_time;
 
+        let recovery_time = connect_time + renewal_time;
         let mut explained: Vec<_> =
             lease.agent_ended_at.map(|time| time..now).into_iter().collect();
         let mut uncountable = Vec::new();
@@ -198,14 +204,14 @@ impl LeaseMonitor {
                 Obstacle::SlowHost(..) | Obstacle::SlowReplicas(_)
                     if renewal_time < lease_duration => {}
                 Obstacle::ReplicaFault(_) => {
-                    explained.extend([start, end].map(|time| time..time + renewal_time));
+                    explained.extend([start, end].map(|time| time..time + recovery_time));
                 }
                 // The leader may count one interval of an outage.
                 Obstacle::NoQuorum => {
-                    explained.push(start..end + renewal_time);
+                    explained.push(start..end + recovery_time);
                     uncountable.push(start + interval..end);
                 }
-                _ => explained.push(start..end + renewal_time),
+                _ => explained.push(start..end + recovery_time),
             }
         }
         uncountable.extend([Duration::ZERO..lease.renewed_at, now..Duration::MAX]);

@@ -42,6 +42,13 @@ pub(super) async fn send_heartbeats(link: Arc<CoordinatorLink>) -> Fenced {
         let last_sent_at = runtime.now();
         let silence = last_sent_at - last_reply_at;
         let index = *unanswered_index.insert(select_replica(link, unanswered_index));
+        // An earlier request may have been lost in a partition that has since ended, and would hold
+        // this heartbeat back for another interval.
+        if silence > timeouts.heartbeat_interval() * 3 / 2
+            && !is_bug_planted("r21_heartbeat_waits_behind_lost_request")
+        {
+            link.replace_stalled_stream(&mut link.state.lock(), index, Duration::ZERO);
+        }
         calls.push(last_sent_at, async move {
             match link.call_or_leave(index, HostRequest::Heartbeat { silence }, timeout).await? {
                 HostReply::Heartbeat(reply) => {

@@ -10,11 +10,13 @@ mod registration;
 mod report_queue;
 mod reports;
 mod stream;
+mod stream_pair;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::future::select_ok;
 use futures::{FutureExt, select_biased};
 use parking_lot::Mutex;
 use sandplane_lifecycle::{
@@ -35,6 +37,7 @@ pub use self::registration::{Registration, register_incarnation};
 use self::report_queue::ReportQueue;
 pub use self::report_queue::VmReports;
 use self::stream::ReplicaStream;
+use self::stream_pair::StreamPair;
 
 /// Lower bound of the time without a reply after which a stream is replaced.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -76,8 +79,8 @@ pub struct CoordinatorLink {
 }
 
 struct LinkState {
-    /// The newest stream to each replica. An older one lives for as long as it has open calls.
-    streams: Vec<Option<Arc<ReplicaStream>>>,
+    /// The streams to each replica. Any other lives for as long as it has open calls.
+    streams: Vec<StreamPair>,
     stream_count: u64,
     /// The replica that gets the next request.
     current_index: usize,
@@ -93,7 +96,10 @@ struct LinkState {
 
 impl LinkState {
     fn broadcast(&self, message: &HostMessage) {
-        self.streams.iter().flatten().for_each(|stream| stream.send(message));
+        self.streams
+            .iter()
+            .flat_map(StreamPair::list_streams)
+            .for_each(|stream| stream.send(message));
     }
 
     fn list_bindings(&self) -> HostMessage {
@@ -131,7 +137,7 @@ impl CoordinatorLink {
     pub fn new(registration: &Registration, handler: Weak<dyn LinkHandler>) -> Arc<Self> {
         let Registration { runtime, rpc, urls, identity, timeouts, .. } = registration.clone();
         let state = LinkState {
-            streams: vec![None; urls.len()],
+            streams: vec![StreamPair::default(); urls.len()],
             stream_count: 0,
             current_index: registration.replica_index,
             leader: (Term::default(), None),
@@ -236,7 +242,7 @@ impl CoordinatorLink {
     /// Returns `false` if the stream to the replica at `index` ends first.
     async fn wait_until_ping_is_due(&self, index: usize, ping_interval: Duration) -> bool {
         loop {
-            let Some(stream) = self.state.lock().streams[index].clone() else { return false };
+            let Some(stream) = self.state.lock().streams[index].get_newest() else { return false };
             let ping_at = stream.get_last_reply_time() + ping_interval;
             if ping_at <= self.runtime.now() {
                 return true;
@@ -259,10 +265,14 @@ impl CoordinatorLink {
         request: HostRequest,
         timeout: Duration,
     ) -> Result<HostReply, RequestFailure> {
-        let (stream, applied_index) = self.select_stream(index);
-        let call = stream.call(applied_index, request, self.runtime.now());
-        let result = self.runtime.timeout(timeout, call).await;
-        result.unwrap_or_else(|elapsed| Err(ErrorCode::Unavailable.with_message(elapsed).into()))
+        let (streams, applied_index) = self.select_streams(index);
+        let now = self.runtime.now();
+        let calls =
+            streams.list_streams().map(|it| it.call(applied_index, request.clone(), now).boxed());
+        match self.runtime.timeout(timeout, select_ok(calls)).await {
+            Ok(result) => result?.0,
+            Err(elapsed) => Err(ErrorCode::Unavailable.with_message(elapsed).into()),
+        }
     }
 
     /// Like [`Self::call_replica`], and leaves the replica if it fails.
@@ -279,20 +289,32 @@ impl CoordinatorLink {
         result
     }
 
-    /// Returns the stream to the replica at `index`, and the applied index. It replaces a stream
+    /// Returns the streams to the replica at `index`, and the applied index. It replaces a stream
     /// that has ended or stalled: after a partition, TCP retransmits only after up to as long again.
-    fn select_stream(self: &Arc<Self>, index: usize) -> (Arc<ReplicaStream>, LogIndex) {
+    fn select_streams(self: &Arc<Self>, index: usize) -> (StreamPair, LogIndex) {
         let mut state = self.state.lock();
-        let (now, applied_index) = (self.runtime.now(), state.applied_index);
-        if let Some(stream) = &state.streams[index] {
-            if stream.is_usable(now, state.get_stall_timeout()) {
-                return (stream.clone(), applied_index);
-            }
+        let stall_timeout = state.get_stall_timeout();
+        self.replace_stalled_stream(&mut state, index, stall_timeout);
+        (state.streams[index].clone(), state.applied_index)
+    }
+
+    /// Opens a stream to the replica at `index` if a reply has been due for `stall_timeout`.
+    fn replace_stalled_stream(
+        self: &Arc<Self>,
+        state: &mut LinkState,
+        index: usize,
+        stall_timeout: Duration,
+    ) {
+        if state.streams[index].is_usable(self.runtime.now(), stall_timeout) {
+            return;
+        }
+        if state.streams[index].get_newest().is_some() {
             record_coverage("host_stream_replaced");
         }
         state.stream_count += 1;
-        let stream = Arc::new(ReplicaStream::open(self, index));
         let (sender, stream_number) = (self.identity.clone(), state.stream_count);
+        let (stream, applied_index) =
+            (ReplicaStream::open(self, index, stream_number), state.applied_index);
         stream.send(&HostMessage::Open { sender, stream_number, applied_index });
         if state.health != HostHealth::default() {
             stream.send(&HostMessage::Health(state.health));
@@ -300,15 +322,14 @@ impl CoordinatorLink {
         if !state.unconfirmed_bindings.is_empty() {
             stream.send(&state.list_bindings());
         }
-        state.streams[index] = Some(stream.clone());
-        (stream, applied_index)
+        state.streams[index].add_stream(stream);
     }
 
     /// Moves from the replica at `index` to that at `next_index`. The host returns if it has left a
     /// leader that still answers a ping.
     fn leave_replica(&self, index: usize, next_index: usize) {
         let mut state = self.state.lock();
-        let is_open = state.streams[index].as_ref().is_some_and(|stream| !stream.has_ended());
+        let is_open = state.streams[index].get_newest().is_some_and(|stream| !stream.has_ended());
         if state.move_to_replica(index, next_index) && is_open {
             self.ping_signals[index].notify_one();
         }

@@ -48,8 +48,9 @@ async fn confirm_reception(
     index: usize,
     timeout: Duration,
 ) -> Result<(), RequestFailure> {
-    let (stream, _) = link.select_stream(index);
-    if link.runtime.now() - stream.get_last_message_time() > MAX_SILENCE_BEFORE_ACTIVATION {
+    let (streams, _) = link.select_streams(index);
+    let last_message_at = streams.list_streams().map(|it| it.get_last_message_time()).max();
+    if link.runtime.now() - last_message_at.unwrap_or_default() > MAX_SILENCE_BEFORE_ACTIVATION {
         link.call_or_leave(index, HostRequest::Ping, timeout).await?;
     }
     Ok(())

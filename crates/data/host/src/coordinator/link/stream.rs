@@ -23,6 +23,8 @@ type Reply = Result<HostReply, RequestFailure>;
 
 /// Dropping it closes the stream.
 pub(super) struct ReplicaStream {
+    /// Rises with each stream of the incarnation.
+    pub(super) number: u64,
     sender: MessageSender<HostMessage>,
     calls: Arc<Mutex<Calls>>,
     reader: Shared<Task<()>>,
@@ -31,7 +33,7 @@ pub(super) struct ReplicaStream {
 #[derive(Default)]
 struct Calls {
     /// The calls without a reply, cancelled ones included.
-    open: BTreeMap<RequestId, oneshot::Sender<Reply>>,
+    open: BTreeMap<RequestId, oneshot::Sender<Result<Reply, ApiError>>>,
     next_id: RequestId,
     last_reply_at: Instant,
     last_message_at: Instant,
@@ -44,7 +46,7 @@ struct Calls {
 impl Calls {
     fn complete_call(&mut self, id: RequestId, reply: Reply, now: Instant) {
         if let Some(caller) = self.open.remove(&id) {
-            caller.send(reply).ok();
+            caller.send(Ok(reply)).ok();
         }
         self.open.retain(|_, caller| !caller.is_canceled());
         (self.last_reply_at, self.unanswered_since) = (now, (!self.open.is_empty()).then_some(now));
@@ -53,7 +55,7 @@ impl Calls {
     fn fail_all(&mut self, cause: impl std::fmt::Display) {
         let error = self.failure.insert(ErrorCode::Unavailable.with_message(cause));
         for caller in std::mem::take(&mut self.open).into_values() {
-            caller.send(Err(error.clone().into())).ok();
+            caller.send(Err(error.clone())).ok();
         }
     }
 }
@@ -61,11 +63,21 @@ impl Calls {
 impl ReplicaStream {
     /// Starts to connect to the replica at `index`. Messages can be sent at once, so a new stream
     /// costs no round trip of its own.
-    pub(super) fn open(link: &Arc<CoordinatorLink>, index: usize) -> Self {
+    pub(super) fn open(link: &Arc<CoordinatorLink>, index: usize, number: u64) -> Arc<Self> {
+        Arc::new_cyclic(|stream| Self::start_reader(link, index, number, stream.clone()))
+    }
+
+    fn start_reader(
+        link: &Arc<CoordinatorLink>,
+        index: usize,
+        number: u64,
+        stream: Weak<Self>,
+    ) -> Self {
         let (sender, acceptance) = link.rpc.start_stream::<HostStream>(&link.urls[index]);
         let calls = Arc::new(Mutex::new(Calls::default()));
         let reader = Reader {
             link: Arc::downgrade(link),
+            stream,
             index,
             sender: sender.clone(),
             calls: calls.clone(),
@@ -79,7 +91,7 @@ impl ReplicaStream {
                 Err(error) => reader.calls.lock().fail_all(error),
             }
         });
-        Self { sender, calls, reader: reader.shared() }
+        Self { number, sender, calls, reader: reader.shared() }
     }
 
     /// Sends `message`. A stream that does not accept it is replaced at its next use.
@@ -92,18 +104,18 @@ impl ReplicaStream {
         }
     }
 
-    /// Sends `request`, and waits until its reply arrives or the stream ends.
+    /// Sends `request`, and waits for its reply. Fails if the stream ends first.
     pub(super) async fn call(
         &self,
         applied_index: LogIndex,
         request: HostRequest,
         now: Instant,
-    ) -> Reply {
+    ) -> Result<Reply, ApiError> {
         let (caller, reply) = oneshot::channel();
         let id = {
             let mut calls = self.calls.lock();
             if let Some(error) = &calls.failure {
-                return Err(error.clone().into());
+                return Err(error.clone());
             }
             let id = calls.next_id;
             calls.next_id.0 += 1;
@@ -139,6 +151,7 @@ impl ReplicaStream {
 
 struct Reader {
     link: Weak<CoordinatorLink>,
+    stream: Weak<ReplicaStream>,
     index: usize,
     sender: MessageSender<HostMessage>,
     calls: Arc<Mutex<Calls>>,
@@ -153,6 +166,9 @@ impl Reader {
             let message = receiver.receive().await?;
             let link = self.link.upgrade().ok_or(StreamError::Closed)?;
             self.calls.lock().last_message_at = link.runtime.now();
+            if let Some(stream) = self.stream.upgrade() {
+                link.state.lock().streams[self.index].record_message(stream);
+            }
             match message {
                 ReplicaMessage::Assignments(update) => {
                     self.sender.try_send(&HostMessage::Applied(link.apply_update(update)))?;

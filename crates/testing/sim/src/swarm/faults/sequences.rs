@@ -20,7 +20,7 @@ const MIN_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 type GenerateSequence = fn(&mut Generator<'_>, Duration) -> Vec<Fault>;
 
 /// Orders of faults that are dangerous, and that independent draws would hardly ever produce.
-const FAULT_SEQUENCES: [GenerateSequence; 15] = [
+const FAULT_SEQUENCES: [GenerateSequence; 16] = [
     |it, start| it.draw_election_after_disk_loss(start),
     |it, start| it.draw_leader_change_near_expiry(start),
     |it, start| it.draw_total_power_loss(start),
@@ -32,6 +32,7 @@ const FAULT_SEQUENCES: [GenerateSequence; 15] = [
     |it, start| it.draw_replayed_settings(start),
     |it, start| it.draw_quorum_loss_in_one_term(start),
     |it, start| it.draw_latency_above_call_timeout(start),
+    |it, start| it.draw_latency_near_half_of_lease(start),
     |it, start| it.draw_persistent_corrupt_reads(start),
     |it, start| it.draw_verified_damage(start),
     |it, start| it.draw_drain_of_silent_host(start),
@@ -259,6 +260,13 @@ impl Generator<'_> {
             duration,
             FaultKind::Latency(self.draw_host(), round_trip_time / 2),
         )]
+    }
+
+    /// A host's round trips are so long that only its existing connections can keep its lease.
+    fn draw_latency_near_half_of_lease(&mut self, start: Duration) -> Vec<Fault> {
+        let lease_duration = self.config.timeouts.lease_duration;
+        let kind = FaultKind::Latency(self.draw_host(), lease_duration * 18 / 100);
+        vec![create_fault(start, lease_duration + self.rng.draw_millis(2000..=16_000), kind)]
     }
 
     /// A host's reads are corrupt for long enough that it gets several restores.
