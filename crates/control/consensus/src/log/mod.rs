@@ -183,13 +183,23 @@ impl Writer {
     /// Persists changes until `stop` completes or a disk operation fails. A failed operation is
     /// never retried: after a failed sync the file's contents are unknown.
     pub(crate) async fn run(mut self, stop: impl Future<Output = ()>) -> io::Result<()> {
+        let result = self.persist_changes(stop).await;
+        // A change that is sent after its receiver was dropped stays in the channel, and its sender
+        // would wait for ever. This waits for every reserved slot, and drops its change.
+        self.queue.close();
+        while self.queue.recv().await.is_some() {}
+        result?;
+        self.files.close().await
+    }
+
+    async fn persist_changes(&mut self, stop: impl Future<Output = ()>) -> io::Result<()> {
         let mut stop = std::pin::pin!(stop);
         let mut changes = Vec::new();
         loop {
             let receive = self.queue.recv_many(&mut changes, QUEUE_CAPACITY);
             crate::node::run_until(stop.as_mut(), receive).await;
             let Some(&Change { metadata, last_position, .. }) = changes.last() else {
-                return self.files.close().await;
+                return Ok(());
             };
             let payload = changes.iter().map(|it| &it.payload[..]).collect::<Vec<_>>().concat();
             let positions = changes.iter().filter_map(|change| change.last_position);

@@ -1,11 +1,17 @@
-//! Seeded fuzzing of the segment decoder.
+//! Seeded fuzzing of the segment decoder, and the end of the writer.
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sandplane_fuzzing::assert_bounded_allocation;
+use sandplane_runtime_sim::Simulation;
+use tokio::sync::oneshot;
 
 use super::contents::Contents;
 use super::segment::{Record, StoredVote, decode_segment, encode_first_frame, encode_frame};
+use super::{Change, Log};
 use crate::FormatError;
 use crate::image::append_encoded;
 use crate::image_tests::{create_bytes, mutate};
@@ -122,4 +128,25 @@ fn version_2_is_read_and_other_versions_are_refused() {
     ];
     assert_eq!(decode(&[2, 0, 0, 0]), Ok(expected));
     assert_eq!(decode(&[1, 0, 0, 0]), Err(FormatError::UnsupportedVersion(1)));
+}
+
+#[test]
+fn change_that_is_queued_while_the_writer_stops_ends_its_wait() {
+    let simulation = Simulation::new(0);
+    let process = simulation.start_process("replica");
+    let disk = Arc::new(process.machine().disk());
+    simulation.block_on(async {
+        let (log, writer) = Log::open(process.runtime(), disk, 1, 1 << 20).await.unwrap();
+        let (sender, mut receiver) = oneshot::channel();
+        // Another thread is between the two steps of `Log::submit` when the writer stops.
+        let permit = log.queue.reserve().await.unwrap();
+        let send_change = async {
+            simulation.sleep(Duration::from_secs(1)).await;
+            let on_durable = Box::new(move || sender.send(()).unwrap());
+            let (payload, metadata) = (Vec::new(), log.get_metadata());
+            permit.send(Change { payload, metadata, last_position: None, on_durable });
+        };
+        futures::join!(writer.run(std::future::ready(())), send_change).0.unwrap();
+        assert_eq!(receiver.try_recv(), Err(oneshot::error::TryRecvError::Closed));
+    });
 }
