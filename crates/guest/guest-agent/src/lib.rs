@@ -13,6 +13,7 @@
 
 mod account;
 mod connect;
+mod connection;
 mod environment;
 mod error;
 mod files;
@@ -36,6 +37,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::connect::{MAX_MESSAGE_BYTES, Message};
 pub use crate::connect::{is_streaming_call, refuse_stream};
+pub use crate::connection::AgentListener;
 use crate::environment::Environment;
 use crate::error::{AgentError, Code};
 use crate::process::ProcessTable;

@@ -4,8 +4,7 @@
 
 use std::path::Path;
 
-use axum::serve::ListenerExt;
-use sandplane_guest_agent::{AGENT_PORT, create_router};
+use sandplane_guest_agent::{AGENT_PORT, AgentListener, create_router};
 use sandplane_guest_init::CommandStore;
 use tokio::net::TcpListener;
 
@@ -17,7 +16,5 @@ async fn main() -> std::io::Result<()> {
     let router = create_router(Path::new(&root), CommandStore::from_stdin()?)?;
     let listener = TcpListener::bind(address).await?;
     println!("the guest agent listens on {}", listener.local_addr()?);
-    // Without the option a response is only slower.
-    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-    axum::serve(listener, router).await
+    axum::serve(AgentListener(listener), router).await
 }

@@ -7,8 +7,8 @@
 //! A snapshot can cut the data port in the middle of a frame, so every run starts with a handshake:
 //!
 //! 1. The host sends a [`Handshake`] on the control port.
-//! 2. The guest drops its connection, reseeds its random generator and writes the nonce to the data
-//!    port. The host discards everything before that nonce.
+//! 2. The guest drops its connection, resets those to the agent, reseeds its random generator and
+//!    writes the nonce to the data port. The host discards everything before that nonce.
 //! 3. The host writes the nonce to the data port. The guest discards everything before it.
 
 mod command_store;

@@ -127,6 +127,9 @@ async fn write_file(
         file.write_all(&chunk?).await.with_path("write", &path)?;
     }
     file.flush().await.with_path("write", &path)?;
+    // The commit cannot be cancelled, so its long step comes first. A request that a freeze cuts
+    // during that step then cannot replace a later upload.
+    file.sync_data().await.with_path("write", &path)?;
     run_blocking(move || {
         staged.commit_contents().with_path("write", &path)?;
         Ok(json!({ "name": get_file_name(&path), "type": "file", "path": path.to_string_lossy() }))

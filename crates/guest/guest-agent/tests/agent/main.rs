@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, clippy::disallowed_methods, reason = "tests on a real machine")]
 
+mod connections;
 mod files;
 mod fixture;
 mod ports;

@@ -6,7 +6,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use anyhow::Context;
+use rustix::net::sockopt::set_socket_linger;
 use rustix::time::{ClockId, clock_settime};
 use sandplane_guest_init::{
     CONTROL_PORT_NAME, DATA_PORT_NAME, HostMessage, Nonce, create_connection, skip_past_nonce,
@@ -32,19 +32,26 @@ pub(crate) async fn serve_host() -> anyhow::Result<()> {
     loop {
         let mut line = Vec::new();
         // The port reads as empty until its driver has learnt that the host is connected.
-        if control_port.read_until(b'\n', &mut line).await? == 0 {
+        // No error may end this loop, because the kernel panics when process 1 exits.
+        if !matches!(control_port.read_until(b'\n', &mut line).await, Ok(1..)) {
             tokio::time::sleep(RETRY_DELAY).await;
         }
         let Ok(message) = serde_json::from_slice::<HostMessage>(&line) else { continue };
-        clock_settime(ClockId::Realtime, message.wall_time.try_into()?)
-            .context("cannot set the clock")?;
+        if let Err(error) = set_clock(message.wall_time) {
+            eprintln!("cannot set the clock to {:?}: {error}", message.wall_time);
+        }
         if let Some(handshake) = message.handshake {
-            reseed_random_generator(&random_device, handshake.entropy)
-                .context("cannot reseed the random generator")?;
+            if let Err(error) = reseed_random_generator(&random_device, handshake.entropy) {
+                eprintln!("cannot reseed the random generator: {error}");
+            }
             connection.shutdown().await;
             connection.spawn(serve_connection(data_port.clone(), handshake.nonce));
         }
     }
+}
+
+fn set_clock(wall_time: Duration) -> anyhow::Result<()> {
+    Ok(clock_settime(ClockId::Realtime, wall_time.try_into()?)?)
 }
 
 async fn serve_connection(port: SerialPort, nonce: Nonce) -> anyhow::Result<()> {
@@ -70,5 +77,9 @@ async fn forward_stream(stream: yamux::Stream) -> io::Result<()> {
         attempt_count += 1;
     };
     agent.set_nodelay(true)?;
-    copy_bidirectional(&mut stream.compat(), &mut agent).await.map(drop)
+    // The next handshake cancels this task. The connection is then reset, which makes the agent drop
+    // a request that it has not read.
+    agent.set_zero_linger()?;
+    copy_bidirectional(&mut stream.compat(), &mut agent).await?;
+    Ok(set_socket_linger(&agent, None)?)
 }
