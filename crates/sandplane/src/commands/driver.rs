@@ -68,6 +68,7 @@ impl QemuArguments {
             machine_type: self.qemu_machine.clone(),
             cpu_model: self.qemu_cpu.clone(),
             cpu_count: self.qemu_cpu_count,
+            ..QemuSettings::default()
         }
     }
 }

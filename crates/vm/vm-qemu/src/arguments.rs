@@ -38,6 +38,7 @@ pub(crate) fn create_arguments(config: &MachineConfig<'_>, sockets: [RawFd; 4]) 
     let [monitor, control, data, console] = sockets;
     // Without a geometry QEMU reads the disk while it starts, before the disk has been restored.
     // An error of the host's disk stops the guest until the request is retried.
+    // Only a port with an id has events.
     let common = format!(
         "-accel {accelerator} -cpu {cpu},enforce=on -smp {cpu_count} -m {memory_bytes}B -S \
          -machine {machine_type},memory-backend=ram,sata=off,smbus=off,smm=off,vmport=off \
@@ -50,7 +51,7 @@ pub(crate) fn create_arguments(config: &MachineConfig<'_>, sockets: [RawFd; 4]) 
          -device virtio-serial-pci,max_ports=3 \
          -chardev socket,id=monitor,fd={monitor} -mon chardev=monitor,mode=control \
          -chardev socket,id=control,fd={control} -device virtserialport,chardev=control,name={CONTROL_PORT_NAME} \
-         -chardev socket,id=data,fd={data} -device virtserialport,chardev=data,name={DATA_PORT_NAME} \
+         -chardev socket,id=data,fd={data} -device virtserialport,id=data,chardev=data,name={DATA_PORT_NAME} \
          -chardev socket,id=console,fd={console} -serial chardev:console"
     );
     let mut arguments: Vec<OsString> = common.split(' ').map(Into::into).collect();

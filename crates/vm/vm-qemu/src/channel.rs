@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use sandplane_guest_init::{Handshake, HostMessage, create_connection, skip_past_nonce};
 use tokio::io::{AsyncWriteExt, BufReader};
@@ -14,6 +14,11 @@ use tokio_util::compat::{Compat, FuturesAsyncReadCompatExt};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::serial_port::SerialPort;
+
+/// The years 2000 and 2200. Linux refuses a time that is below its uptime or after 2232, and the
+/// init of earlier releases then exits, which panics the guest.
+const MIN_WALL_TIME: Duration = Duration::from_secs(946_684_800);
+const MAX_WALL_TIME: Duration = Duration::from_secs(7_258_118_400);
 
 pub(crate) type GuestStream = Compat<yamux::Stream>;
 type StreamRequest = oneshot::Sender<yamux::Result<yamux::Stream>>;
@@ -44,9 +49,17 @@ impl Ports {
 
     /// Sets the guest's clock, and starts `handshake` if there is one.
     pub(crate) fn send_message(&self, handshake: Option<Handshake>) {
-        let wall_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        self.control.try_send(&HostMessage { wall_time, handshake }.encode());
+        if let Some(message) = create_message(SystemTime::now(), handshake) {
+            self.control.try_send(&message.encode());
+        }
     }
+}
+
+/// Returns `None` if the message would only set an implausible time. A handshake needs some time.
+fn create_message(now: SystemTime, handshake: Option<Handshake>) -> Option<HostMessage> {
+    let host_time = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    let wall_time = host_time.clamp(MIN_WALL_TIME, MAX_WALL_TIME);
+    (wall_time == host_time || handshake.is_some()).then_some(HostMessage { wall_time, handshake })
 }
 
 /// One connection to the guest. Dropping it ends all of its streams.
@@ -123,5 +136,26 @@ async fn run_connection(
     tokio::select! {
         result = transfer => result,
         result = serve_requests => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn guest_is_never_sent_a_time_that_linux_refuses() {
+        let handshake = Some(Handshake { nonce: [1; 16], entropy: [2; 32] });
+        let (epoch, year) = (SystemTime::UNIX_EPOCH, Duration::from_secs(365 * 24 * 3600));
+        for (now, expected_time, is_plausible) in [
+            (epoch - year, MIN_WALL_TIME, false),
+            (epoch + Duration::from_secs(1), MIN_WALL_TIME, false),
+            (epoch + 55 * year, 55 * year, true),
+            (epoch + 263 * year, MAX_WALL_TIME, false),
+        ] {
+            let expected = HostMessage { wall_time: expected_time, handshake };
+            assert_eq!(create_message(now, handshake), Some(expected));
+            assert_eq!(create_message(now, None).is_some(), is_plausible);
+        }
     }
 }

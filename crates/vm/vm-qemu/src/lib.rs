@@ -11,7 +11,7 @@
 //! ```
 //!
 //! A session starts from its template's saved device state. It boots only after its guest has
-//! rebooted, powered off or panicked, which ends QEMU and not the supervisor.
+//! rebooted, powered off, halted or panicked, which ends QEMU and not the supervisor.
 
 #![allow(
     clippy::disallowed_methods,
@@ -28,8 +28,10 @@ mod device_state;
 mod driver;
 mod error;
 mod machine;
+mod migration_stream;
 mod pagemap;
 mod qmp;
+mod registers;
 mod serial_port;
 mod settings;
 mod sparse;

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
 use std::process::{ExitStatus, Stdio};
 use std::sync::Arc;
@@ -13,7 +13,9 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
-use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
+use rustix::process::{
+    Pid, PidfdFlags, Signal, getpid, getppid, pidfd_open, set_parent_process_death_signal,
+};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
@@ -23,19 +25,40 @@ use crate::arguments::{MachineConfig, StartMode, create_arguments};
 use crate::boot::BootLayout;
 use crate::channel::Ports;
 use crate::console::Console;
+use crate::migration_stream::has_pending_output;
 use crate::qmp::QmpClient;
+use crate::registers::{have_all_cpus_halted, may_have_halted};
 use crate::serial_port::{SerialPort, create_socket_pair};
 
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// QEMU continues blocked output within two iterations of its main loop after a socket has been
+/// emptied. Each command takes at least one, and the first can have begun earlier.
+const OUTPUT_FLUSH_COMMAND_COUNT: u32 = 3;
+/// A guest is stopped and examined after this many consecutive polls find interrupts disabled.
+const HALT_SAMPLE_COUNT: u32 = 3;
+
+/// What a poll of a resumed guest has found.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum GuestCondition {
+    Running,
+    /// It was waiting for the host's disk.
+    Blocked,
+    /// Only [`Machine::quit_if_halted`] can tell.
+    PossiblyHalted,
+}
 
 /// A guest, which starts stopped. No method may be cancelled while the machine is still used.
 pub(crate) struct Machine {
     pub(crate) ports: Arc<Ports>,
     pub(crate) pid: u32,
+    pub(crate) pidfd: Arc<OwnedFd>,
     qmp: QmpClient,
-    /// Owns the process. Its output is `None` if the status cannot be read.
+    /// Owns the process, and completes after its last event. Its output is `None` if the status cannot be read.
     exit: Shared<BoxFuture<'static, Option<ExitStatus>>>,
     is_started_by_boot: bool,
+    is_powered_off: bool,
+    halt_sample_count: u32,
+    handled_port_reset_count: u64,
     console: Console,
     error_log: File,
 }
@@ -81,11 +104,26 @@ impl Machine {
             })
         };
         let mut child = command.spawn()?;
+        let pid = child.id().unwrap_or_default();
+        let process = Pid::from_raw(pid.cast_signed()).ok_or(ErrorKind::NotFound)?;
+        let pidfd = Arc::new(pidfd_open(process, PidfdFlags::empty())?);
+        let qmp = QmpClient::new(monitor);
+        let mut events = qmp.events.clone();
         Ok(Self {
             ports: Arc::new(ports),
-            pid: child.id().unwrap_or_default(),
-            qmp: QmpClient::new(monitor),
-            exit: async move { child.wait().await.ok() }.boxed().shared(),
+            pid,
+            pidfd,
+            qmp,
+            exit: async move {
+                let status = child.wait().await.ok();
+                while events.changed().await.is_ok() {}
+                status
+            }
+            .boxed()
+            .shared(),
+            is_powered_off: false,
+            halt_sample_count: 0,
+            handled_port_reset_count: 0,
             is_started_by_boot: matches!(config.start_mode, StartMode::Boot(_)),
             console,
             error_log,
@@ -117,7 +155,23 @@ impl Machine {
     /// Stops the guest, its disk requests and its input.
     pub(crate) async fn stop(&mut self) -> io::Result<()> {
         self.ports.iter().for_each(SerialPort::pause);
-        self.execute("stop", json!({})).await.map(drop)
+        loop {
+            self.execute("stop", json!({})).await?;
+            // QEMU neither stops nor saves a suspended guest, and an alarm would start it.
+            if self.query_status().await? != "suspended" {
+                return Ok(());
+            }
+            self.wake_guest().await;
+        }
+    }
+
+    async fn query_status(&mut self) -> io::Result<Value> {
+        Ok(self.execute("query-status", json!({})).await?["status"].take())
+    }
+
+    async fn wake_guest(&mut self) {
+        // This fails if an alarm has woken it. The next command shows any other failure.
+        self.execute("system_wakeup", json!({})).await.ok();
     }
 
     pub(crate) async fn resume(&mut self) -> io::Result<()> {
@@ -126,19 +180,80 @@ impl Machine {
         Ok(())
     }
 
-    /// Continues a resumed guest that QEMU has stopped because a disk request failed on the host.
-    pub(crate) async fn retry_disk_requests(&mut self) -> io::Result<()> {
-        if self.execute("query-status", json!({})).await?["status"] == "io-error" {
-            self.execute("cont", json!({})).await?;
+    /// Continues a resumed guest that has suspended itself, or that QEMU has stopped because a disk
+    /// request failed on the host.
+    pub(crate) async fn poll_guest(&mut self) -> io::Result<GuestCondition> {
+        match self.query_status().await?.as_str() {
+            Some("io-error") => {
+                self.execute("cont", json!({})).await?;
+                self.ports.send_message(None);
+                return Ok(GuestCondition::Blocked);
+            }
+            Some("suspended") => self.wake_guest().await,
+            _ => {}
         }
-        Ok(())
+        // `info registers` writes MXCSR, so it must not be used while the guest executes.
+        let flags = self.execute_text("print /x $eflags").await?;
+        self.halt_sample_count =
+            if may_have_halted(&flags) { self.halt_sample_count + 1 } else { 0 };
+        if self.halt_sample_count < HALT_SAMPLE_COUNT {
+            return Ok(GuestCondition::Running);
+        }
+        self.halt_sample_count = 0;
+        Ok(GuestCondition::PossiblyHalted)
     }
 
-    /// Returns the migration stream of a stopped guest. QEMU saves only once after each stop.
+    /// Returns whether the ports can have lost bytes since the previous call.
+    pub(crate) fn take_port_reset(&mut self) -> bool {
+        let count = self.qmp.events.borrow().port_reset_count;
+        std::mem::replace(&mut self.handled_port_reset_count, count) != count
+    }
+
+    /// If the stopped guest has halted for good, powers it off and fails.
+    pub(crate) async fn quit_if_halted(&mut self) -> io::Result<()> {
+        if !have_all_cpus_halted(&self.execute_text("info registers -a").await?) {
+            return Ok(());
+        }
+        self.power_off().await;
+        Err(io::Error::other("the guest has halted"))
+    }
+
+    /// Ends the QEMU of a stopped guest, which counts as a shutdown of that guest.
+    pub(crate) async fn power_off(&mut self) {
+        self.is_powered_off = true;
+        // QEMU can exit before it replies.
+        self.execute("quit", json!({})).await.ok();
+        self.wait_for_exit().await;
+    }
+
+    /// Returns the migration stream of a stopped guest, whose memory then stays unchanged until it
+    /// is resumed. QEMU saves only once after each stop.
     pub(crate) async fn save_state(&mut self) -> io::Result<Bytes> {
+        // Reading the registers also merges the emulator's pending SSE exception flags into MXCSR,
+        // which a migration does not do.
+        self.quit_if_halted().await?;
+        self.drain_output().await?;
         let (mut socket, mut stream) = (self.start_migration("migrate").await?, Vec::new());
         tokio::try_join!(self.wait_for_save(), socket.read_to_end(&mut stream))?;
-        Ok(stream.into())
+        match has_pending_output(&stream)? {
+            true => Err(io::Error::other("QEMU has saved a port with pending output")),
+            false => Ok(stream.into()),
+        }
+    }
+
+    /// Waits until the output rings of a stopped guest are empty.
+    async fn drain_output(&mut self) -> io::Result<()> {
+        let (mut previous_total_bytes, mut command_count) = (None, 0);
+        loop {
+            let total_bytes: u64 = self.ports.iter().map(SerialPort::drain_output).sum();
+            if previous_total_bytes.replace(total_bytes) != Some(total_bytes) {
+                command_count = 0;
+            } else if command_count == OUTPUT_FLUSH_COMMAND_COUNT {
+                return Ok(());
+            }
+            self.query_status().await?;
+            command_count += 1;
+        }
     }
 
     async fn wait_for_save(&mut self) -> io::Result<()> {
@@ -175,7 +290,7 @@ impl Machine {
     }
 
     async fn wait_for_status_other_than(&mut self, status: &str) -> io::Result<()> {
-        while self.execute("query-status", json!({})).await?["status"] == status {
+        while self.query_status().await? == status {
             tokio::time::sleep(STATUS_POLL_INTERVAL).await;
         }
         Ok(())
@@ -186,12 +301,14 @@ impl Machine {
         self.exit.clone().map(drop)
     }
 
-    /// Returns whether the guest has ended QEMU by a reboot, a power-off or a panic. Fails if QEMU
-    /// has exited for another reason.
+    /// Returns whether the guest has ended QEMU by a reboot, a power-off, a halt or a panic. Fails if
+    /// QEMU has exited for another reason.
     pub(crate) fn has_guest_shut_down(&self) -> io::Result<bool> {
         match self.exit.clone().now_or_never() {
             None => Ok(false),
-            Some(Some(status)) if status.success() => Ok(true),
+            Some(_) if self.is_powered_off || self.qmp.events.borrow().has_guest_shut_down => {
+                Ok(true)
+            }
             Some(status) => Err(self.create_error(&describe_exit(status))),
         }
     }
@@ -204,6 +321,11 @@ impl Machine {
 
     async fn execute(&mut self, command: &str, arguments: Value) -> io::Result<Value> {
         let result = self.qmp.execute(command, arguments).await;
+        self.add_diagnostics(result).await
+    }
+
+    async fn execute_text(&mut self, command_line: &str) -> io::Result<String> {
+        let result = self.qmp.execute_text(command_line).await;
         self.add_diagnostics(result).await
     }
 

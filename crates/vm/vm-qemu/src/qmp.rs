@@ -1,5 +1,6 @@
 //! A client of the QEMU Machine Protocol.
 
+use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::os::fd::BorrowedFd;
@@ -8,13 +9,45 @@ use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg}
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Interest};
 use tokio::net::UnixStream;
+use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::sync::{mpsc, watch};
+use tokio_util::task::AbortOnDropHandle;
+
+/// What QEMU's events have reported.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Events {
+    /// The guest has rebooted, powered off or panicked. The exit status cannot show this, because
+    /// it is also 0 after SIGTERM, SIGINT and SIGHUP.
+    pub(crate) has_guest_shut_down: bool,
+    /// Rises when the guest resets its ports to suspend, which drops the bytes in their rings.
+    pub(crate) port_reset_count: u64,
+}
 
 /// A call must not be cancelled, or the next one would read its reply.
-pub(crate) struct QmpClient(BufReader<UnixStream>);
+pub(crate) struct QmpClient {
+    /// Closed after the last event.
+    pub(crate) events: watch::Receiver<Events>,
+    socket: OwnedWriteHalf,
+    replies: mpsc::Receiver<io::Result<Value>>,
+    _reader: AbortOnDropHandle<()>,
+}
 
 impl QmpClient {
     pub(crate) fn new(stream: UnixStream) -> Self {
-        Self(BufReader::new(stream))
+        let (reader, socket) = stream.into_split();
+        let (reply_sender, replies) = mpsc::channel(1);
+        let (event_sender, events) = watch::channel(Events::default());
+        let task = tokio::spawn(async move {
+            let Err(error) = read_messages(reader, &reply_sender, event_sender).await;
+            reply_sender.send(Err(error)).await.ok();
+        });
+        Self { events, socket, replies, _reader: AbortOnDropHandle::new(task) }
+    }
+
+    /// Runs a command of the human monitor on CPU 0, and returns its output.
+    pub(crate) async fn execute_text(&mut self, command_line: &str) -> io::Result<String> {
+        let arguments = json!({ "command-line": command_line, "cpu-index": 0 });
+        Ok(serde_json::from_value(self.execute("human-monitor-command", arguments).await?)?)
     }
 
     pub(crate) async fn execute(&mut self, command: &str, arguments: Value) -> io::Result<Value> {
@@ -37,7 +70,7 @@ impl QmpClient {
         descriptors: &[BorrowedFd<'_>],
     ) -> io::Result<Value> {
         let request = json!({ "execute": command, "arguments": arguments }).to_string();
-        let stream = self.0.get_ref();
+        let stream = self.socket.as_ref();
         let send_request = || {
             let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
             let mut ancillary = SendAncillaryBuffer::new(&mut space);
@@ -53,20 +86,34 @@ impl QmpClient {
             )?)
         };
         let sent_bytes = stream.async_io(Interest::WRITABLE, send_request).await?;
-        self.0.write_all(&request.as_bytes()[sent_bytes..]).await?;
-        // The greeting and events are skipped.
-        loop {
-            let mut line = String::new();
-            if self.0.read_line(&mut line).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
+        self.socket.write_all(&request.as_bytes()[sent_bytes..]).await?;
+        let mut reply = self.replies.recv().await.ok_or(io::ErrorKind::UnexpectedEof)??;
+        match reply.get("error") {
+            Some(error) => Err(io::Error::other(format!("{command} failed: {}", error["desc"]))),
+            None => Ok(reply["return"].take()),
+        }
+    }
+}
+
+async fn read_messages(
+    socket: OwnedReadHalf,
+    replies: &mpsc::Sender<io::Result<Value>>,
+    events: watch::Sender<Events>,
+) -> io::Result<Infallible> {
+    let mut lines = BufReader::new(socket).lines();
+    loop {
+        let line = lines.next_line().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
+        let message: Value = serde_json::from_str(&line)?;
+        match (message["event"].as_str(), &message["data"]) {
+            (Some("SHUTDOWN"), data) if data["guest"] == true => {
+                events.send_modify(|it| it.has_guest_shut_down = true);
             }
-            let mut message: Value = serde_json::from_str(&line)?;
-            if let Some(result) = message.get_mut("return") {
-                return Ok(result.take());
+            // QEMU can omit a change of a port, and a guest that suspends to idle sends no `WAKEUP`.
+            (Some("WAKEUP" | "VSERPORT_CHANGE"), data) if data["open"] != true => {
+                events.send_modify(|it| it.port_reset_count += 1);
             }
-            if let Some(error) = message.get("error") {
-                return Err(io::Error::other(format!("{command} failed: {}", error["desc"])));
-            }
+            (None, _) if message.get("QMP").is_none() => drop(replies.send(Ok(message)).await),
+            _ => {}
         }
     }
 }

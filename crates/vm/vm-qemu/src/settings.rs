@@ -1,6 +1,7 @@
 //! Settings of QEMU, and the platform that they define.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use sandplane_lifecycle::VmPlatform;
 use serde::{Deserialize, Serialize};
@@ -56,6 +57,8 @@ pub struct QemuSettings {
     pub cpu_model: String,
     /// Number of virtual CPUs.
     pub cpu_count: u32,
+    /// On a host: how long a boot may execute, for each 2 GiB of memory, before it has failed.
+    pub boot_timeout: Duration,
 }
 
 impl Default for QemuSettings {
@@ -66,6 +69,7 @@ impl Default for QemuSettings {
             machine_type: "pc-q35-7.2".into(),
             cpu_model: DEFAULT_CPU_MODEL.into(),
             cpu_count: 1,
+            boot_timeout: Duration::from_secs(600),
         }
     }
 }

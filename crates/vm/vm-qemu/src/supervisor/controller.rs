@@ -2,7 +2,8 @@
 //!
 //! Two loops make QEMU follow the run state. One publishes the run that the lease allows, and never
 //! waits for QEMU. The other stops and resumes QEMU, which can take as long as a page fault. The
-//! proxy follows the first, so no byte leaves a guest whose lease has expired.
+//! proxy follows the first, so no byte leaves a guest whose lease has expired. A
+//! [`Watchdog`] stops QEMU if a stalled disk blocks both.
 
 use std::io;
 use std::sync::atomic::AtomicBool;
@@ -24,15 +25,18 @@ use super::devices::Devices;
 use super::launcher::Launcher;
 use super::proxy;
 use super::reboots::Reboots;
+use super::watchdog::Watchdog;
 use crate::boot::BootLayout;
 use crate::channel::{Channel, StreamOpener};
 use crate::device_state::DeviceState;
 use crate::error::describe_failure;
-use crate::machine::Machine;
+use crate::machine::{GuestCondition, Machine};
+use crate::migration_stream::has_pending_output;
 
 /// How soon a new lease period, or a renewal after an expiry, is noticed.
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// How soon a channel that the guest has broken is replaced, and a failed disk request is retried.
+/// How soon a channel that the guest has broken is replaced, a failed disk request is retried and a
+/// suspended guest is woken.
 const MACHINE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A running guest executes this long between two captures, so that they cannot starve it.
 const MIN_EXECUTION_TIME: Duration = Duration::from_millis(100);
@@ -58,6 +62,7 @@ pub(super) struct Controller {
     platform: VmPlatform,
     boot_layout: Option<BootLayout>,
     first_answer: Once,
+    watchdog: Watchdog,
     state: Arc<Mutex<MachineState>>,
     /// Whether the guest has executed since the last flush. It changes under the lock of `state`.
     has_unflushed_changes: AtomicBool,
@@ -78,25 +83,30 @@ impl Controller {
         device_state: DeviceState,
         machine: Machine,
         reboot_count: watch::Sender<u64>,
-    ) -> Self {
+    ) -> io::Result<Self> {
+        let watchdog = Watchdog::start(machine.pidfd.clone())?;
+        let boot_timeout = launcher.get_boot_timeout();
         let DeviceState { platform, boot_layout, stream } = device_state;
+        // Earlier releases saved pending output, which has changed the memory during the load.
+        let is_stale = stream.as_ref().is_some_and(|it| has_pending_output(it).unwrap_or(true));
         let state = MachineState {
             machine: Some(machine),
-            saved_stream: stream,
+            saved_stream: stream.filter(|_| !is_stale),
             resumed_at: None,
             run: None,
-            reboots: Reboots::new(boot_layout.is_some(), reboot_count),
+            reboots: Reboots::new(boot_layout.is_some(), boot_timeout, reboot_count),
         };
-        Self {
+        Ok(Self {
+            watchdog,
             launcher,
             platform,
             boot_layout,
             first_answer: Once::new(),
             state: Arc::new(Mutex::new(state)),
-            has_unflushed_changes: AtomicBool::new(false),
+            has_unflushed_changes: AtomicBool::new(is_stale),
             allowed_run: watch::Sender::default(),
             current_run: watch::Sender::default(),
-        }
+        })
     }
 
     /// Runs both loops. Ends the process if the guest cannot continue.
@@ -107,6 +117,7 @@ impl Controller {
     /// Returns how long the published value stays valid.
     pub(super) fn publish_allowed_run(&self) -> Duration {
         let run = self.launcher.guest.get_run();
+        self.watchdog.update_deadline(run.map(|(_, deadline)| deadline));
         let number = run.map(|(number, _)| number);
         self.allowed_run.send_if_modified(|it| std::mem::replace(it, number) != number);
         run.map_or(LEASE_POLL_INTERVAL, |(_, deadline)| {
@@ -145,7 +156,10 @@ impl Controller {
         let result = self.launcher.prepare_boot(layout).await;
         let mut state = self.state.lock().await;
         match result {
-            Ok(machine) => state.machine = Some(machine),
+            Ok(machine) => {
+                self.watchdog.set_process(machine.pidfd.clone());
+                state.machine = Some(machine);
+            }
             Err(error) => {
                 state
                     .reboots
@@ -194,23 +208,32 @@ impl Controller {
     }
 
     async fn apply_allowed_run(&self, state: &mut MachineState) -> io::Result<()> {
+        let devices = &self.launcher.devices;
+        if state.run.as_ref().is_some_and(|(number, _)| self.is_run_allowed(*number)) {
+            state.poll_guest(devices).await?;
+        }
         let Some(machine) = &mut state.machine else { return Ok(()) };
+        let is_port_reset = machine.take_port_reset();
         if let Some((number, channel)) = &state.run
-            && (!self.is_run_allowed(*number) || channel.opener.is_closed())
+            && (!self.is_run_allowed(*number) || channel.opener.is_closed() || is_port_reset)
         {
             (state.run, state.resumed_at) = (None, None);
-            self.launcher.devices.stop_machine(machine).await?;
-            machine.ports.iter().for_each(|port| port.discard_input());
+            devices.stop_machine(machine).await?;
             self.current_run.send_replace(None);
         }
         let Some((number, _)) = self.launcher.guest.get_run() else { return Ok(()) };
         if state.resumed_at.is_some() {
-            return machine.retry_disk_requests().await;
+            return Ok(());
+        }
+        let is_same_run = state.run.as_ref().is_some_and(|(current, _)| *current == number);
+        if !is_same_run {
+            state.run = None;
+            machine.ports.iter().for_each(|port| port.discard_bytes());
         }
         self.has_unflushed_changes.store(true, SeqCst);
         machine.resume().await?;
         (state.resumed_at, state.saved_stream) = (Some(Instant::now()), None);
-        if state.run.as_ref().is_some_and(|(current, _)| *current == number) {
+        if is_same_run {
             // The guest's clock stood still during the capture.
             machine.ports.send_message(None);
         } else {
@@ -246,6 +269,28 @@ impl Controller {
 }
 
 impl MachineState {
+    /// Keeps a resumed guest executing. Powers it off and fails if it has halted, or if its boot has
+    /// timed out. It can also leave the guest stopped.
+    async fn poll_guest(&mut self, devices: &Devices) -> io::Result<()> {
+        let (Some(machine), Some(_)) = (&mut self.machine, self.resumed_at) else { return Ok(()) };
+        let condition = devices.run_with_disk_timeout(machine.poll_guest()).await?;
+        let is_blocked = condition == GuestCondition::Blocked || devices.has_blocked_requests();
+        if machine.is_booting() && !is_blocked {
+            self.reboots.record_boot_poll(Instant::now(), MACHINE_POLL_INTERVAL);
+        }
+        let has_timed_out = |it: &Machine| it.is_booting() && self.reboots.has_boot_timed_out();
+        if condition != GuestCondition::PossiblyHalted && !has_timed_out(machine) {
+            return Ok(());
+        }
+        self.resumed_at = None;
+        devices.stop_machine(machine).await?;
+        if has_timed_out(machine) {
+            machine.power_off().await;
+            return Err(io::Error::other("the boot has timed out"));
+        }
+        machine.quit_if_halted().await
+    }
+
     /// A booting guest is saved without a stream, and boots again after a restore. It has received
     /// no request, and its firmware may still need boot files that only this QEMU has.
     async fn stop_and_save(&mut self, devices: &Devices) -> io::Result<()> {

@@ -13,7 +13,7 @@ use super::fuse::FuseDevices;
 use crate::RestoreMode;
 use crate::machine::Machine;
 
-/// How long stopping a lazy guest waits for its disk requests.
+/// How long a command to QEMU waits for a lazy guest's disk requests.
 const DISK_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
@@ -55,14 +55,20 @@ impl Devices {
     }
 
     /// Stops `machine`, also if a disk request waits for a page that cannot be loaded.
-    ///
-    /// QEMU's `stop` waits for every disk request, so those that take too long are failed. The guest
-    /// sees no error: QEMU keeps such a request in its device state, and retries it when it resumes.
     pub(super) async fn stop_machine(&self, machine: &mut Machine) -> io::Result<()> {
-        let mut stop = pin!(machine.stop());
-        let Self::Fuse(devices) = self else { return stop.await };
+        self.run_with_disk_timeout(machine.stop()).await
+    }
+
+    /// Runs `commands` to QEMU, and fails the disk requests that may be delaying them.
+    ///
+    /// QEMU answers nothing while it waits for its disk requests, which it does to stop, to exit and
+    /// to reset the disk. The guest sees no error: QEMU keeps a failed request in its device state,
+    /// and retries it when it resumes.
+    pub(super) async fn run_with_disk_timeout<T>(&self, commands: impl Future<Output = T>) -> T {
+        let mut commands = pin!(commands);
+        let Self::Fuse(devices) = self else { return commands.await };
         loop {
-            match tokio::time::timeout(DISK_REQUEST_TIMEOUT, &mut stop).await {
+            match tokio::time::timeout(DISK_REQUEST_TIMEOUT, &mut commands).await {
                 Ok(result) => return result,
                 Err(_) => devices.interrupt_disk_requests(),
             }
@@ -76,6 +82,11 @@ impl Devices {
             Self::Fuse(_) => Ok(()),
             Self::Copies(copies) => copies.disk_writeback.exit_if_failed().await,
         }
+    }
+
+    /// Returns whether QEMU waits for a missing page, or for space on the host's disk.
+    pub(super) fn has_blocked_requests(&self) -> bool {
+        matches!(self, Self::Fuse(devices) if devices.has_blocked_operations())
     }
 
     pub(super) fn record_preloaded_reads(&self) {

@@ -30,6 +30,7 @@ use sandplane_vm_process::{MonitoredVm, ProcessGuest};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use super::flush::flush_file;
 use super::preload::{preload_pages, record_mapped_pages};
@@ -52,6 +53,7 @@ pub(super) struct FuseDevices {
     notifier: Notifier,
     detachment: Detachment,
     disk_interruption: Arc<Notify>,
+    blocked_operations: TaskTracker,
     /// QEMU's process id, and the preloaded pages of which no read has been recorded.
     unread_pages: Mutex<Option<(u32, RoaringBitmap)>>,
 }
@@ -77,11 +79,13 @@ impl FuseDevices {
     pub(super) fn mount(vm: Arc<MonitoredVm>) -> io::Result<Self> {
         let (device, mount) = create_mount()?;
         let (detachment, disk_interruption): (Detachment, Arc<Notify>) = Default::default();
+        let blocked_operations = TaskTracker::new();
         let server = DeviceServer {
             guest: vm.guest.clone(),
             runtime: Handle::current(),
             detachment: detachment.clone(),
             disk_interruption: disk_interruption.clone(),
+            blocked_operations: blocked_operations.clone(),
         };
         let session =
             Session::from_fd(server, device.into(), SessionACL::Owner, Default::default())?;
@@ -93,6 +97,7 @@ impl FuseDevices {
             notifier,
             detachment,
             disk_interruption,
+            blocked_operations,
             unread_pages: Mutex::default(),
         })
     }
@@ -105,6 +110,10 @@ impl FuseDevices {
     /// Fails the pending reads and writes of the disk.
     pub(super) fn interrupt_disk_requests(&self) {
         self.disk_interruption.notify_waiters();
+    }
+
+    pub(super) fn has_blocked_operations(&self) -> bool {
+        !self.blocked_operations.is_empty()
     }
 
     /// See [`preload_pages`]. After a failure the guest faults on more pages.
@@ -141,6 +150,7 @@ struct DeviceServer {
     runtime: Handle,
     detachment: Detachment,
     disk_interruption: Arc<Notify>,
+    blocked_operations: TaskTracker,
 }
 
 fn get_device(inode: INodeNo) -> Option<Device> {
@@ -197,7 +207,7 @@ impl DeviceServer {
             }
         });
         if (&mut operation).now_or_never().is_none() {
-            self.runtime.spawn(operation);
+            self.blocked_operations.spawn_on(operation, &self.runtime);
         }
     }
 }

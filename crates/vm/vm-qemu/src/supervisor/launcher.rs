@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use sandplane_vm_process::ProcessGuest;
 
@@ -11,6 +12,8 @@ use crate::arguments::{MachineConfig, StartMode};
 use crate::boot::BootLayout;
 use crate::device_state::DeviceState;
 use crate::machine::Machine;
+
+const BOOT_TIMEOUT_MEMORY_BYTES: u64 = 2 << 30;
 
 pub(super) struct Launcher {
     pub(super) settings: QemuSettings,
@@ -26,6 +29,12 @@ impl Launcher {
             device_paths: &self.devices.get_paths(),
             start_mode,
         })
+    }
+
+    /// The kernel zeroes all memory while it boots.
+    pub(super) fn get_boot_timeout(&self) -> Duration {
+        let factor = self.guest.geometry().size.memory_bytes.div_ceil(BOOT_TIMEOUT_MEMORY_BYTES);
+        self.settings.boot_timeout * factor as u32
     }
 
     /// Returns a stopped machine that will boot from the guest's disk.

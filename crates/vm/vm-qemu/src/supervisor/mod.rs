@@ -9,6 +9,7 @@ mod launcher;
 mod preload;
 mod proxy;
 mod reboots;
+mod watchdog;
 mod writeback;
 
 use std::io;
@@ -99,7 +100,7 @@ impl Supervisor {
         let (machine, load) = result
             .zip(load.as_mut())
             .ok_or_else(|| io::Error::other("the restore started over"))?;
-        let controller = Controller::new(launcher, state, machine?, self.reboot_count.clone());
+        let controller = Controller::new(launcher, state, machine?, self.reboot_count.clone())?;
         let controller = load.controller.insert(Arc::new(controller)).clone();
         tokio::spawn(token.run_until_cancelled_owned(controller.control_guest()));
         Ok(())

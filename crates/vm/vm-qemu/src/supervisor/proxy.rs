@@ -81,7 +81,11 @@ async fn open_stream(controller: &Controller, run: u64) -> io::Result<GuestStrea
         let current = current_run.borrow_and_update().clone();
         match current {
             Some((number, opener)) if number == run && !opener.is_closed() => {
-                return opener.open_stream().await;
+                match opener.open_stream().await {
+                    // The guest has received nothing, so the request waits for the next channel.
+                    Err(_) if opener.is_closed() => {}
+                    result => return result,
+                }
             }
             _ => current_run.changed().await.map_err(io::Error::other)?,
         }

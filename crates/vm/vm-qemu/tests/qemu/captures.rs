@@ -1,5 +1,6 @@
 //! What a capture of a real guest holds, and how captures and a full host disk affect the guest.
 
+use std::fs::{self, File};
 use std::time::Duration;
 
 use tokio::time::timeout;
@@ -7,7 +8,7 @@ use tokio::time::timeout;
 use crate::guests::{run_shell, wait_for_guest};
 use crate::machines::{QemuMachine, set_file_size_limit};
 use crate::support::*;
-use crate::template::get_template;
+use crate::template::{GUEST_SIZE, get_template};
 
 test_both_modes!(
     zeroed_disk_range_stays_zero => check_zeroed_range(Mode::default()),
@@ -15,6 +16,8 @@ test_both_modes!(
     guest_executes_between_consecutive_captures => check_consecutive_captures(Mode::default()),
     guest_continues_after_a_full_host_disk => check_full_disk(Mode::default()),
     capture_keeps_a_disk_request_that_failed => check_failed_request(Mode::default()),
+    capture_leaves_no_output_in_a_ring => check_pending_output(Mode::default()),
+    capture_keeps_floating_point_flags => check_floating_point_flags(Mode::default()),
 );
 
 /// Sends WRITE_ZEROES for each block of `/data`.
@@ -26,6 +29,75 @@ for index in range(256):
     (block,) = struct.unpack("i", fcntl.ioctl(file, FIBMAP, struct.pack("i", index)))
     fcntl.ioctl(device, BLKZEROOUT, struct.pack("QQ", block * 4096, 4096))
 "#;
+
+/// Fills the output ring of the control port, which the host does not read while the guest runs.
+const FILL_OUTPUT_RING: &str = r#"
+import ctypes, os, pathlib, select
+PIDFD_GETFD = 438
+ports = pathlib.Path("/sys/class/virtio-ports").iterdir()
+name = next(it.name for it in ports if "control" in (it / "name").read_text())
+number = next(it.name for it in pathlib.Path("/proc/1/fd").iterdir() if it.readlink().name == name)
+port = ctypes.CDLL(None).syscall(PIDFD_GETFD, os.pidfd_open(1), int(number), 0)
+while select.select([], [port], [], 2)[1]:
+    os.write(port, bytes(16384))
+"#;
+
+/// Overflows a multiplication until `/run/stop` exists, and prints how often the flag was clear.
+const COUNT_LOST_OVERFLOWS: &str = r#"
+import ctypes, os
+FE_OVERFLOW = 8
+libm, large, lost_count = ctypes.CDLL("libm.so.6"), 1e308, 0
+open("/run/started", "w").close()
+while not os.path.exists("/run/stop"):
+    libm.feclearexcept(FE_OVERFLOW)
+    product = large * large
+    for _ in range(1000):
+        pass
+    lost_count += not libm.fetestexcept(FE_OVERFLOW)
+print(lost_count)
+"#;
+
+/// QEMU continues saved output when it loads a guest, which would change the ring in its memory.
+async fn check_pending_output<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
+    let driver = machine.open_qemu_driver().await;
+    let mut snapshot = get_template().await.clone();
+    let vm = snapshot.start_vm(&*driver, &create_key(1)).await;
+    run_shell(&*vm, &format!("echo saved > /run/file; python3 -c '{FILL_OUTPUT_RING}'")).await;
+    snapshot.apply_capture(&*capture(&*vm, 1, None).await).await;
+    destroy_vm(&*driver, &create_key(1)).await;
+
+    let unstarted = driver.create_vm(&create_key(2), GUEST_SIZE).await.unwrap();
+    snapshot.restore(&*unstarted, Some(create_snapshot_id(1))).await.unwrap();
+    let descriptors = fs::read_dir(format!("/proc/{}/fd", machine.find_pids().await[1])).unwrap();
+    let is_memory = |path: &_| fs::read_link(path).is_ok_and(|it| it.ends_with("memory"));
+    // The kernel would write the memory back within 30 s.
+    for path in descriptors.map(|entry| entry.unwrap().path()).filter(is_memory) {
+        File::open(path).unwrap().sync_all().unwrap();
+    }
+    let captured = capture(&*unstarted, 2, Some(1)).await;
+    snapshot.apply_capture(&*captured).await;
+    let restored = snapshot.start_vm(&*driver, &create_key(3)).await;
+    assert_eq!(run_shell(&*restored, "cat /run/file").await, "saved");
+    assert_eq!(summarize(&*captured), (true, vec![]));
+}
+
+async fn check_floating_point_flags<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
+    let driver = machine.open_qemu_driver().await;
+    let mut snapshot = get_template().await.clone();
+    let mut vm = snapshot.start_vm(&*driver, &create_key(0)).await;
+    let wait_for = |test| format!("until [ {test} ]; do sleep 0.1; done");
+    let start = format!("python3 -c '{COUNT_LOST_OVERFLOWS}' > /run/count 2>&1 &");
+    run_shell(&*vm, &format!("{start} {}", wait_for("-e /run/started"))).await;
+    for generation in 1..=4 {
+        run_shell(&*vm, "true").await;
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        snapshot.apply_capture(&*capture(&*vm, 1, None).await).await;
+        destroy_vm(&*driver, &create_key(generation - 1)).await;
+        vm = snapshot.start_vm(&*driver, &create_key(generation)).await;
+    }
+    let stop = format!("touch /run/stop; {}; cat /run/count", wait_for("-s /run/count"));
+    assert_eq!(run_shell(&*vm, &stop).await, "0");
+}
 
 async fn check_zeroed_range<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
     let driver = machine.open_qemu_driver().await;

@@ -150,6 +150,8 @@ async fn check_open_request<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) 
     assert_eq!((summarize(&*second), &second.info().device_state), ((true, vec![]), &first));
     vm.run(PERIOD).await.unwrap();
     assert_eq!(run_shell(&*vm, "pgrep --count --exact tail").await, "1");
+    // A connection that was closed and not reset would be in CLOSE_WAIT, and keep its request.
+    assert_eq!(run_shell(&*vm, "grep --count ' 08 ' /proc/net/tcp; true").await, "0");
 }
 
 /// Runs `operation` while each fault gets its page and the missing ones among the next 15.

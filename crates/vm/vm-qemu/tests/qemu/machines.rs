@@ -7,7 +7,7 @@ use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, prlimit};
 use sandplane_lifecycle::VmKey;
 use sandplane_vm::VmDriver;
 use sandplane_vm_process::{ProcessDriverConfig, find_vm_processes, terminate_all_vms};
-use sandplane_vm_qemu::{RestoreMode, open_qemu_driver, run_supervisor_process};
+use sandplane_vm_qemu::{QemuSettings, RestoreMode, open_qemu_driver, run_supervisor_process};
 use tempfile::TempDir;
 
 use crate::template::get_settings;
@@ -57,6 +57,14 @@ impl<const IS_LAZY: bool> QemuMachine<IS_LAZY> {
 
     /// Returns a driver that prefixes each supervisor's command line with `wrapper`.
     pub(crate) async fn open_wrapped_driver(&self, wrapper: &[&str]) -> Arc<dyn VmDriver> {
+        self.open_configured_driver(wrapper, get_settings()).await
+    }
+
+    pub(crate) async fn open_configured_driver(
+        &self,
+        wrapper: &[&str],
+        settings: QemuSettings,
+    ) -> Arc<dyn VmDriver> {
         let mut command: Vec<OsString> = wrapper.iter().map(Into::into).collect();
         command.push(std::env::current_exe().unwrap().into());
         let arguments = ["--ignored", "--exact", "--nocapture", "machines::run_as_supervisor"];
@@ -68,7 +76,7 @@ impl<const IS_LAZY: bool> QemuMachine<IS_LAZY> {
             is_restore_lazy: true,
         };
         let mode = if IS_LAZY { RestoreMode::Lazy } else { RestoreMode::Eager };
-        Arc::new(open_qemu_driver(config, get_settings(), Some(mode)).await.unwrap())
+        Arc::new(open_qemu_driver(config, settings, Some(mode)).await.unwrap())
     }
 
     /// Returns the process ids of the only VM's supervisor and of its QEMU.

@@ -34,6 +34,7 @@ macro_rules! test_both_modes {
 mod captures;
 mod contract;
 mod guests;
+mod leases;
 mod machines;
 mod reboots;
 mod restores;

@@ -6,22 +6,32 @@ use bytes::Bytes;
 use futures::FutureExt;
 use rustix::process::{Signal, kill_process};
 use sandplane_vm::{MissingPages, Vm, VmDriver, VmError};
+use sandplane_vm_qemu::QemuSettings;
+use serde_json::Value;
 
 use crate::guests::{run_shell, serve_faults, wait_for_guest};
 use crate::machines::QemuMachine;
 use crate::support::*;
-use crate::template::{GUEST_SIZE, Snapshot, get_template};
+use crate::template::{GUEST_SIZE, Snapshot, get_settings, get_template};
 
 test_both_modes!(
     guest_boots_from_its_disk_after_a_power_off => check_power_off(Mode::default()),
     guest_is_captured_and_moved_while_it_boots => check_capture_during_boot(Mode::default()),
     guest_without_boot_files_exits => check_missing_boot_files(Mode::default()),
     exit_reason_names_the_failure_of_qemu => check_killed_qemu(Mode::default()),
+    terminated_qemu_is_not_a_reboot => check_terminated_qemu(Mode::default()),
+    halted_guest_boots_from_its_disk => check_halt(Mode::default()),
+    suspended_guest_is_woken => check_suspension(Mode::default()),
 );
 
 const REBOOT: &str = "echo b > /proc/sysrq-trigger";
 const PANIC: &str = "echo c > /proc/sysrq-trigger";
 const POWER_OFF: &str = "python3 -c 'import ctypes; ctypes.CDLL(None).reboot(0x4321fedc)'";
+const HALT: &str =
+    "python3 -c 'import ctypes; ctypes.CDLL(None).reboot(ctypes.c_uint(0xcdef0123))'";
+/// Without an alarm. The init of earlier releases does not mount `/sys/power`.
+const SUSPEND: &str = r#"python3 -c 'import ctypes; ctypes.CDLL(None).umount(b"/sys/power")'
+    echo mem > /sys/power/state"#;
 /// Only the journal holds the new file's metadata.
 const WRITE_FILES: &str = "echo memory > /run/file; echo disk | dd of=/file conv=fsync";
 const READ_FILES: &str = "cat /file /run/file; true";
@@ -93,11 +103,14 @@ async fn check_capture_during_boot<const IS_LAZY: bool>(mut machine: QemuMachine
 }
 
 /// The first release's device state has no boot layout.
-async fn check_missing_boot_files<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
-    let (template, driver) = (get_template().await, machine.open_qemu_driver().await);
+fn remove_boot_files(template: &Snapshot) -> Snapshot {
     let [platform, _, stream] = template.split_device_state();
-    let snapshot =
-        Snapshot { device_state: [platform, stream].join(&b'\n').into(), ..template.clone() };
+    Snapshot { device_state: [platform, stream].join(&b'\n').into(), ..template.clone() }
+}
+
+async fn check_missing_boot_files<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
+    let snapshot = remove_boot_files(get_template().await);
+    let driver = machine.open_qemu_driver().await;
     for (command, expected_text) in [(POWER_OFF, "powered off"), (PANIC, "sysrq triggered crash")] {
         let vm = snapshot.start_vm(&*driver, &create_key(1)).await;
         shut_down_guest(&*vm, command).await;
@@ -115,6 +128,98 @@ async fn check_killed_qemu<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
     assert_exit_reason(&*machine.open_qemu_driver().await, &*vm, &["QEMU", "SIGKILL"]).await;
 }
 
+async fn check_terminated_qemu<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
+    let driver = machine.open_qemu_driver().await;
+    let vm = get_template().await.start_vm(&*driver, &create_key(1)).await;
+    run_shell(&*vm, "true").await;
+    kill_process(machine.find_pids().await[1], Signal::TERM).unwrap();
+    tokio::select! {
+        () = assert_exit_reason(&*driver, &*vm, &["QEMU", "signal 15"]) => {}
+        count = vm.wait_for_reboot(0) => panic!("the reboot count is {count}"),
+    }
+}
+
+async fn check_halt<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
+    let driver = machine.open_qemu_driver().await;
+    let vm = get_template().await.start_vm(&*driver, &create_key(1)).await;
+    shut_down_guest(&*vm, HALT).await;
+    assert_eq!(wait_for_reboot(&*vm, 0).await, 1);
+    assert_eq!(run_shell(&*vm, READ_FILES).await, "disk");
+}
+
+/// The guest suspends itself again and again, so that freezes and captures meet each stage of that.
+async fn check_suspension<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
+    let driver = machine.open_qemu_driver().await;
+    let mut snapshot = get_template().await.clone();
+    let mut vm = snapshot.start_vm(&*driver, &create_key(0)).await;
+    run_shell(&*vm, WRITE_FILES).await;
+    let wait_for_wakeup = async |vm: &dyn Vm, count: u64| {
+        let command = format!(
+            "until grep -qx {count} /sys/power/suspend_stats/success; do sleep 0.1; done; \
+             {READ_FILES}"
+        );
+        // A suspension cuts the open requests.
+        loop {
+            if let Ok(output) = call(vm, "POST", "/shell", command.clone()).await {
+                return assert_eq!(output, "disk\nmemory\n");
+            }
+        }
+    };
+    let refused = "(echo freeze > /sys/power/state) 2>&1; true";
+    assert!(run_shell(&*vm, refused).await.contains("Read-only file system"));
+    let suspend = format!("(sleep 0.5; {SUSPEND}) > /dev/null 2>&1 &");
+    run_shell(&*vm, &suspend).await;
+    wait_for_guest(wait_for_wakeup(&*vm, 1)).await;
+    for (generation, delay_millis) in (1..).zip([600, 800, 1000, 1400]) {
+        run_shell(&*vm, &suspend).await;
+        tokio::time::sleep(Duration::from_millis(delay_millis)).await;
+        vm.freeze().await.unwrap();
+        snapshot.apply_capture(&*capture(&*vm, 1, None).await).await;
+        destroy_vm(&*driver, &create_key(generation - 1)).await;
+        vm = snapshot.start_vm(&*driver, &create_key(generation)).await;
+        wait_for_guest(wait_for_wakeup(&*vm, generation + 1)).await;
+    }
+}
+
+/// A capture of it would replace the only snapshot that can run.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU; .ci/qemu runs it"]
+async fn halted_guest_without_boot_files_exits_between_captures() {
+    let machine = QemuMachine::<false>::default();
+    let driver = machine.open_qemu_driver().await;
+    let vm = remove_boot_files(get_template().await).start_vm(&*driver, &create_key(1)).await;
+    run_shell(&*vm, &format!("{HALT} > /dev/null 2>&1 &")).await;
+    let capture_until_exit = async {
+        let mut sequence = 0;
+        while vm.capture(create_snapshot_id(sequence), None, false).await.is_ok() {
+            sequence += 1;
+        }
+    };
+    wait_for_guest(capture_until_exit).await;
+    assert_exit_reason(&*driver, &*vm, &["halted", "no boot files"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU and FUSE; .ci/qemu runs it"]
+async fn lazy_guest_reboots_while_a_disk_read_is_blocked() {
+    let machine = QemuMachine::<true>::default();
+    let (template, driver) = (get_template().await, machine.open_qemu_driver().await);
+    grant_lease(&*driver, PERIOD);
+    let vm = driver.create_vm(&create_key(1), GUEST_SIZE).await.unwrap();
+    template.write_pages(&*vm).await.unwrap();
+    let layout: Value = serde_json::from_slice(template.split_device_state()[1]).unwrap();
+    let last_page = (layout["offset"].as_u64().unwrap() / PAGE as u64 - 1) as u32;
+    let (pager, pages) = (vm.get_pager().unwrap(), [Default::default(), [last_page].into()]);
+    pager.mark_missing(MissingPages { pages, source: Bytes::new() }).await.unwrap();
+    vm.finish_restore(template.device_state.clone(), None).await.unwrap();
+    vm.run(PERIOD).await.unwrap();
+    let read = format!("dd if=/dev/vda iflag=direct bs={PAGE} skip={last_page} > /dev/null 2>&1 &");
+    run_shell(&*vm, &read).await;
+    pager.wait_for_fault(None).await.unwrap();
+    shut_down_guest(&*vm, REBOOT).await;
+    assert_eq!(run_shell(&*vm, READ_FILES).await, "disk");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs QEMU; .ci/qemu runs it"]
 async fn guest_that_cannot_boot_exits() {
@@ -124,6 +229,22 @@ async fn guest_that_cannot_boot_exits() {
     let erase_superblock = "fsfreeze -f /; dd if=/dev/zero of=/dev/vda bs=4096 count=1 conv=fsync";
     shut_down_guest(&*vm, &format!("{erase_superblock}; {REBOOT}")).await;
     assert_exit_reason(&*driver, &*vm, &["failed to boot 3 times", "cannot mount /dev/vda"]).await;
+}
+
+/// The kernel finds no init, and then waits for a root device for ever.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU; .ci/qemu runs it"]
+async fn guest_that_hangs_in_its_boot_exits() {
+    let machine = QemuMachine::<false>::default();
+    let settings = QemuSettings { boot_timeout: Duration::from_secs(5), ..get_settings() };
+    let driver = machine.open_configured_driver(&[], settings).await;
+    let template = get_template().await;
+    let [platform, layout, _] = template.split_device_state();
+    let layout = String::from_utf8_lossy(layout)
+        .replace("panic=-1", "panic=-1 rdinit=/missing root=/dev/missing rootwait");
+    let device_state = [platform, layout.as_bytes(), b""].join(&b'\n').into();
+    let vm = Snapshot { device_state, ..template.clone() }.start_vm(&*driver, &create_key(1)).await;
+    assert_exit_reason(&*driver, &*vm, &["failed to boot 3 times", "did not answer in 5s"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,0 +1,21 @@
+# A suspended guest is saved unresumable, and outlives its lease
+
+**Found by:** A model that wrote none of the code, testing QEMU guests.
+
+**Symptom:** After `rtcwake -m mem`, some evictions saved a guest that never answered. A guest that was suspended at
+its lease deadline woke and ran beside its replacement.
+
+**Cause:** QEMU 7.2 ignores `stop` in the state `suspended`, and `migrate` requests a wakeup whose reset races with
+the save.
+
+**Fix:** `Machine::stop` wakes a suspended guest and stops it again, and the poll wakes one within a second. A
+suspension resets the ports and drops their bytes, so the channel is replaced afterwards, which cuts open requests.
+The init also mounts `/sys/power` read-only, because the host has no means to wake a guest that suspends to idle. By
+its source, QEMU 7.2 aborts if a stop falls between the guest's request to suspend and the next iteration of the main
+loop; that is reported as a crash, and was not seen.
+
+**Test:** `suspended_guest_is_woken`, and the cases `qemu/suspended_guest_saves_unresumable_snapshot` and
+`qemu/suspended_guest_outlives_lease` with the previous init.
+
+**Rejected:** `ICH9-LPC.disable_s3`: saved guests have read their ACPI tables already, and Linux would fall back to
+suspend-to-idle.
