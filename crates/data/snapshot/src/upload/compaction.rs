@@ -3,6 +3,7 @@
 
 use roaring::RoaringBitmap;
 use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
+use sandplane_vm::VmError;
 
 use super::base::Base;
 use super::batch::Purpose;
@@ -39,6 +40,7 @@ impl Upload<'_> {
         let new_count: u64 = new_packs.map(|source| source.pages.len()).sum();
         let earned_credit = new_count * u64::from(config.copy_percent) / 100;
         history.copy_credit = history.copy_credit.saturating_add_unsigned(earned_credit);
+        let uncompacted_packs = packs.clone();
         let mut sources = self.select_working_set_packs(packs, working_set, history.copy_credit);
         for victim in self.take_victims(packs) {
             record_coverage("snapshot_packs_compacted");
@@ -55,7 +57,15 @@ impl Upload<'_> {
         let is_split = pages.len() > config.pages_per_pack(self.geometry.page_bytes).into();
         let groups = &[&*working_set, &touched_pages][..1 + usize::from(is_split)];
         // The base is empty, so every page that is not zero enters a new pack.
-        let outcomes = self.store_pages(&pages, groups, Purpose::Compact, &Base::default()).await?;
+        let outcomes =
+            match self.store_pages(&pages, groups, Purpose::Compact, &Base::default()).await {
+                // Every changed page is stored, so a VM that has lost its clean pages is still saved.
+                Err(AttemptError::Fatal(UploadError::Capture(VmError::Exited))) => {
+                    *packs = uncompacted_packs;
+                    return Ok(());
+                }
+                result => result?,
+            };
         if let Some(address) = outcomes.iter().find_map(|outcome| outcome.zero_pages.min()) {
             let cause =
                 format!("clean page {address} is zero in the capture, but not in its parent");

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -182,6 +183,26 @@ fn stored_bytes_are_bounded_under_scattered_overwrites() {
         for _ in 0..30 {
             let page = rng.random_range(0..512);
             vm.write(Device::Memory, page..page + 1, generation);
+        }
+    });
+}
+
+#[test]
+fn vm_that_exits_at_a_clean_page_is_saved_without_compaction() {
+    run_test(0, async |fixture| {
+        let mut session = Session::with_packs("alice", 4);
+        fixture.save_session(&mut session, true).await;
+        for page in (0..128).filter(|page| page % 32 != 0) {
+            session.vm.write(Device::Memory, page..page + 1, 2);
+        }
+        for has_lost_clean_pages in [true, false] {
+            let mut capture = session.vm.capture(true);
+            Arc::get_mut(&mut capture).unwrap().has_lost_clean_pages = has_lost_clean_pages;
+            let mut request = session.create_request(true);
+            request.capture = capture;
+            let snapshot = fixture.engine.upload(request).await.unwrap();
+            fixture.check_restore(&snapshot, &session.vm).await.unwrap();
+            assert_eq!(fixture.engine.stats().compacted_bytes == 0, has_lost_clean_pages);
         }
     });
 }

@@ -67,6 +67,7 @@ impl ModelVm {
             },
             contents: self.contents.clone(),
             failures: Mutex::default(),
+            has_lost_clean_pages: false,
         })
     }
 
@@ -80,6 +81,7 @@ pub(crate) struct ModelCapture {
     contents: Contents,
     /// Results of the next reads. `None` is a read that never completes.
     pub(crate) failures: Mutex<VecDeque<Option<VmError>>>,
+    pub(crate) has_lost_clean_pages: bool,
 }
 
 #[async_trait]
@@ -96,6 +98,11 @@ impl Capture for ModelCapture {
         match failure {
             Some(Some(error)) => Err(error),
             Some(None) => std::future::pending().await,
+            None if self.has_lost_clean_pages
+                && !pages.is_subset(&self.info.pages[device as usize]) =>
+            {
+                Err(VmError::Exited)
+            }
             None => Ok(pages.iter().flat_map(read_page).collect()),
         }
     }
