@@ -27,6 +27,7 @@ pub(crate) trait Machine: Default {
 #[test]
 #[ignore = "the QEMU driver runs this as the supervisor"]
 fn run_as_supervisor() {
+    crate::writeback::install_fault_handler();
     let error = run_supervisor_process().unwrap_err();
     assert!(error.to_string().contains("only a host agent starts VMs"), "{error}");
 }

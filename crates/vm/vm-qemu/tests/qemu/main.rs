@@ -43,3 +43,4 @@ mod restores;
 mod support;
 mod template;
 mod window;
+mod writeback;

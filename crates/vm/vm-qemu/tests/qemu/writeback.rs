@@ -1,0 +1,63 @@
+//! A failed writeback of an eager guest's disk, injected with a seccomp filter.
+
+use rustix::process::{Signal, kill_process};
+use sandplane_vm::VmError;
+
+use crate::guests::{run_shell, wait_for_guest};
+use crate::machines::QemuMachine;
+use crate::support::*;
+use crate::template::get_template;
+
+/// Makes the calls that report a writeback error fail with `EIO`, in all threads of this process.
+extern "C" fn fail_syncs(_signal: libc::c_int) {
+    let create_instruction =
+        |code: u32, jt, k| libc::sock_filter { code: code as u16, jt, jf: 0, k };
+    let jump_if_equal = libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K;
+    let mut filter = [
+        create_instruction(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0),
+        create_instruction(jump_if_equal, 2, libc::SYS_sync_file_range as u32),
+        create_instruction(jump_if_equal, 1, libc::SYS_fdatasync as u32),
+        create_instruction(libc::BPF_RET, 0, libc::SECCOMP_RET_ALLOW),
+        create_instruction(libc::BPF_RET, 0, libc::SECCOMP_RET_ERRNO | libc::EIO as u32),
+    ];
+    let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
+    // SAFETY: both are plain system calls, and the kernel copies `program` before it returns.
+    unsafe {
+        libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+        let (mode, flags) = (libc::SECCOMP_SET_MODE_FILTER, libc::SECCOMP_FILTER_FLAG_TSYNC);
+        libc::syscall(libc::SYS_seccomp, mode, flags, &raw const program);
+    }
+}
+
+/// Makes `SIGUSR1` start the fault in this process, which is a supervisor.
+pub(crate) fn install_fault_handler() {
+    // SAFETY: the handler makes only system calls.
+    unsafe { libc::signal(libc::SIGUSR1, fail_syncs as *const () as libc::sighandler_t) };
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU; .ci/qemu runs it"]
+async fn eager_guest_exits_after_a_failed_writeback() {
+    for is_capture in [false, true] {
+        let (machine, key) = (QemuMachine::<false>::default(), create_key(1));
+        let driver = machine.open_qemu_driver().await;
+        let vm = get_template().await.start_vm(&*driver, &key).await;
+        assert_eq!(run_shell(&*vm, "echo data > /data; sync; cat /data").await, "data");
+
+        let [supervisor, _] = machine.find_pids().await;
+        let read_filter_status = || {
+            let status = std::fs::read_to_string(format!("/proc/{supervisor}/status")).unwrap();
+            status.lines().filter(|line| line.starts_with("Seccomp")).collect::<String>()
+        };
+        let old_status = read_filter_status();
+        kill_process(supervisor, Signal::USR1).unwrap();
+        wait_until(async || read_filter_status() != old_status).await;
+        let result = match is_capture {
+            true => vm.capture(create_snapshot_id(1), None, false).await.map(drop),
+            false => wait_for_guest(call(&*vm, "POST", "/shell", "cat /data")).await.map(drop),
+        };
+        assert_eq!(result, Err(VmError::Exited), "is_capture={is_capture}");
+        let reason = driver.read_exit_reason(&key).await.unwrap();
+        assert!(reason.contains("a writeback of its disk failed"), "{reason}");
+    }
+}
