@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
+use futures::FutureExt;
+use futures::future::Shared;
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use sandplane_lifecycle::{
@@ -12,7 +14,7 @@ use sandplane_lifecycle::{
 };
 use sandplane_protocol::RequestLimit;
 use sandplane_protocol::node::HostIdentity;
-use sandplane_runtime::Runtime;
+use sandplane_runtime::{Runtime, Task};
 use sandplane_snapshot::{SnapshotEngine, UploadHandle};
 use sandplane_vm::{Vm, VmDriver};
 use tokio::sync::Notify;
@@ -25,6 +27,7 @@ use crate::metrics::restores::RestoreMetrics;
 use crate::metrics::uploads::create_pause_histogram;
 use crate::vm::access_sampler::AccessSampler;
 use crate::vm::paging::Paging;
+use crate::vm::records::record_agent;
 use crate::vm::task::run_vm_task;
 
 /// A registered incarnation of the agent.
@@ -47,6 +50,8 @@ pub(crate) struct Host {
     pub(crate) lease_signal: Notify,
     pub(crate) eviction_pauses: Histogram,
     pub(crate) health_monitor: HealthMonitor,
+    /// Completes when the agent's record is durable or has failed. No VM is created before that.
+    pub(crate) agent_record: Shared<Task<()>>,
 }
 
 pub(crate) struct HostState {
@@ -109,6 +114,9 @@ impl Host {
             changed_vms: ChangedVms::default(),
             lease_signal: Notify::new(),
             eviction_pauses: create_pause_histogram(),
+            agent_record: runtime
+                .spawn(record_agent(driver.clone(), registration.identity.clone()))
+                .shared(),
             config,
             runtime,
             driver,

@@ -2,8 +2,8 @@
 //! proxies guest requests.
 //!
 //! Every decision is made by [`sandplane_lifecycle::VmMachine`]. This crate performs the actions,
-//! with one task for heartbeats, one for reports and one for each VM. The agent stores only a
-//! cache: after a restart it learns its state from the coordinator and from the VMs.
+//! with one task for heartbeats, one for reports and one for each VM. After a restart the agent
+//! learns its state from the coordinator and from the VMs. It can lose all that it stores.
 
 mod cache_purge;
 mod coordinator;

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use sandplane_lifecycle::{DestroyPermit, Instant, LeasePeriod, VmKey, VmSize};
+use sandplane_lifecycle::{DestroyPermit, Instant, LeasePeriod, StoredSnapshot, VmKey, VmSize};
 use sandplane_runtime::Runtime;
-use sandplane_vm::{Vm, VmDriver, VmError, VmLookup};
+use sandplane_vm::{AgentKey, Vm, VmDriver, VmError, VmLookup};
 use sandplane_vm_stand_in::{DriverInstance, Lease};
 
 use crate::handle::VmHandle;
@@ -58,11 +58,16 @@ impl SimDriver {
         plan
     }
 
+    fn require_space(&self) -> Result<(), VmError> {
+        if self.machine.environment.faults.lock().is_disk_full {
+            return Err(VmError::Failed("cannot create a file: the disk is full".into()));
+        }
+        Ok(())
+    }
+
     fn start_process(&self, key: &VmKey, size: VmSize) -> Result<Arc<SimVm>, VmError> {
         let environment = self.machine.environment.clone();
-        if environment.faults.lock().is_disk_full {
-            return Err(VmError::Failed("cannot create the VM's files: the disk is full".into()));
-        }
+        self.require_space()?;
         let mut state = self.machine.state.lock();
         let vm = SimVm::create(state.runtime.clone(), environment, key.clone(), size)?;
         state.files.insert(key.clone());
@@ -119,6 +124,7 @@ impl VmDriver for SimDriver {
         self.begin_operation(&self.machine.environment.config.latencies.destroy).await.apply(|| {
             let mut state = self.machine.state.lock();
             let had_files = state.files.remove(key);
+            state.records.stored_snapshots.remove(key);
             if state.hidden.contains(key) {
                 return Ok(false);
             }
@@ -133,6 +139,34 @@ impl VmDriver for SimDriver {
             }
             Ok(had_files || vm.is_some())
         })
+    }
+
+    async fn record_agent(&self, agent: &AgentKey) -> Result<(), VmError> {
+        self.require_space()?;
+        self.machine.state.lock().records.agents.insert(agent.clone());
+        Ok(())
+    }
+
+    async fn verify_exit(&self, key: &VmKey, agent: &AgentKey) -> bool {
+        let state = self.machine.state.lock();
+        state.records.agents.contains(agent) && !state.processes.contains_key(key)
+    }
+
+    async fn write_stored_snapshot(
+        &self,
+        key: &VmKey,
+        snapshot: StoredSnapshot,
+    ) -> Result<(), VmError> {
+        self.require_space()?;
+        let mut state = self.machine.state.lock();
+        if state.files.contains(key) {
+            state.records.stored_snapshots.insert(key.clone(), snapshot);
+        }
+        Ok(())
+    }
+
+    async fn read_stored_snapshot(&self, key: &VmKey) -> Option<StoredSnapshot> {
+        self.machine.state.lock().records.stored_snapshots.get(key).cloned()
     }
 
     fn set_lease(&self, period: LeasePeriod, deadline: Instant) {

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::RngExt;
-use sandplane_lifecycle::VmKey;
+use sandplane_lifecycle::{StoredSnapshot, VmKey};
 use sandplane_runtime::Runtime;
 use sandplane_testpoint::record_coverage;
-use sandplane_vm::{Device, VmDriver, VmError};
+use sandplane_vm::{AgentKey, Device, VmDriver, VmError};
 use sandplane_vm_stand_in::DriverInstance;
 
 use crate::driver::SimDriver;
@@ -39,13 +39,21 @@ pub(crate) struct MachineState {
     pub(crate) processes: BTreeMap<VmKey, Arc<SimVm>>,
     /// VMs that have files on the disk.
     pub(crate) files: BTreeSet<VmKey>,
+    pub(crate) records: Records,
     /// VMs whose process exists but cannot be found.
     pub(crate) hidden: BTreeSet<VmKey>,
 }
 
+/// What agents have left on a disk for their successors.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Records {
+    pub(crate) agents: BTreeSet<AgentKey>,
+    pub(crate) stored_snapshots: BTreeMap<VmKey, StoredSnapshot>,
+}
+
 /// A copy of a machine's disk. The default is an empty disk.
 #[derive(Clone, Debug, Default)]
-pub struct DiskImage(BTreeSet<VmKey>);
+pub struct DiskImage(BTreeSet<VmKey>, Records);
 
 /// What the VMs that are alive lose when their machine's disk is replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +76,7 @@ impl VmMachine {
             latest_instance: DriverInstance::default(),
             processes: BTreeMap::new(),
             files: BTreeSet::new(),
+            records: Records::default(),
             hidden: BTreeSet::new(),
         };
         let (lease_observer, page_costs, faults) = Default::default();
@@ -137,14 +146,15 @@ impl VmMachine {
 
     /// Copies the disk, for a later [`VmMachine::replace_disk`].
     pub fn copy_disk(&self) -> DiskImage {
-        DiskImage(self.state.lock().files.clone())
+        let state = self.state.lock();
+        DiskImage(state.files.clone(), state.records.clone())
     }
 
     /// Empties or rolls back the disk. A VM that has exited and is not in `image` becomes
     /// `Unknown`.
     pub fn replace_disk(&self, image: DiskImage, loss: DiskLoss) {
         let state = &mut *self.state.lock();
-        state.files = image.0;
+        DiskImage(state.files, state.records) = image;
         match loss {
             DiskLoss::Nothing => {}
             DiskLoss::DirtyTracking => {

@@ -6,14 +6,17 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{FallocateFlags, fallocate};
-use sandplane_lifecycle::VmKey;
+use sandplane_lifecycle::{StoredSnapshot, VmKey};
 use sandplane_vm::Device;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::identity::parse_key;
 use crate::process::ProcessRecord;
 
 const VMS_DIRECTORY: &str = "vms";
 const RECORD_FILE: &str = "process.json";
+const STORED_SNAPSHOT_FILE: &str = "snapshot.json";
 /// The standard error of the VM's process, which writes to it only when it ends.
 const ERROR_LOG_FILE: &str = "error.log";
 const ERROR_LOG_BYTES: u64 = 4096;
@@ -68,21 +71,41 @@ impl VmDirectory {
 
     /// Returns `None` if the record is missing or damaged, which proves nothing.
     pub(crate) fn read_record(&self) -> io::Result<Option<ProcessRecord>> {
-        let bytes = ignore_missing(fs::read(self.path.join(RECORD_FILE)))?;
-        Ok(bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
+        read_json(&self.path.join(RECORD_FILE))
     }
 
-    /// Writes `record`, and syncs it in the background: losing it only loses evidence of an exit.
+    /// Losing `record` in a power loss is harmless, because the agent's record proves that exit.
     pub(crate) fn write_record(&self, record: &ProcessRecord) -> io::Result<()> {
         if self.read_record()?.as_ref() == Some(record) {
             return Ok(());
         }
         self.create()?;
-        let mut file = File::create(self.path.join(RECORD_FILE))?;
-        file.write_all(&serde_json::to_vec(record)?)?;
-        tokio::task::spawn_blocking(move || file.sync_all());
-        Ok(())
+        write_json(&self.path.join(RECORD_FILE), record)
     }
+
+    pub(crate) fn read_stored_snapshot(&self) -> io::Result<Option<StoredSnapshot>> {
+        read_json(&self.path.join(STORED_SNAPSHOT_FILE))
+    }
+
+    /// Does nothing if the VM has been destroyed.
+    pub(crate) fn write_stored_snapshot(&self, snapshot: &StoredSnapshot) -> io::Result<()> {
+        ignore_missing(write_json(&self.path.join(STORED_SNAPSHOT_FILE), snapshot)).map(drop)
+    }
+}
+
+/// Returns `None` if the file is missing or damaged.
+pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+    let bytes = ignore_missing(fs::read(path))?;
+    Ok(bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
+}
+
+/// Writes a new file, so that no byte of an earlier value remains, and syncs it in the background.
+fn write_json(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    ignore_missing(fs::remove_file(path))?;
+    let mut file = File::create(path)?;
+    file.write_all(&serde_json::to_vec(value)?)?;
+    tokio::task::spawn_blocking(move || file.sync_all());
+    Ok(())
 }
 
 /// Returns the key of every VM that has a directory. Unrelated files are ignored.

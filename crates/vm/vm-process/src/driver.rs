@@ -8,24 +8,28 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process::Stdio;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
-use sandplane_lifecycle::{DestroyPermit, Instant, LeasePeriod, VmKey, VmSize};
+use sandplane_lifecycle::{DestroyPermit, Instant, LeasePeriod, StoredSnapshot, VmKey, VmSize};
 use sandplane_runtime_tokio::{read_boot_clock, run_blocking};
-use sandplane_vm::{Vm, VmDriver, VmError, VmLookup};
+use sandplane_vm::{AgentKey, Vm, VmDriver, VmError, VmLookup};
 use sandplane_vm_stand_in::{DriverInstance, validate_geometry};
 
+use crate::agents::{AgentScope, append_agent, find_agent_scope};
 use crate::connection::{Connection, Endpoint};
 use crate::directory::{VmDirectory, list_vm_directories};
-use crate::identity::{HostTag, VmName};
+use crate::identity::{Service, VmName};
 use crate::key_lock::{KeyGuard, KeyLocks};
-use crate::process::{PidScope, Process, ProcessRecord, scan_vm_processes};
+use crate::process::{Process, ProcessRecord, scan_vm_processes};
 use crate::shared_page::{LeasePage, SharedPage};
 use crate::wire::Command;
+
+const REMOVAL_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// Settings of a [`ProcessDriver`].
 #[derive(Clone, Debug)]
@@ -47,13 +51,15 @@ pub struct ProcessDriver {
 
 struct Host {
     config: ProcessDriverConfig,
-    tag: HostTag,
-    scope: PidScope,
+    scope: AgentScope,
     instance: DriverInstance,
     lease: Arc<LeasePage>,
     locks: Arc<KeyLocks>,
     /// Every VM process that this instance has seen and not destroyed, including ended ones.
     vms: Mutex<BTreeMap<VmKey, Connection>>,
+    /// The VMs that a scan of the process table has not found. A scan can outlast its caller's
+    /// timeout, so the next call must not need another.
+    absent_vms: Mutex<BTreeSet<VmKey>>,
 }
 
 pub(crate) fn describe_failure(action: impl Display) -> impl FnOnce(io::Error) -> VmError {
@@ -71,14 +77,14 @@ impl ProcessDriver {
             setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
             config.data_dir = std::path::absolute(&config.data_dir)?;
             let host = Host {
-                tag: HostTag::new(&config.data_dir)?,
+                scope: AgentScope::read(&config.data_dir)?,
                 config,
-                scope: PidScope::read()?,
                 // No VM survives a reboot, so the boot clock orders all instances that can meet.
                 instance: DriverInstance(read_boot_clock().as_nanos()),
                 lease: Arc::new(LeasePage::new(SharedPage::create()?)),
                 locks: Arc::default(),
                 vms: Mutex::default(),
+                absent_vms: Mutex::default(),
             };
             host.adopt_all_vms()?;
             Ok(Self { host: Arc::new(host) })
@@ -102,15 +108,46 @@ impl ProcessDriver {
             vm.endpoint.process.kill()?;
             vm.wait_for_exit().await;
         }
+        let weak_host = Arc::downgrade(&self.host);
         self.run_job(move |host| {
             // An unreadable record is no evidence, and must not prevent the removal.
             let is_exit_verified =
                 vm.is_some() || matches!(host.find_vm(&guard), Ok(VmLookup::Exited));
-            host.get_directory(&guard).remove()?;
+            if let Err(error) = host.get_directory(&guard).remove() {
+                tracing::warn!(vm = %guard.key, %error, "cannot remove a destroyed VM's files; retrying");
+                tokio::spawn(retry_removal(weak_host, guard.key.clone()));
+            }
             host.vms.lock().remove(&guard.key);
+            host.absent_vms.lock().remove(&guard.key);
             Ok(is_exit_verified)
         })
         .await
+    }
+
+    /// Returns whether no process listens on the control socket of VM `key`. Unlike `/proc`, the
+    /// socket cannot be hidden.
+    async fn is_socket_closed(&self, key: &VmKey) -> io::Result<bool> {
+        let name =
+            VmName { host: self.host.scope.tag.clone(), key: key.clone(), size: VmSize::DEFAULT };
+        let address = name.get_socket_address(Service::Control)?;
+        let result = tokio::net::UnixStream::connect_addr(&address).await;
+        Ok(result.is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused))
+    }
+}
+
+/// Removes the files of a destroyed VM once its file system accepts that.
+async fn retry_removal(host: Weak<Host>, key: VmKey) {
+    loop {
+        tokio::time::sleep(REMOVAL_RETRY_DELAY).await;
+        let Some(host) = host.upgrade() else { return };
+        let guard = host.locks.lock(&key).await;
+        let remove = move || match host.get_vm(&guard) {
+            Some(_new_vm) => Ok(()),
+            None => host.get_directory(&guard).remove(),
+        };
+        if run_blocking(remove).await.is_ok() {
+            return;
+        }
     }
 }
 
@@ -128,7 +165,7 @@ impl Host {
     }
 
     fn adopt_all_vms(&self) -> io::Result<()> {
-        for (pid, name) in scan_vm_processes(&self.tag)? {
+        for (pid, name) in scan_vm_processes(&self.scope.tag)? {
             // The holder of a key's lock is already creating, adopting or destroying that VM.
             if let Some(guard) = self.locks.try_lock(&name.key) {
                 self.adopt_vm(&guard, pid, name)?;
@@ -166,19 +203,24 @@ impl Host {
     }
 
     fn record_process(&self, guard: &KeyGuard, vm: &Connection) -> io::Result<()> {
-        match ProcessRecord::describe(&vm.endpoint.process, &self.scope)? {
+        match ProcessRecord::describe(&vm.endpoint.process, &self.scope.pids)? {
             Some(record) => self.get_directory(guard).write_record(&record),
             None => Ok(()),
         }
     }
 
-    /// Returns the VM's process, and searches the process table if this instance knows no live one.
+    /// Returns the VM's process, and searches the process table if this instance knows none.
     fn find_process(&self, guard: &KeyGuard) -> io::Result<Option<Connection>> {
-        if self.get_live_vm(guard).is_none() {
-            for (pid, name) in scan_vm_processes(&self.tag)? {
+        if self.get_vm(guard).is_none() && !self.absent_vms.lock().contains(&guard.key) {
+            #[cfg(test)]
+            tests::SCAN_COUNT.fetch_add(1, std::sync::atomic::Ordering::SeqCst);
+            for (pid, name) in scan_vm_processes(&self.scope.tag)? {
                 if name.key == guard.key {
                     self.adopt_vm(guard, pid, name)?;
                 }
+            }
+            if self.get_vm(guard).is_none() {
+                self.absent_vms.lock().insert(guard.key.clone());
             }
         }
         Ok(self.get_vm(guard))
@@ -192,12 +234,14 @@ impl Host {
                 return Ok(VmLookup::Unknown);
             }
         }
-        // An old record can describe an earlier process of a VM that is alive, so search first.
-        Ok(match (self.find_process(guard)?, record) {
-            (Some(vm), _) if vm.endpoint.process.has_exited() => VmLookup::Exited,
-            (Some(vm), _) => VmLookup::Alive(Arc::new(vm)),
-            (None, Some(record)) if record.has_ended(&self.scope)? => VmLookup::Exited,
-            (None, _) => VmLookup::Unknown,
+        // This fails for a process that is starting, which a scan would miss.
+        let has_ended = record.map_or(Ok(false), |record| record.has_ended(&self.scope.pids))?;
+        // An old record can describe an earlier process of a VM that is alive.
+        Ok(match self.find_process(guard)? {
+            Some(vm) if vm.endpoint.process.has_exited() => VmLookup::Exited,
+            Some(vm) => VmLookup::Alive(Arc::new(vm)),
+            None if has_ended => VmLookup::Exited,
+            None => VmLookup::Unknown,
         })
     }
 
@@ -252,7 +296,7 @@ impl VmDriver for ProcessDriver {
     }
 
     async fn create_vm(&self, key: &VmKey, size: VmSize) -> Result<Arc<dyn Vm>, VmError> {
-        let name = VmName { host: self.host.tag.clone(), key: key.clone(), size };
+        let name = VmName { host: self.host.scope.tag.clone(), key: key.clone(), size };
         validate_geometry(name.geometry())?;
         let guard = self.host.locks.lock(key).await;
         let create = move |host: &Host| match host.get_live_vm(&guard) {
@@ -290,7 +334,71 @@ impl VmDriver for ProcessDriver {
         signal.map(|signal| format!("the VM's process was killed by signal {signal}"))
     }
 
+    async fn record_agent(&self, agent: &AgentKey) -> Result<(), VmError> {
+        let agent = agent.clone();
+        let append = |host: &Host| append_agent(&host.config.data_dir, agent, host.scope.clone());
+        self.run_job(append).await.map_err(describe_failure("record the agent"))
+    }
+
+    async fn verify_exit(&self, key: &VmKey, agent: &AgentKey) -> bool {
+        let (agent, current) = (agent.clone(), &self.host.scope);
+        match self.run_job(move |host| find_agent_scope(&host.config.data_dir, &agent)).await {
+            Ok(Some(scope)) if scope == *current => {
+                self.is_socket_closed(key).await.unwrap_or(false)
+            }
+            Ok(Some(scope)) => scope.pids.is_earlier_boot_of(&current.pids),
+            Ok(None) | Err(_) => false,
+        }
+    }
+
+    async fn write_stored_snapshot(
+        &self,
+        key: &VmKey,
+        snapshot: StoredSnapshot,
+    ) -> Result<(), VmError> {
+        let guard = self.host.locks.lock(key).await;
+        let write = move |host: &Host| host.get_directory(&guard).write_stored_snapshot(&snapshot);
+        self.run_job(write).await.map_err(describe_failure(format!("keep a snapshot of VM {key}")))
+    }
+
+    async fn read_stored_snapshot(&self, key: &VmKey) -> Option<StoredSnapshot> {
+        let directory = VmDirectory::new(&self.host.config.data_dir, key);
+        run_blocking(move || directory.read_stored_snapshot()).await.ok()?
+    }
+
     fn set_lease(&self, period: LeasePeriod, deadline: Instant) {
         self.host.lease.set_lease(period, deadline);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+    use super::*;
+    use crate::identity::parse_key;
+
+    /// Number of scans for a single VM.
+    pub(super) static SCAN_COUNT: AtomicU64 = AtomicU64::new(0);
+
+    #[tokio::test]
+    async fn repeated_lookups_and_a_destroy_scan_the_process_table_once() {
+        let data_dir = tempfile::TempDir::new().unwrap();
+        let config = ProcessDriverConfig {
+            data_dir: data_dir.path().to_owned(),
+            program: PathBuf::new(),
+            leading_arguments: Vec::new(),
+            is_restore_lazy: true,
+        };
+        let (driver, key) =
+            (ProcessDriver::open(config).await.unwrap(), parse_key("c", "s", "1").unwrap());
+        let (scope, pid) = (driver.host.scope.pids.clone(), rustix::process::getpid().as_raw_pid());
+        let record = ProcessRecord::V1 { scope, pid, start_time: 0 };
+        VmDirectory::new(data_dir.path(), &key).write_record(&record).unwrap();
+        for _ in 0..2 {
+            assert!(matches!(driver.find_vm(&key).await, Ok(VmLookup::Exited)));
+        }
+        assert!(driver.end_vm(&key).await.unwrap());
+        assert_eq!(SCAN_COUNT.load(SeqCst), 1);
     }
 }

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use sandplane_lifecycle::{VmId, VmKey, VmSize};
 use sandplane_vm::{Geometry, PAGE_BYTES};
+use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 use tokio::net::unix::SocketAddr;
 
@@ -15,7 +16,7 @@ use tokio::net::unix::SocketAddr;
 const NAME_PREFIX: &str = "sandplane-vm-v1";
 
 /// Identifies a user's data directory, however its path is spelled and even after it was erased.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct HostTag(String);
 
 impl HostTag {

@@ -11,6 +11,7 @@
     reason = "this crate manages real processes and never runs under the simulator"
 )]
 
+mod agents;
 mod capture;
 mod child;
 mod connection;

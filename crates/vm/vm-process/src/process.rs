@@ -169,6 +169,13 @@ impl PidScope {
             pid_namespace: fs::read_link("/proc/self/ns/pid")?.display().to_string(),
         })
     }
+
+    /// Returns whether this is another boot of the machine of `current`, so its processes have ended.
+    pub(crate) fn is_earlier_boot_of(&self, current: &Self) -> bool {
+        self.boot_id != current.boot_id
+            && !self.machine_id.is_empty()
+            && self.machine_id == current.machine_id
+    }
 }
 
 /// Stored beside a VM's files, so that a later agent can verify that its process has ended.
@@ -199,7 +206,7 @@ impl ProcessRecord {
     ) -> io::Result<bool> {
         let Self::V1 { scope, pid, start_time } = self;
         if scope.boot_id != current.boot_id {
-            return Ok(!scope.machine_id.is_empty() && scope.machine_id == current.machine_id);
+            return Ok(scope.is_earlier_boot_of(current));
         }
         if scope.pid_namespace != current.pid_namespace {
             return Ok(false);

@@ -5,8 +5,12 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use sandplane_lifecycle::{DestroyPermit, Instant, LeasePeriod, SnapshotId, VmKey, VmSize};
+use sandplane_lifecycle::{
+    ClusterId, DestroyPermit, HostId, Incarnation, Instant, LeasePeriod, SnapshotId,
+    StoredSnapshot, VmKey, VmSize,
+};
 use sandplane_runtime::{Request, Response};
+use serde::{Deserialize, Serialize};
 
 use crate::{AccessedPages, Capture, Geometry, MissingPages, PageWriter, Pager};
 
@@ -40,6 +44,17 @@ pub enum VmLookup {
     Unknown,
 }
 
+/// Identifies one start of a host's agent.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AgentKey {
+    /// The cluster.
+    pub cluster: ClusterId,
+    /// The host.
+    pub host: HostId,
+    /// The agent's start.
+    pub incarnation: Incarnation,
+}
+
 /// Manages the VMs of one host. Every method may be cancelled and then called again.
 #[async_trait]
 pub trait VmDriver: Send + Sync {
@@ -51,6 +66,7 @@ pub trait VmDriver: Send + Sync {
     /// `destroy_vm` removes whatever was created.
     async fn create_vm(&self, key: &VmKey, size: VmSize) -> Result<Arc<dyn Vm>, VmError>;
     /// Ends the VM's process, waits for its exit and removes its files. A missing VM is not an error.
+    /// Files that cannot be removed now are removed later.
     ///
     /// Returns whether the process has verifiably ended. Files alone are not evidence of that.
     async fn destroy_vm(&self, permit: &DestroyPermit) -> Result<bool, VmError>;
@@ -58,6 +74,19 @@ pub trait VmDriver: Send + Sync {
     async fn read_exit_reason(&self, _key: &VmKey) -> Option<String> {
         None
     }
+    /// Durably records where this driver instance runs, which is that of `agent`.
+    async fn record_agent(&self, agent: &AgentKey) -> Result<(), VmError>;
+    /// Returns whether VM `key`, which `agent` has created or adopted, has verifiably ended. It needs
+    /// the record of `agent`, and no file of the VM.
+    async fn verify_exit(&self, key: &VmKey, agent: &AgentKey) -> bool;
+    /// Keeps `snapshot` with the VM's files, in place of an earlier one.
+    async fn write_stored_snapshot(
+        &self,
+        key: &VmKey,
+        snapshot: StoredSnapshot,
+    ) -> Result<(), VmError>;
+    /// Returns a snapshot that `write_stored_snapshot` has kept. It need not be the latest.
+    async fn read_stored_snapshot(&self, key: &VmKey) -> Option<StoredSnapshot>;
     /// Lets the VMs that this driver instance started under `period` run until `deadline`.
     ///
     /// VMs started under any other period are frozen from now on. VMs started by an earlier driver

@@ -7,7 +7,7 @@ mod driver;
 mod pages;
 mod paging;
 
-pub use driver::{Vm, VmDriver, VmError, VmLookup};
+pub use driver::{AgentKey, Vm, VmDriver, VmError, VmLookup};
 pub use pages::{Capture, CaptureInfo, Device, Geometry, PAGE_BYTES, PageSets, PageWriter};
 pub use paging::{AccessedPages, MissingPages, PageFault, Pager};
 pub use roaring::RoaringBitmap;

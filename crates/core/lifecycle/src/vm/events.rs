@@ -131,13 +131,6 @@ impl VmMachine {
             }
             _ => SnapshotPurpose::Checkpoint,
         };
-        Some(StoredSnapshot {
-            id: upload.id,
-            manifest: upload.manifest.clone()?,
-            parent: upload.parent,
-            basis: upload.basis,
-            checkpoint: upload.checkpoint,
-            purpose,
-        })
+        upload.describe(purpose)
     }
 }

@@ -17,6 +17,7 @@ mod admission;
 mod checkpoints;
 mod events;
 mod permit;
+mod stored;
 mod uploads;
 
 use std::sync::Arc;
@@ -33,7 +34,7 @@ use sandplane_testpoint::is_bug_planted;
 
 use crate::{
     Assignment, Attempt, ExitReason, HostLease, Incarnation, Instant, Intent, LeasePeriod,
-    ManifestDigest, RestoreFailure, VmContents, VmKey,
+    ManifestDigest, RestoreFailure, StoredSnapshot, VmContents, VmKey,
 };
 
 /// The state of the host that a VM's decisions depend on.
@@ -98,6 +99,8 @@ pub enum Observation {
     WorkStopped,
     /// The VM's process has verifiably ended.
     Exited,
+    /// `Find` learned that the VM has exited, and that an earlier agent has stored this snapshot.
+    ExitedAfterUpload(StoredSnapshot),
     /// `Destroy` succeeded.
     Destroyed {
         /// Whether the driver verified that the VM's process has ended.
@@ -327,6 +330,10 @@ impl VmMachine {
                 self.was_found = true;
                 self.process = Process::Exited;
                 self.abort_requests();
+            }
+            Observation::ExitedAfterUpload(stored) => {
+                self.adopt_stored_snapshot(stored, now);
+                self.observe(Observation::Exited, now);
             }
             Observation::Destroyed { is_exit_verified } => {
                 self.was_found |= is_exit_verified;

@@ -71,6 +71,7 @@ async fn create_vm(
     slot: &VmSlot,
     assignment: &Assignment,
 ) -> Result<Arc<dyn Vm>, RestoreError> {
+    host.agent_record.clone().await;
     let create = host.driver.create_vm(&slot.key, assignment.size).map_err(RestoreError::Writer);
     host.measure_phase(RestorePhase::CreateVm, create).await
 }

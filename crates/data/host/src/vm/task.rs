@@ -17,6 +17,7 @@ use sandplane_vm::{Vm, VmError, VmLookup};
 use crate::host::{Host, VmSlot};
 use crate::vm::access_sampler::run_sampler;
 use crate::vm::paging::start_paging;
+use crate::vm::records::{destroy_vm, keep_stored_snapshot, verify_exit};
 use crate::vm::restore::restore_vm;
 use crate::vm::transfers::save_vm;
 
@@ -116,12 +117,14 @@ impl VmTask {
                 Some(Observation::WorkStopped)
             }
             Action::Destroy(permit) => self
-                .control("destroy", host.driver.destroy_vm(&permit))
+                .control("destroy", destroy_vm(&host, &slot, &permit))
                 .await
                 .map(|is_exit_verified| Observation::Destroyed { is_exit_verified }),
         };
         match observation {
-            Some(Observation::Exited) => self.observe_exit().await,
+            Some(exit @ (Observation::Exited | Observation::ExitedAfterUpload(_))) => {
+                self.observe_exit(exit).await;
+            }
             Some(observation) => self.observe(observation),
             None => {}
         }
@@ -169,7 +172,7 @@ impl VmTask {
                 self.backoff = None;
                 return Some(output);
             }
-            Err(VmError::Exited) => self.observe_exit().await,
+            Err(VmError::Exited) => self.observe_exit(Observation::Exited).await,
             Err(error) => {
                 tracing::warn!(vm = %self.slot.key, operation = name, %error, "VM operation failed; retrying");
             }
@@ -180,7 +183,7 @@ impl VmTask {
         None
     }
 
-    async fn observe_exit(&mut self) {
+    async fn observe_exit(&mut self, exit: Observation) {
         let (Host { runtime, driver, .. }, vm) = (&*self.host, &self.slot.key);
         if let Ok(Some(reason)) =
             runtime.timeout(CONTROL_TIMEOUT, driver.read_exit_reason(vm)).await
@@ -188,11 +191,15 @@ impl VmTask {
             tracing::error!(%vm, reason, "VM exited");
             self.observe(Observation::ExitReason(ExitReason::new(reason)));
         }
-        self.observe(Observation::Exited);
+        self.observe(exit);
     }
 
     fn observe(&self, observation: Observation) {
+        let is_stored = matches!(observation, Observation::Uploaded(_));
         self.slot.observe(observation, self.host.runtime.now());
+        if is_stored {
+            keep_stored_snapshot(&self.host, &self.slot);
+        }
     }
 }
 
@@ -240,7 +247,10 @@ async fn find_vm(host: &Arc<Host>, slot: &Arc<VmSlot>) -> Result<Observation, Vm
             *slot.vm.lock() = Some(vm);
             Ok(Observation::Found { is_frozen, contents })
         }
-        VmLookup::Exited => Err(VmError::Exited),
-        VmLookup::Unknown => Ok(Observation::NotFound),
+        VmLookup::Unknown if !verify_exit(host, slot).await => Ok(Observation::NotFound),
+        VmLookup::Unknown | VmLookup::Exited => {
+            let stored = host.driver.read_stored_snapshot(&slot.key).await;
+            Ok(stored.map_or(Observation::Exited, Observation::ExitedAfterUpload))
+        }
     }
 }

@@ -92,6 +92,43 @@ async fn files_are_sparse_and_private_and_destroy_leaves_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn destroy_succeeds_although_the_files_are_removed_only_later() {
+    let ((machine, driver, _vm), key) = (start_machine::<ProcessMachine>().await, create_key(1));
+    let (directory, moved) = (machine.get_vm_directory(&key), machine.root.path().join("moved"));
+    // The removal of a file as a directory fails for root too.
+    fs::rename(&directory, &moved).unwrap();
+    fs::write(&directory, "").unwrap();
+    assert!(destroy_vm(&*driver, &key).await);
+    fs::remove_file(&directory).unwrap();
+    fs::rename(moved, &directory).unwrap();
+    wait_until(async || !directory.exists()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn agent_record_of_another_scope_proves_an_exit_only_after_a_reboot() {
+    let ((machine, driver, _vm), agent) =
+        (start_machine::<ProcessMachine>().await, create_agent_key(1));
+    driver.record_agent(&agent).await.unwrap();
+    let path = machine.data_dir.join("agents.json");
+    let record = fs::read_to_string(&path).unwrap();
+    let has_machine_id = !record.contains(r#""machine_id":"""#);
+    for (fields, is_verified) in [
+        (&[][..], true),
+        (&["boot_id"], has_machine_id),
+        (&["boot_id", "machine_id"], false),
+        (&["pid_namespace"], false),
+        (&["network_namespace"], false),
+        (&["tag"], false),
+    ] {
+        let change_field = |record: String, field: &&str| {
+            record.replace(&format!(r#""{field}":""#), &format!(r#""{field}":"other"#))
+        };
+        fs::write(&path, fields.iter().fold(record.clone(), change_field)).unwrap();
+        assert_eq!(driver.verify_exit(&create_key(2), &agent).await, is_verified, "{fields:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn crashed_vm_is_reaped_without_a_waiter() {
     let (machine, _, _) = start_machine::<ProcessMachine>().await;
     let pid = machine.find_pid(&create_key(1)).unwrap().as_raw_pid();

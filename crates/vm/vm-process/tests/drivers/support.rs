@@ -14,7 +14,7 @@ use sandplane_protocol::guest::{BackgroundWrites, ByteRange, GuestStatus};
 use sandplane_protocol::json::read_body;
 use sandplane_runtime::{Body, Request};
 use sandplane_runtime_tokio::read_boot_clock;
-use sandplane_vm::{Capture, Device, PAGE_BYTES, Vm, VmDriver, VmError, VmLookup};
+use sandplane_vm::{AgentKey, Capture, Device, PAGE_BYTES, Vm, VmDriver, VmError, VmLookup};
 
 use crate::machines::Machine;
 
@@ -26,6 +26,11 @@ pub(crate) const SMALL: VmSize = VmSize { memory_bytes: 1 << 20, disk_bytes: 2 <
 pub(crate) fn create_key(index: u64) -> VmKey {
     let (cluster, session) = ("c".repeat(128), "s".repeat(128));
     VmKey { cluster: cluster.parse().unwrap(), session: session.parse().unwrap(), vm: VmId(index) }
+}
+
+pub(crate) fn create_agent_key(incarnation: u64) -> AgentKey {
+    let (cluster, host) = (create_key(1).cluster, "host".parse().unwrap());
+    AgentKey { cluster, host, incarnation: Incarnation(incarnation) }
 }
 
 pub(crate) fn create_snapshot_id(sequence: u64) -> SnapshotId {

@@ -8,11 +8,13 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use sandplane_lifecycle::{DestroyPermit, Instant, LeasePeriod, SnapshotId, VmKey, VmSize};
+use sandplane_lifecycle::{
+    DestroyPermit, Instant, LeasePeriod, SnapshotId, StoredSnapshot, VmKey, VmSize,
+};
 use sandplane_runtime::{Request, Response};
 use sandplane_vm::{
-    Capture, CaptureInfo, Device, Geometry, PageWriter, RoaringBitmap, Vm, VmDriver, VmError,
-    VmLookup,
+    AgentKey, Capture, CaptureInfo, Device, Geometry, PageWriter, RoaringBitmap, Vm, VmDriver,
+    VmError, VmLookup,
 };
 use tokio::sync::OnceCell;
 
@@ -66,6 +68,26 @@ impl VmDriver for WindowDriver {
 
     async fn destroy_vm(&self, permit: &DestroyPermit) -> Result<bool, VmError> {
         self.0.destroy_vm(permit).await
+    }
+
+    async fn record_agent(&self, agent: &AgentKey) -> Result<(), VmError> {
+        self.0.record_agent(agent).await
+    }
+
+    async fn verify_exit(&self, key: &VmKey, agent: &AgentKey) -> bool {
+        self.0.verify_exit(key, agent).await
+    }
+
+    async fn write_stored_snapshot(
+        &self,
+        key: &VmKey,
+        snapshot: StoredSnapshot,
+    ) -> Result<(), VmError> {
+        self.0.write_stored_snapshot(key, snapshot).await
+    }
+
+    async fn read_stored_snapshot(&self, key: &VmKey) -> Option<StoredSnapshot> {
+        self.0.read_stored_snapshot(key).await
     }
 
     fn set_lease(&self, period: LeasePeriod, deadline: Instant) {

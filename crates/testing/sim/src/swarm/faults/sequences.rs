@@ -50,6 +50,10 @@ fn create_process_crash(node: Node) -> FaultKind {
     FaultKind::Crash { node, is_power_loss: false, disk: None, vm_loss: DiskLoss::Nothing }
 }
 
+fn create_power_loss(node: Node) -> FaultKind {
+    FaultKind::Crash { node, is_power_loss: true, disk: None, vm_loss: DiskLoss::Nothing }
+}
+
 impl Generator<'_> {
     /// Returns the faults of a random subset of the sequences.
     pub(super) fn draw_sequences(&mut self, phase: Duration) -> Vec<Fault> {
@@ -74,6 +78,9 @@ impl Generator<'_> {
         }
         if self.rng.random_bool(SEQUENCE_PROBABILITY) {
             faults.extend(self.draw_power_loss_after_failed_sync(phase));
+        }
+        if self.rng.random_bool(SEQUENCE_PROBABILITY) {
+            faults.extend(self.draw_reboot_before_reports(phase));
         }
         faults
     }
@@ -213,12 +220,7 @@ impl Generator<'_> {
     fn draw_total_power_loss(&mut self, start: Duration) -> Vec<Fault> {
         let trigger = Some(self.rng.draw_one(&TRIGGERS));
         let draw_fault = |node| {
-            let kind = FaultKind::Crash {
-                node,
-                is_power_loss: true,
-                disk: None,
-                vm_loss: DiskLoss::Nothing,
-            };
+            let kind = create_power_loss(node);
             Fault { start, trigger, duration: self.rng.draw_millis(50..=4000), kind }
         };
         (1..=self.config.replica_count).map(Node::Replica).map(draw_fault).collect()
@@ -232,6 +234,18 @@ impl Generator<'_> {
         let mut faults = self.draw_total_power_loss(power_loss_start);
         faults.push(create_fault(start, duration, FaultKind::FailedSync(self.draw_replica())));
         faults
+    }
+
+    /// A host loses power while its reports are lost, so that stored snapshots are not recorded.
+    fn draw_reboot_before_reports(&mut self, phase: Duration) -> Vec<Fault> {
+        let start = phase.mul_f64(self.rng.random_range(0.1..0.7));
+        let duration = self.rng.draw_millis(1000..=6000);
+        let no_reports = FaultKind::Messages(REPORT_PATH.to_owned(), MessageFault::DropRequest);
+        let power_loss = create_power_loss(self.draw_host());
+        vec![
+            create_fault(start, duration, no_reports),
+            create_fault(start + duration, self.rng.draw_millis(10..=1000), power_loss),
+        ]
     }
 
     /// Both followers stop for longer than a lease or `host_lost_timeout`, and their leader stays.

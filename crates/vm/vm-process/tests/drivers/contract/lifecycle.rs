@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures::FutureExt;
-use sandplane_lifecycle::VmSize;
+use sandplane_lifecycle::{ManifestDigest, SnapshotBasis, SnapshotPurpose, StoredSnapshot, VmSize};
 use sandplane_vm::{Device, RoaringBitmap, VmError};
 
 use crate::machines::Machine;
@@ -15,6 +15,8 @@ test_both_drivers!(
     restore_rejects_invalid_input,
     crash_is_reported_to_every_instance,
     erased_disk_is_not_evidence,
+    agent_record_proves_an_exit_without_the_files_of_the_vm,
+    stored_snapshot_is_kept_until_the_destroy,
     cancelled_control_operations_keep_their_order,
     later_instance_adopts_and_fences,
 );
@@ -113,6 +115,44 @@ async fn erased_disk_is_not_evidence<M: Machine>() {
     assert_eq!(read_captured(&*captured, Device::Memory).await.unwrap(), vec![7; PAGE]);
     destroy_vm(&*driver, &create_key(1)).await;
     vm.wait_for_exit().await;
+}
+
+async fn agent_record_proves_an_exit_without_the_files_of_the_vm<M: Machine>() {
+    let (machine, old_driver, _vm) = start_machine::<M>().await;
+    let (key, agent) = (create_key(1), create_agent_key(1));
+    old_driver.record_agent(&agent).await.unwrap();
+    let driver = machine.open_driver().await;
+    driver.record_agent(&create_agent_key(3)).await.unwrap();
+    assert!(!driver.verify_exit(&key, &agent).await, "the VM is alive");
+    destroy_vm(&*driver, &key).await;
+
+    let driver = machine.open_driver().await;
+    assert_eq!(describe_lookup(&*driver, &key).await, "unknown");
+    assert!(driver.verify_exit(&key, &agent).await);
+    assert!(!driver.verify_exit(&key, &create_agent_key(2)).await, "it may have run elsewhere");
+    machine.erase_disk();
+    assert!(!driver.verify_exit(&key, &agent).await);
+}
+
+async fn stored_snapshot_is_kept_until_the_destroy<M: Machine>() {
+    let ((machine, driver, _vm), key) = (start_machine::<M>().await, create_key(1));
+    let create_snapshot = |sequence| StoredSnapshot {
+        id: create_snapshot_id(sequence),
+        manifest: ManifestDigest { hash: [7; 32], length: 100, working_set: Vec::new() },
+        parent: None,
+        basis: SnapshotBasis::Incremental,
+        checkpoint: None,
+        purpose: SnapshotPurpose::Checkpoint,
+    };
+    for sequence in [1000, 2] {
+        driver.write_stored_snapshot(&key, create_snapshot(sequence)).await.unwrap();
+    }
+    let driver = machine.open_driver().await;
+    assert_eq!(driver.read_stored_snapshot(&key).await, Some(create_snapshot(2)));
+    destroy_vm(&*driver, &key).await;
+    driver.write_stored_snapshot(&key, create_snapshot(3)).await.unwrap();
+    assert_eq!(driver.read_stored_snapshot(&key).await, None);
+    assert_eq!(driver.list_vms().await.unwrap(), []);
 }
 
 async fn cancelled_control_operations_keep_their_order<M: Machine>() {

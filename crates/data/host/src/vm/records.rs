@@ -1,0 +1,51 @@
+//! The records that tell the next agent about VMs that have ended. Losing one delays the report of an
+//! exit, or causes a rollback, so a failure to write one stops nothing.
+
+use std::sync::Arc;
+
+use sandplane_lifecycle::{DestroyPermit, Incarnation};
+use sandplane_protocol::node::HostIdentity;
+use sandplane_vm::{AgentKey, VmDriver, VmError};
+
+use crate::host::{Host, VmSlot};
+
+fn create_agent_key(identity: &HostIdentity, incarnation: Incarnation) -> AgentKey {
+    AgentKey { cluster: identity.cluster.clone(), host: identity.host.clone(), incarnation }
+}
+
+pub(crate) async fn record_agent(driver: Arc<dyn VmDriver>, identity: HostIdentity) {
+    if let Err(error) =
+        driver.record_agent(&create_agent_key(&identity, identity.incarnation)).await
+    {
+        tracing::warn!(%error, "the next agent may report this one's ended VMs only after its lease");
+    }
+}
+
+/// Returns whether the VM is assigned to an earlier agent, whose record proves that it has ended.
+pub(crate) async fn verify_exit(host: &Host, slot: &VmSlot) -> bool {
+    let incarnation = slot.machine.lock().assignment().map(|assignment| assignment.incarnation);
+    match incarnation.filter(|&incarnation| incarnation != host.identity.incarnation) {
+        Some(it) => host.driver.verify_exit(&slot.key, &create_agent_key(&host.identity, it)).await,
+        None => false,
+    }
+}
+
+/// Destroys the VM, and returns whether its process has verifiably ended, now or earlier.
+pub(crate) async fn destroy_vm(
+    host: &Host,
+    slot: &VmSlot,
+    permit: &DestroyPermit,
+) -> Result<bool, VmError> {
+    Ok(host.driver.destroy_vm(permit).await? || verify_exit(host, slot).await)
+}
+
+/// Writes the VM's stored snapshot in the background, so that its report does not wait for the disk.
+pub(crate) fn keep_stored_snapshot(host: &Host, slot: &VmSlot) {
+    let Some(snapshot) = slot.machine.lock().get_stored_snapshot() else { return };
+    let (driver, vm) = (host.driver.clone(), slot.key.clone());
+    host.runtime.spawn_detached(async move {
+        if let Err(error) = driver.write_stored_snapshot(&vm, snapshot).await {
+            tracing::debug!(%vm, %error, "the next agent will not know the stored snapshot");
+        }
+    });
+}
