@@ -50,5 +50,5 @@ pub use timeouts::{
 };
 pub use vm::{
     Action, AdmissionError, CheckpointPolicy, DestroyPermit, DirtySizes, HostView, Observation,
-    RequestTicket, UploadPlan, UploadPriority, VmMachine,
+    ReadBackPlan, RequestTicket, UploadPlan, UploadPriority, VmMachine,
 };

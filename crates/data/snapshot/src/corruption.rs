@@ -63,7 +63,7 @@ impl Operation<'_> {
         if let Some(output) = self.read_local_copy(&target, fetched_data, &decode).await {
             return Ok(output);
         }
-        let (mut backoff, mut suspect_read) = (self.engine.create_backoff(), None);
+        let mut backoff = self.engine.create_backoff();
         let (mut last_defect, mut observation_count) = (None, 0);
         let (mut defect_count, mut is_marker_missing) = (0, false);
         loop {
@@ -76,11 +76,7 @@ impl Operation<'_> {
             };
             if let Some(defect) = defect {
                 record_coverage("snapshot_read_invalid");
-                suspect_read.get_or_insert_with(|| {
-                    let prefix = self.engine.keys.format_owner_prefix(&target.writer);
-                    self.engine.suspect_owners.add_read(prefix)
-                });
-                self.engine.stats.lock().invalid_reads += 1;
+                self.record_invalid_read(&target.key);
                 // The store has answered, and confirming many damaged ranges can outlast
                 // `stall_timeout`. A defect that stays unconfirmed still stalls the operation.
                 if defect_count < REQUIRED_OBSERVATIONS {
@@ -100,7 +96,6 @@ impl Operation<'_> {
                     record_coverage("snapshot_object_corrupt");
                     // Only the caller knows whether the snapshot is still the saved one.
                     let key = &target.key;
-                    self.engine.damaged_objects.add_object(key, self.engine.runtime.now());
                     tracing::warn!(key, cause, "snapshot object is damaged or was collected");
                     return Err(RestoreError::from_corruption(&target.writer, key, &cause));
                 }
@@ -110,6 +105,12 @@ impl Operation<'_> {
             }
             self.wait_for_retry(&mut backoff, &target.key, &cause).await?;
         }
+    }
+
+    fn record_invalid_read(&self, key: &str) {
+        let mut stats = self.engine.stats.lock();
+        stats.invalid_reads += 1;
+        self.engine.suspect_objects.add_object(key, stats.invalid_reads);
     }
 
     /// Decodes `fetched_data`, or else the cached bytes of `target`. A failure is only a miss.
@@ -122,7 +123,7 @@ impl Operation<'_> {
         if let Some(data) = fetched_data {
             let reservation = self.reserve_target_buffer(target).await;
             let result = self.decode_download(target, data, reservation, decode).await;
-            return result.inspect_err(|_| self.engine.stats.lock().invalid_reads += 1).ok();
+            return result.inspect_err(|_| self.record_invalid_read(&target.key)).ok();
         }
         let cache = self.cache.filter(|it| it.contains_object(&target.key, target.range.end))?;
         self.wait_for_disk().await;

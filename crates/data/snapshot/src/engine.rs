@@ -11,7 +11,7 @@ use crate::io::IoScheduler;
 use crate::marker::StoreBinding;
 use crate::restore::TemplateTable;
 use crate::store::hedging::ReadHedging;
-use crate::store::suspects::{DamagedObjects, SuspectOwners};
+use crate::store::suspects::SuspectObjects;
 use crate::upload::UploadScheduler;
 use crate::{EngineConfig, EngineStats, ObjectCache};
 
@@ -35,8 +35,7 @@ pub(crate) struct Shared {
     pub(crate) io: IoScheduler,
     pub(crate) hedging: ReadHedging,
     pub(crate) cache: Option<Arc<ObjectCache>>,
-    pub(crate) damaged_objects: DamagedObjects,
-    pub(crate) suspect_owners: SuspectOwners,
+    pub(crate) suspect_objects: SuspectObjects,
     pub(crate) templates: Mutex<TemplateTable>,
 }
 
@@ -70,8 +69,7 @@ impl SnapshotEngine {
             upload_scheduler: UploadScheduler::new(&config),
             hedging: ReadHedging::new(config.hedge_percent),
             cache,
-            damaged_objects: DamagedObjects::default(),
-            suspect_owners: SuspectOwners::default(),
+            suspect_objects: SuspectObjects::default(),
             templates: Mutex::default(),
             config,
         };

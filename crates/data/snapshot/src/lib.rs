@@ -14,6 +14,7 @@ mod error;
 mod format;
 mod io;
 mod marker;
+mod read_back;
 mod restore;
 mod stats;
 mod store;
@@ -30,6 +31,7 @@ pub use engine::SnapshotEngine;
 pub use error::{DeleteError, RestoreError, StallError, UploadError};
 pub use format::keys::format_session_prefix;
 pub use format::pack::{count_pack_pages, measure_pack_range};
+pub use read_back::ReadBackProgress;
 pub use restore::{
     LoadScope, OpenSnapshot, PageLoader, PageSource, ServedFault, read_vm_origin, write_vm_lineage,
 };

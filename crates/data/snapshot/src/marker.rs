@@ -46,7 +46,7 @@ impl SnapshotEngine {
         Operation::new(&self.shared).write_flag_object(&key).await
     }
 
-    /// Returns whether the marker of the set id exists. Sends one request, without retries.
+    /// Returns whether the marker of the set id exists. It retries no request.
     pub async fn has_cluster_marker(&self) -> Result<bool, StoreError> {
         Operation::new(&self.shared).probe_marker().await
     }
@@ -55,7 +55,7 @@ impl SnapshotEngine {
     pub async fn has_any_marker(&self) -> Result<bool, StallError> {
         let (keys, operation) = (&self.shared.keys, Operation::new(&self.shared));
         let key = keys.format_unbound_marker_key();
-        Ok(operation.retry(&key, || operation.probe_object(&key)).await?
+        Ok(operation.retry(&key, || operation.probe_contents(&key, b"sandplane cluster ")).await?
             || !operation.list_objects(&keys.format_marker_prefix()).await?.is_empty())
     }
 
@@ -80,14 +80,30 @@ impl SnapshotEngine {
 }
 
 impl Operation<'_> {
-    /// Writes an object whose key says everything.
+    /// Writes an object that contains its own key.
     async fn write_flag_object(&self, key: &str) -> Result<(), StallError> {
-        self.retry(key, || self.put(key, Bytes::from_static(b"\n"))).await
+        self.retry(key, || self.put(key, Bytes::copy_from_slice(key.as_bytes()))).await
     }
 
     async fn probe_marker(&self) -> Result<bool, StoreError> {
         let Some(id) = *self.engine.store_binding.id.lock() else { return Ok(false) };
-        self.probe_object(&self.engine.keys.format_marker_key(id)).await
+        let key = self.engine.keys.format_marker_key(id);
+        self.probe_contents(&key, key.as_bytes()).await
+    }
+
+    /// Returns whether the object `key` exists. A listing decides unless it starts with `prefix`: a
+    /// gateway can answer with a page of its own, and a host whose reads are corrupt must still save.
+    async fn probe_contents(&self, key: &str, prefix: &[u8]) -> Result<bool, StoreError> {
+        match self.send(self.engine.store.get(key, None)).await {
+            Ok(data) if data.starts_with(prefix) => Ok(true),
+            Ok(_) => {
+                let directory = key.trim_end_matches(|character| character != '/');
+                let page = self.send(self.engine.store.list(directory, None)).await?;
+                Ok(page.objects.iter().any(|object| object.key == key))
+            }
+            Err(StoreError::NotFound) => Ok(false),
+            Err(error) => Err(error),
+        }
     }
 
     /// Returns whether the cluster marker exists, and logs the cause if it does not.

@@ -25,7 +25,7 @@ impl SnapshotEngine {
 }
 
 impl Operation<'_> {
-    async fn verify_whole_pack(&self, source: PackPages) -> Result<u64, RestoreError> {
+    pub(crate) async fn verify_whole_pack(&self, source: PackPages) -> Result<u64, RestoreError> {
         let (id, length) = (source.pack.id, source.pack.length());
         let target = ReadTarget {
             key: self.format_pack_key(&source),

@@ -82,6 +82,9 @@ impl VmMachine {
         if let Some(action) = self.next_precopy_action(measurement, host) {
             return action;
         }
+        if self.is_serving_during_read_back(host) {
+            return self.next_upload_action(measurement, host);
+        }
         self.decide_eviction(host);
         let period = host
             .lease

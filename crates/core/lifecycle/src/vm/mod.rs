@@ -7,7 +7,7 @@
 //! ```text
 //!  unchecked ──Restore──▶ restoring ──▶ alive: frozen ◀──Run, Freeze──▶ running
 //!      │ Find                                │ evict: close admission, wait for open requests,
-//!      ▼                                     │ Freeze, Upload, report, wait for the record
+//!      ▼                                     │ Freeze, Upload, read back, report, wait for the record
 //!  alive, exited or absent                   ▼
 //!                             retired: StopWork, then Destroy ──▶ destroyed
 //! ```
@@ -17,6 +17,7 @@ mod admission;
 mod checkpoints;
 mod events;
 mod permit;
+mod read_back;
 mod stored;
 mod uploads;
 
@@ -28,6 +29,8 @@ pub use self::admission::{AdmissionError, RequestTicket};
 use self::checkpoints::Checkpoints;
 pub use self::checkpoints::{CheckpointPolicy, DirtySizes};
 pub use self::permit::DestroyPermit;
+use self::read_back::EndedReadBacks;
+pub use self::read_back::ReadBackPlan;
 use self::uploads::{Damage, Upload};
 pub use self::uploads::{UploadPlan, UploadPriority};
 use sandplane_testpoint::is_bug_planted;
@@ -91,6 +94,8 @@ pub enum Observation {
     CaptureLacksPages,
     /// Reads of the session's stored data failed verification. A failed request is not damage.
     DamageFound,
+    /// A read-back has ended, and if it is final, it has found no damage.
+    ReadBackEnded(ReadBackPlan),
     /// The guest has rebooted this often since the VM was created.
     Rebooted(u64),
     /// Why the VM's process has ended. It precedes `Exited` if the driver knows.
@@ -164,6 +169,7 @@ pub struct VmMachine {
     /// Number of uploads that have failed since one was stored.
     upload_failure_count: u32,
     damage: Damage,
+    ended_read_backs: EndedReadBacks,
     /// Whether the VM lacks pages and cannot tell which of the others differ from the saved snapshot.
     is_parent_untracked: bool,
     reboot_count: u64,
@@ -193,6 +199,7 @@ impl VmMachine {
             may_have_unrecorded_packs: false,
             upload_failure_count: 0,
             damage: Damage::None,
+            ended_read_backs: EndedReadBacks::default(),
             is_parent_untracked: false,
             reboot_count: 0,
             exit_reason: None,
@@ -270,7 +277,11 @@ impl VmMachine {
             Intent::Hold | Intent::Retire => self.abort_requests(),
             Intent::Restore | Intent::Evict { .. } => {}
         }
+        let eviction_epoch = self.get_eviction_epoch();
         self.assignment = Some(assignment);
+        if self.get_eviction_epoch() != eviction_epoch {
+            self.ended_read_backs = EndedReadBacks::default();
+        }
     }
 
     /// Applies the result of an action, or an event of the VM.
@@ -318,6 +329,7 @@ impl VmMachine {
             }
             Observation::CaptureLacksPages => self.is_parent_untracked = true,
             Observation::DamageFound => self.record_damage(),
+            Observation::ReadBackEnded(plan) => self.record_read_back(plan),
             Observation::Rebooted(count) => self.reboot_count = self.reboot_count.max(count),
             Observation::ExitReason(reason) => self.exit_reason = Some(reason),
             Observation::WorkStopped => {

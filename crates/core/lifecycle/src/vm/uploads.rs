@@ -122,7 +122,7 @@ impl VmMachine {
         upload.parent != assignment.saved_id() || (may_inherit_damage && !is_irreplaceable)
     }
 
-    fn is_rewrite_required(&self, assignment: &Assignment) -> bool {
+    pub(super) fn is_rewrite_required(&self, assignment: &Assignment) -> bool {
         assignment.is_rewrite_required || self.damage != Damage::None || self.is_parent_untracked
     }
 

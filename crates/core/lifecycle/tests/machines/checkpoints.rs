@@ -47,6 +47,9 @@ impl Agent {
     fn finish_upload(&mut self, action: &Action) {
         assert!(matches!(action, Action::Upload(_)), "{action:?}");
         self.observe(Observation::Uploaded(MANIFEST));
+        while let Some(plan) = self.machine.get_read_back_plan() {
+            self.observe(Observation::ReadBackEnded(plan));
+        }
         self.send_report();
     }
 
@@ -169,6 +172,7 @@ fn drain_freezes_the_vm_only_for_the_remainder() {
         agent.finish_upload(&action);
         assert_eq!(agent.cluster.get_session().state(), SessionState::Evicting);
     }
+    agent.end_read_back(false);
     agent.perform(Action::Freeze, Observation::Frozen);
     let (action, freeze_time) = (agent.next_action(), agent.view.now);
     assert_eq!(agent.machine.get_upload_priority(), UploadPriority::High);
@@ -184,6 +188,7 @@ fn precopy_ends_when_the_remainder_is_small_or_does_not_halve() {
         let mut agent = start_draining_agent();
         let action = agent.measure_sizes(1000, 1000);
         agent.finish_upload(&action);
+        agent.end_read_back(false);
         assert_eq!(agent.measure_sizes(remainder, 1000), Action::Freeze);
     }
 }
@@ -254,5 +259,6 @@ fn vm_that_cannot_count_dirty_pages_gets_one_precopy_round() {
     };
     let precopy = measure_unknown_sizes(&mut agent);
     agent.finish_upload(&precopy);
+    agent.end_read_back(false);
     assert_eq!(measure_unknown_sizes(&mut agent), Action::Freeze);
 }

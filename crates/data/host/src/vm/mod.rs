@@ -2,6 +2,7 @@
 
 pub(crate) mod access_sampler;
 pub(crate) mod paging;
+mod read_back;
 pub(crate) mod records;
 pub(crate) mod restore;
 pub(crate) mod task;

@@ -17,6 +17,7 @@ use sandplane_vm::{Vm, VmError, VmLookup};
 use crate::host::{Host, VmSlot};
 use crate::vm::access_sampler::run_sampler;
 use crate::vm::paging::start_paging;
+use crate::vm::read_back::ReadBackRunner;
 use crate::vm::records::{destroy_vm, keep_stored_snapshot, verify_exit};
 use crate::vm::restore::restore_vm;
 use crate::vm::transfers::save_vm;
@@ -52,11 +53,13 @@ pub(crate) async fn run_vm_task(host: Arc<Host>, slot: Arc<VmSlot>) {
         backoff: None,
         restored_base: None,
     };
+    let mut read_backs = ReadBackRunner::default();
     while !task.slot.machine.lock().is_destroyed() {
         let action = task.host.with_machine(&task.slot, |machine, view| machine.next_action(view));
         task.slot.request_signal.notify_waiters();
         task.host.changed_vms.insert(&task.slot.key);
         task.update_upload_state();
+        read_backs.follow_machine(&task.host, &task.slot);
         task.perform(action).await;
     }
     task.host.changed_vms.insert(&task.slot.key);

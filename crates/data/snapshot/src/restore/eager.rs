@@ -50,11 +50,7 @@ impl Operation<'_> {
         manifest: &Manifest,
         writer: Option<&dyn PageWriter>,
     ) -> Result<(), RestoreError> {
-        let overridden_pages = manifest.compute_overridden_pages(&manifest.compute_stored_pages());
-        let mut sources =
-            self.read_template_packs(manifest.template.as_ref(), manifest.geometry).await?;
-        sources.iter_mut().for_each(|source| source.pages -= &overridden_pages);
-        sources.extend(PackPages::from_manifest(manifest, &snapshot.origin));
+        let sources = self.list_page_sources(snapshot, manifest).await?;
         let copy_range = |(source, read)| self.copy_range(source, read, writer);
         let copies = self.run_concurrently(self.plan_reads(&sources).map(copy_range));
         copies.await.map(drop)

@@ -282,13 +282,4 @@ impl<'a> Operation<'a> {
             }
         }
     }
-
-    /// Returns whether the small object `key` exists. Sends one request.
-    pub(crate) async fn probe_object(&self, key: &str) -> Result<bool, StoreError> {
-        match self.send(self.engine.store.get(key, None)).await {
-            Ok(_) => Ok(true),
-            Err(StoreError::NotFound) => Ok(false),
-            Err(error) => Err(error),
-        }
-    }
 }

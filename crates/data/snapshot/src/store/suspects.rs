@@ -1,60 +1,60 @@
-//! Defects that reads have found, and of which the host may not have learned yet.
+//! The packs in which a read has shown a defect, with or without a verdict.
+//!
+//! No snapshot inherits such a pack before it was read whole and intact.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use parking_lot::Mutex;
-use sandplane_runtime::Instant;
 
-/// How long a confirmed defect is remembered. The load that found it has reported it by then.
-const DAMAGE_RETENTION: Duration = Duration::from_secs(10);
+use super::reader::PackPages;
+use super::requests::Operation;
+use crate::RestoreError;
+use crate::format::{Hash, hash_bytes};
 
-/// The time of the latest confirmed defect of each object, by key.
+/// Beyond this the oldest entry is dropped. Most old ones are of collected packs, and an eviction reads
+/// back the pages that its VM holds in any case.
+const MAX_SUSPECT_COUNT: usize = 4096;
+
+/// The number of each suspect object's latest invalid read, by the hash of its key.
 #[derive(Default)]
-pub(crate) struct DamagedObjects(Mutex<BTreeMap<String, Instant>>);
+pub(crate) struct SuspectObjects(Mutex<BTreeMap<Hash, u64>>);
 
-impl DamagedObjects {
-    pub(crate) fn add_object(&self, key: &str, now: Instant) {
-        let mut times = self.0.lock();
-        times.retain(|_, time| now - *time < DAMAGE_RETENTION);
-        times.insert(key.to_owned(), now);
-    }
-
-    pub(crate) fn list_keys(&self, now: Instant) -> Vec<String> {
-        let times = self.0.lock();
-        let recent = times.iter().filter(|(_, time)| now - **time < DAMAGE_RETENTION);
-        recent.map(|(key, _)| key.clone()).collect()
-    }
-}
-
-/// The number of reads that have shown a defect and have no verdict yet, by the key prefix of the owner.
-#[derive(Default)]
-pub(crate) struct SuspectOwners(Mutex<BTreeMap<String, usize>>);
-
-/// Counts as one read until it is dropped.
-pub(crate) struct SuspectRead<'a> {
-    owners: &'a SuspectOwners,
-    prefix: String,
-}
-
-impl SuspectOwners {
-    pub(crate) fn add_read(&self, prefix: String) -> SuspectRead<'_> {
-        *self.0.lock().entry(prefix.clone()).or_default() += 1;
-        SuspectRead { owners: self, prefix }
-    }
-
-    pub(crate) fn contains_owner(&self, prefix: &str) -> bool {
-        self.0.lock().contains_key(prefix)
-    }
-}
-
-impl Drop for SuspectRead<'_> {
-    fn drop(&mut self) {
-        let mut counts = self.owners.0.lock();
-        let count = counts.get_mut(&self.prefix).expect("add_read has counted this read");
-        *count -= 1;
-        if *count == 0 {
-            counts.remove(&self.prefix);
+impl SuspectObjects {
+    /// `read_number` must rise with each call.
+    pub(crate) fn add_object(&self, key: &str, read_number: u64) {
+        let mut numbers = self.0.lock();
+        numbers.insert(hash_bytes(key.as_bytes()), read_number);
+        if numbers.len() > MAX_SUSPECT_COUNT {
+            let oldest_number = numbers.values().min().copied();
+            numbers.retain(|_, number| Some(*number) != oldest_number);
         }
+    }
+}
+
+impl Operation<'_> {
+    /// Reads the suspect packs among `sources` from the store, and clears those that are intact.
+    pub(crate) async fn verify_suspect_packs<'a>(
+        &self,
+        sources: impl Iterator<Item = &'a PackPages>,
+    ) -> Result<(), RestoreError> {
+        let numbers = &self.engine.suspect_objects.0;
+        if numbers.lock().is_empty() {
+            return Ok(());
+        }
+        let find_suspect = |source: &PackPages| {
+            let hash = hash_bytes(self.format_pack_key(source).as_bytes());
+            let number = numbers.lock().get(&hash).copied()?;
+            Some((source.clone(), hash, number))
+        };
+        let suspects: Vec<_> = sources.filter_map(find_suspect).collect();
+        let verify_suspect = |(source, hash, number)| async move {
+            self.verify_whole_pack(source).await?;
+            let mut numbers = numbers.lock();
+            if numbers.get(&hash) == Some(&number) {
+                numbers.remove(&hash);
+            }
+            Ok(())
+        };
+        self.run_concurrently(suspects.into_iter().map(verify_suspect)).await.map(drop)
     }
 }

@@ -80,10 +80,8 @@ impl Upload<'_> {
         let mut base = match &self.rewrite {
             Some(rewrite) => self.load_rewrite_base(rewrite).await?,
             None if self.request.capture.info().is_incremental => self.load_parent_base().await?,
-            None => {
-                let template = self.request.template.as_ref();
-                self.load_full_base(template.filter(|_| !self.has_unusable_dependency)).await?
-            }
+            None if self.has_unusable_dependency => Base::default(),
+            None => self.load_full_base(self.read_parent_template().await?.as_ref()).await?,
         };
         base.add_candidates(
             Role::Unrecorded,
@@ -91,6 +89,17 @@ impl Upload<'_> {
             Comparison::Always,
         );
         Ok(base)
+    }
+
+    /// Returns the template to which the parent refers. A rewrite has omitted it because it may be
+    /// damaged, so no later snapshot refers to it again.
+    async fn read_parent_template(&self) -> Result<Option<SnapshotRef>, RestoreError> {
+        match (&self.request.parent, &self.request.template) {
+            (Some(parent), Some(_)) if parent.snapshot_id().is_some() => {
+                Ok(self.cached_operation.read_manifest(parent, Some(self.geometry)).await?.template)
+            }
+            (_, template) => Ok(template.clone()),
+        }
     }
 
     /// Returns a base that holds only `template`.
@@ -254,23 +263,6 @@ impl Upload<'_> {
         self.operation.run_concurrently(jobs).await.map(drop)
     }
 
-    /// Fails if an ordinary incremental upload would inherit a pack that a read has just found damaged.
-    pub(super) fn check_known_damage(&self, base: &Base) -> Result<(), RestoreError> {
-        let engine = self.operation.engine;
-        let damaged_keys = engine.damaged_objects.list_keys(engine.runtime.now());
-        if damaged_keys.is_empty() || self.rewrite.is_some() || !base.is_incremental {
-            return Ok(());
-        }
-        for Candidate { source, .. } in &base.candidates {
-            let key = self.operation.format_pack_key(source);
-            if damaged_keys.contains(&key) {
-                let cause = "a read has found it damaged";
-                return Err(RestoreError::from_corruption(&source.writer, &key, cause));
-            }
-        }
-        Ok(())
-    }
-
     /// Reads the template's manifest from the store. The base may have it from the cache, and the new
     /// snapshot cannot be restored without it.
     pub(super) async fn verify_template_manifest(&self, base: &Base) -> Result<(), AttemptError> {
@@ -291,6 +283,10 @@ impl Base {
     ) {
         let create_candidate = |source| Candidate { role, source, comparison, hashes: None.into() };
         self.candidates.extend(packs.into_iter().map(create_candidate));
+    }
+
+    pub(super) fn list_packs(&self) -> impl Iterator<Item = &PackPages> {
+        self.candidates.iter().map(|candidate| &candidate.source)
     }
 
     /// Returns those of `pages` that the parent or its template holds in a pack.

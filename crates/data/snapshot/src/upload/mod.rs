@@ -14,7 +14,6 @@ mod working_set;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use futures::future::{Either, select, try_join};
 use roaring::RoaringBitmap;
@@ -39,9 +38,6 @@ use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
 use crate::{RestoreError, SnapshotEngine, StallError, UploadError};
 
-/// Limit on waiting for reads of other operations. Confirming a defect takes about a second.
-const VERDICT_TIMEOUT: Duration = Duration::from_secs(5);
-
 /// What to upload. A VM has at most one upload at a time.
 #[derive(Clone)]
 pub struct UploadRequest {
@@ -49,8 +45,8 @@ pub struct UploadRequest {
     pub origin: SnapshotOrigin,
     /// The contents.
     pub capture: Arc<dyn Capture>,
-    /// The session's saved snapshot, or its template before the first save. It is read only if the
-    /// capture is incremental.
+    /// The session's saved snapshot, or its template before the first save. A full capture takes
+    /// only its template from it.
     pub parent: Option<SnapshotRef>,
     /// The session's template. Pages equal to its pages are not stored again.
     pub template: Option<SnapshotRef>,
@@ -217,45 +213,20 @@ impl Upload<'_> {
             binding.id_signal.wait_until_set().await;
             self.require_marker().await?;
         }
-        self.wait_for_suspect_reads().await;
         let base = self.load_base().await?;
-        self.check_known_damage(&base)?;
-        // Indexes download meanwhile. The upload waits for them only after one has shown a defect,
-        // because the VM can still replace a damaged pack.
+        // Indexes download meanwhile, and the upload does not wait for them.
         let write = pin!(try_join(self.write_objects(&base), self.verify_template_manifest(&base)));
         let (snapshot, ()) = match select(write, pin!(self.download_indexes(&base))).await {
-            Either::Left((result, downloads)) => {
-                if result.is_ok() && self.has_suspect_read() {
-                    downloads.await?;
-                }
-                result?
-            }
+            Either::Left((result, _)) => result?,
             Either::Right((result, write)) => {
                 result?;
                 write.await?
             }
         };
-        Ok(snapshot)
-    }
-
-    /// Returns whether a read of the session or its template has shown a defect, and is not over.
-    fn has_suspect_read(&self) -> bool {
-        let engine = self.operation.engine;
-        let template = self.request.template.iter().map(|template| &template.origin);
-        let mut prefixes =
-            template.chain([&self.request.origin]).map(|it| engine.keys.format_owner_prefix(it));
-        prefixes.any(|prefix| engine.suspect_owners.contains_owner(&prefix))
-    }
-
-    /// Lets such reads reach their verdict, so that an eviction does not destroy a VM that could
-    /// have replaced a damaged pack.
-    async fn wait_for_suspect_reads(&self) {
-        let engine = self.operation.engine;
-        let deadline = engine.runtime.now() + VERDICT_TIMEOUT;
-        while self.rewrite.is_none() && self.has_suspect_read() && engine.runtime.now() < deadline {
-            record_coverage("snapshot_upload_waited_for_verdict");
-            engine.runtime.sleep(engine.config.initial_retry_delay).await;
+        if self.rewrite.is_none() {
+            self.operation.verify_suspect_packs(base.list_packs()).await?;
         }
+        Ok(snapshot)
     }
 
     /// Stores the packs and the manifest, and confirms that the store holds them.

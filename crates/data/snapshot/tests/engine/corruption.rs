@@ -1,10 +1,11 @@
 //! Damaged objects, failed transfers and foreign stores must each get their own result.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sandplane_lifecycle::{ManifestDigest, SnapshotRef};
-use sandplane_snapshot::{RestoreError, UploadError};
+use sandplane_lifecycle::{ManifestDigest, ReadBackPlan, SnapshotRef};
+use sandplane_snapshot::{ReadBackProgress, RestoreError, Rewrite, UploadError, UploadOptions};
 use sandplane_vm::{Device, Geometry, VmError};
 
 use crate::fixture::{BLOCKED_TIMEOUT, Fixture, Session, create_config, run_test};
@@ -197,7 +198,8 @@ fn full_capture_recovers_from_a_corrupt_parent_or_template() {
             assert!(message.contains(&key), "{message}");
 
             fixture.store.set_faults(|_, key| {
-                assert!(!key.contains("/1-1-1/") && !key.contains("/1-1-2/"), "read {key}");
+                let is_inherited = key.contains("/1-1-1/") || key.contains("/1-1-2/");
+                assert!(!(is_inherited && key.ends_with(".pack")), "read {key}");
                 None
             });
             let snapshot = fixture.save_session(&mut session, false).await;
@@ -258,9 +260,88 @@ fn restore_reports_an_unsuitable_destination() {
     });
 }
 
+/// Reads back a final snapshot whose VM lacks the disk pages `missing_pages`.
+async fn read_back(
+    fixture: &Fixture,
+    snapshot: SnapshotRef,
+    missing_pages: Range<u32>,
+    progress: &ReadBackProgress,
+) -> Result<(), RestoreError> {
+    let plan = ReadBackPlan { snapshot, is_final: true };
+    fixture.engine.read_back(&plan, &[Default::default(), missing_pages.collect()], progress).await
+}
+
+#[test]
+fn read_back_finds_each_damage_to_an_inherited_pack_whose_pages_the_vm_holds() {
+    for (directory, damage) in ["/1-1-1/", "/templates/"]
+        .into_iter()
+        .flat_map(|directory| Damage::ALL.map(|damage| (directory, damage)))
+    {
+        run_test(0, async |fixture| {
+            let (_, snapshot) = save_two_generations(&fixture).await;
+            read_back(&fixture, snapshot.clone(), 0..0, &Default::default()).await.unwrap();
+            let key = damage.apply(&fixture, directory, ".pack");
+            let result = read_back(&fixture, snapshot, 0..0, &Default::default()).await;
+            let Err(RestoreError::Corrupt(message)) = result else { panic!("{result:?}") };
+            assert!(message.contains(&key), "{message}");
+        });
+    }
+}
+
+#[test]
+fn read_back_omits_its_own_packs_and_the_pages_that_are_missing_or_verified() {
+    run_test(0, async |fixture| {
+        let (_, snapshot) = save_two_generations(&fixture).await;
+        let progress = ReadBackProgress::default();
+        for allowed_directory in ["/1-1-1/", "/none/"] {
+            fixture.store.set_faults(move |_, key| {
+                assert!(!key.ends_with(".pack") || key.contains(allowed_directory), "read {key}");
+                None
+            });
+            read_back(&fixture, snapshot.clone(), 8..256, &progress).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn read_back_repeats_a_verified_pack_in_which_a_read_has_since_seen_a_defect() {
+    run_test(0, async |fixture| {
+        let (session, snapshot) = save_two_generations(&fixture).await;
+        let progress = ReadBackProgress::default();
+        read_back(&fixture, snapshot.clone(), 0..0, &progress).await.unwrap();
+        Damage::FlipBit.apply(&fixture, "/1-1-1/", ".pack");
+        fixture.check_restore(&snapshot, &session.vm).await.unwrap_err();
+        let result = read_back(&fixture, snapshot, 0..0, &progress).await;
+        assert!(matches!(result, Err(RestoreError::Corrupt(_))), "{result:?}");
+    });
+}
+
+#[test]
+fn full_capture_does_not_refer_to_a_template_that_its_parent_has_replaced() {
+    run_test(0, async |fixture| {
+        let mut session = fixture.create_template_session().await;
+        let options = UploadOptions { rewrite: Some(Rewrite::default()), ..Default::default() };
+        let rewrite = fixture.engine.upload_with_options(session.create_request(false), options);
+        session.record_snapshot(rewrite.await.unwrap());
+        Damage::FlipBit.apply(&fixture, "/templates/", ".pack");
+        let snapshot = fixture.save_session(&mut session, false).await;
+        fixture.check_restore(&snapshot, &session.vm).await.unwrap();
+    });
+}
+
+#[test]
+fn page_of_a_gateway_is_no_marker() {
+    run_test(0, async |fixture| {
+        let key = fixture.store.find_keys("", "marker").remove(0);
+        fixture.store.objects.lock().insert(key, Bytes::from_static(b"<html>Sign in</html>"));
+        fixture.store.set_faults(|method, _| (method == Method::List).then_some(Fault::Fail));
+        assert!(fixture.engine.has_cluster_marker().await.is_err());
+    });
+}
+
 #[test]
 fn upload_does_not_inherit_a_pack_in_which_a_concurrent_read_finds_damage() {
-    for delay_millis in [100, 500, 3000] {
+    for delay_millis in [100, 500, 3000, 60_000] {
         run_test(0, async |fixture| {
             let mut session = Session::with_packs("alice", 1);
             let snapshot = fixture.save_session(&mut session, true).await;

@@ -165,6 +165,8 @@ pub(super) struct UndisturbedHosts {
 pub(super) struct Bounds {
     pub(super) min: Option<f64>,
     pub(super) max: Option<f64>,
+    /// Marks `max` as an expected failure: a value up to this is reported, and does not fail the run.
+    pub(super) known_max: Option<f64>,
 }
 
 impl FromStr for Scenario {
@@ -264,9 +266,11 @@ impl Scenario {
 }
 
 fn validate_expectations(table: &str, expectations: &BTreeMap<String, Bounds>) -> Validity {
-    expectations.iter().try_for_each(|(name, &Bounds { min, max })| {
+    expectations.iter().try_for_each(|(name, &Bounds { min, max, known_max })| {
         let field = format!("{table}.{name}");
         require(is_measurement(name), &field, "name a measurement of docs/scenarios.md")?;
+        let is_above_max = known_max.is_none_or(|known_max| max.is_some_and(|max| max < known_max));
+        require(is_above_max, &field, "have a `max` below its `known_max`")?;
         let is_ordered = min.unwrap_or(f64::MIN) <= max.unwrap_or(f64::MAX);
         let is_valid = is_ordered && min.or(max).is_some();
         require(is_valid, &field, "have a `min`, a `max`, or both in ascending order")

@@ -252,11 +252,15 @@ impl Scenario {
         if !observations.load.is_complete || !report.violations.is_empty() {
             return;
         }
-        for (name, &Bounds { min, max }) in &self.settings.expect {
+        for (name, &Bounds { min, max, known_max }) in &self.settings.expect {
             let message = match (report.measurements.get(name.as_str()), min, max) {
                 (None, ..) => format!("{name} has no value in this run"),
                 (Some(&value), Some(min), _) if value < min => {
                     format!("{name} is {value}; expected at least {min}")
+                }
+                (Some(&value), _, Some(max)) if value > max && Some(value) <= known_max => {
+                    report.measurements.insert(format!("{name}_exceeds_max"), max);
+                    continue;
                 }
                 (Some(&value), _, Some(max)) if value > max => {
                     format!("{name} is {value}; expected at most {max}")

@@ -82,7 +82,10 @@ impl Scenario {
         for (name, bounds) in &mut settings.expect {
             if is_proportional_to_fleet(name) {
                 bounds.min = bounds.min.map(|min| (min / f64::from(divisor.get())).floor());
-                bounds.max = bounds.max.map(|max| (max / f64::from(divisor.get())).ceil());
+                let divide_max = |max: f64| (max / f64::from(divisor.get())).ceil();
+                bounds.max = bounds.max.map(divide_max);
+                bounds.known_max =
+                    bounds.known_max.map(divide_max).filter(|&it| Some(it) > bounds.max);
             }
         }
         settings.expect.append(&mut size.expect);

@@ -74,6 +74,11 @@ fn count_uploading_pages(truth: &SessionTruth) -> u64 {
     truth.get_activated_vm().filter(is_uploading).map_or(0, |vm| vm.captured_page_count)
 }
 
+fn count_missing_pages(truth: &SessionTruth) -> u64 {
+    let process = truth.get_activated_vm().and_then(|vm| vm.process.as_ref());
+    process.map_or(0, |it| it.get_missing_pages().iter().map(|pages| pages.len()).sum())
+}
+
 /// The uncompressed pages that the unsettled sessions have to transfer.
 #[derive(Default)]
 struct PendingPages {
@@ -87,10 +92,18 @@ impl PendingPages {
         let MonitorState { committed, sessions, .. } = &*cluster.monitor().state.lock();
         let (Some(record), truth) = (committed.get_record(id), &sessions[id]) else { return };
         let upload_count = count_uploading_pages(truth);
-        let restored = truth.saved.iter().filter(|_| record.state() == SessionState::Resuming);
-        let objects = restored.flat_map(|saved| saved.keys.iter());
-        let download_count: u64 =
-            objects.filter_map(|key| count_pack_pages(&cluster.store().get_object(key)?)).sum();
+        let count_saved_pages = || -> u64 {
+            let keys = truth.saved.iter().flat_map(|saved| saved.keys.iter());
+            keys.filter_map(|key| count_pack_pages(&cluster.store().get_object(key)?)).sum()
+        };
+        let download_count = match record.state() {
+            SessionState::Resuming => count_saved_pages(),
+            // The eviction reads back the stored pages that the VM holds.
+            SessionState::Evicting => {
+                count_saved_pages().saturating_sub(count_missing_pages(truth))
+            }
+            _ => 0,
+        };
         self.upload_count += upload_count;
         self.download_count += download_count;
         *self.counts_by_host.entry(record.host().cloned()).or_default() +=

@@ -116,6 +116,7 @@ impl Monitor {
                 self.check_saved_snapshot(cluster, truth, record),
                 self.check_verdict((cluster, damage), truth, records, examined_index),
                 self.check_rewrite((cluster, damage), truth, records, rewrites.contains(id)),
+                self.check_final_snapshot((cluster, damage), truth, records),
                 change.check_activation(truth),
                 change.check_idle_eviction(truth, self.world.now(), self.idle_timeout),
                 change.check_loss(truth, is_lease_command && self.world.now() < *expiry_deadline),

@@ -6,13 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use sandplane_lifecycle::{ClusterId, Integrity, LogIndex, Session};
+use sandplane_lifecycle::{ClusterId, Integrity, LogIndex, SavedSnapshot, Session, SessionState};
 use sandplane_runtime_sim::ObjectDamage;
 use sandplane_testpoint::record_coverage;
 use sandplane_vm::Geometry;
 
 use super::restore::{StoreView, find_unreadable_page};
-use super::truth::SessionTruth;
+use super::truth::{CaptureTruth, SessionTruth, VmTruth};
 use super::{Finding, Monitor, parse_session_key, require};
 
 /// Each damage of an object, with its period of true time.
@@ -147,21 +147,7 @@ impl Monitor {
         }
         let geometry = Geometry { size: record.spec().size, page_bytes: self.page_bytes };
         let view = StoreView { store: &self.store, cluster, damage: &damage };
-        // A manifest holds no page. That of a template is needed while the VM lacks a page of it.
-        let lacks_pages = capture.missing_pages.iter().any(|pages| !pages.is_empty());
-        let mut avoidable_damage = damage.clone();
-        avoidable_damage.retain(|key, _| !lacks_pages || key.ends_with(".pack"));
-        let page_view = StoreView { damage: &avoidable_damage, ..view };
-        let page =
-            find_unreadable_page(page_view, &saved.snapshot, geometry, &capture.missing_pages);
-        require!(
-            page.is_none() || vm.has_crashed,
-            P2,
-            "good_copy_not_saved",
-            "VM {} held {page:?}, but snapshot {} takes it from a damaged pack: {damage:?}",
-            saved.id.vm,
-            saved.id
-        );
+        check_held_pages(view, saved, geometry, (vm, capture))?;
         require!(
             saved.integrity != Integrity::Intact
                 || view.restore_vm(&saved.snapshot, geometry).is_ok(),
@@ -172,4 +158,64 @@ impl Monitor {
         );
         Ok(())
     }
+
+    /// Checks the snapshot that ends an eviction, whether or not anything has reported damage. No page
+    /// that the VM held may depend on a pack that was damaged before the eviction began.
+    pub(super) fn check_final_snapshot(
+        &self,
+        (cluster, log): (&ClusterId, &DamageLog),
+        truth: &mut SessionTruth,
+        (previous, record): (Option<&Session>, &Session),
+    ) -> Result<(), Finding> {
+        let start = &mut truth.eviction_start;
+        if record.state() == SessionState::Evicting {
+            start.take_if(|(epoch, _)| *epoch != record.epoch());
+            start.get_or_insert((record.epoch(), self.world.now()));
+            return Ok(());
+        }
+        let is_final = record.state() == SessionState::Idle
+            && previous.is_some_and(|previous| {
+                previous.state() == SessionState::Evicting
+                    && previous.saved_id() != record.saved_id()
+            });
+        let find_truth = || {
+            let (saved, (_, start_time)) = record.saved().zip(truth.eviction_start)?;
+            let (vm, keys) = (truth.vms.get(&saved.id.vm)?, &truth.saved.as_ref()?.keys);
+            let damage = log.select_lasting_damage(keys, start_time);
+            Some((saved, (vm, vm.captures.get(&saved.id)?), damage))
+        };
+        let Some((saved, capture, damage)) = is_final.then(find_truth).flatten() else {
+            return Ok(());
+        };
+        let geometry = Geometry { size: record.spec().size, page_bytes: self.page_bytes };
+        let view = StoreView { store: &self.store, cluster, damage: &damage };
+        check_held_pages(view, saved, geometry, capture)
+    }
+}
+
+/// Checks that `view` supplies each page of `saved` that its VM held.
+fn check_held_pages(
+    view: StoreView<'_>,
+    saved: &SavedSnapshot,
+    geometry: Geometry,
+    (vm, capture): (&VmTruth, &CaptureTruth),
+) -> Result<(), Finding> {
+    // A manifest holds no page. That of a template is needed while the VM lacks a page of it.
+    let lacks_pages = capture.missing_pages.iter().any(|pages| !pages.is_empty());
+    let mut damage = view.damage.clone();
+    damage.retain(|key, _| !lacks_pages || key.ends_with(".pack"));
+    if damage.is_empty() || vm.has_crashed {
+        return Ok(());
+    }
+    let view = StoreView { damage: &damage, ..view };
+    let page = find_unreadable_page(view, &saved.snapshot, geometry, &capture.missing_pages);
+    require!(
+        page.is_none(),
+        P2,
+        "good_copy_not_saved",
+        "VM {} held {page:?}, but snapshot {} takes it from a damaged pack: {damage:?}",
+        saved.id.vm,
+        saved.id
+    );
+    Ok(())
 }

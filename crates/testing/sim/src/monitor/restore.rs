@@ -189,7 +189,8 @@ impl ObjectStore for RecordingStore {
     ) -> Result<ObjectBody, StoreError> {
         // The view is of the cluster's store, whatever its id is.
         if key.ends_with("/cluster-marker") {
-            return Ok(Box::pin(async { Ok(Bytes::new()) }));
+            let data = Bytes::copy_from_slice(key.as_bytes());
+            return Ok(Box::pin(async { Ok(data) }));
         }
         self.keys.lock().insert(key.to_owned());
         let data = self.store.read_with_damage(key, range, self.damage.get(key).copied())?;

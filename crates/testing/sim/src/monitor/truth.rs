@@ -97,6 +97,8 @@ pub(crate) struct SessionTruth {
     pub(crate) lost_record: Option<LostRecord>,
     /// Number of pages in all captures of its VMs so far.
     pub(crate) captured_page_total: u64,
+    /// The latest epoch that had an eviction, and the true time at which its first one began.
+    pub(crate) eviction_start: Option<(sandplane_lifecycle::Epoch, Duration)>,
     /// True time of each request for a verification.
     pub(crate) verification_times: BTreeMap<LogIndex, Duration>,
 }

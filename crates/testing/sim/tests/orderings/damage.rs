@@ -1,4 +1,4 @@
-//! A host loses cached data that a running VM needs.
+//! A host loses cached data that a running VM needs, or the store loses data that a VM holds.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,6 +6,7 @@ use std::time::Duration;
 use sandplane_lifecycle::{SnapshotOrigin, VmSize};
 use sandplane_protocol::api::{CreateSession, Template};
 use sandplane_protocol::guest::{ByteRange, Device};
+use sandplane_runtime_sim::ObjectDamage;
 use sandplane_snapshot::UploadRequest;
 use sandplane_vm::Geometry;
 use sandplane_workload::{Entropy, Extent, Fill, GeneratedCapture};
@@ -59,5 +60,18 @@ fn a_vm_reads_its_template_from_the_store_once_the_cache_evicts_it() {
         // The monitor compares each installed page with the template.
         script.client.open_guest(&id).read(Device::Memory, 0, TEMPLATE_BYTES).await.unwrap();
         assert!(is_loaded());
+    });
+}
+
+#[test]
+fn eviction_rewrites_a_pack_that_was_damaged_after_its_checkpoint_and_that_nothing_has_read() {
+    run_script(&create_config(), &[], async |script| {
+        script.save_checkpoint().await;
+        let keys = script.cluster.store().list_keys();
+        let key = keys.iter().find(|key| key.ends_with(".pack")).unwrap();
+        script.cluster.damage_object(key, ObjectDamage::InvertedByte(2000));
+        script.write_page(1).await;
+        script.start_eviction().await;
+        script.check_saved_contents().await;
     });
 }

@@ -138,3 +138,70 @@ fn expired_lease_freezes_a_vm_during_its_capture() {
     assert_eq!(agent.admit_request(1), Err(AdmissionError::NotServing));
     assert_eq!(agent.next_action(), Action::Freeze);
 }
+
+impl Agent {
+    pub(crate) fn end_read_back(&mut self, is_final: bool) {
+        let plan = self.machine.get_read_back_plan().expect("a read-back is needed");
+        assert_eq!(plan.is_final, is_final);
+        self.observe(Observation::ReadBackEnded(plan));
+    }
+
+    fn get_stored_purpose(&self) -> Option<SnapshotPurpose> {
+        match self.machine.get_pending_report(&self.view)?.event {
+            VmEvent::SnapshotStored(stored) => Some(stored.purpose),
+            event => panic!("{event:?}"),
+        }
+    }
+}
+
+#[test]
+fn final_snapshot_is_reported_only_after_its_read_back() {
+    let mut agent = Agent::with_second_upload();
+    agent.observe(Observation::Uploaded(MANIFEST));
+    for is_final in [false, true] {
+        agent.advance_time(LEASE_DURATION / 3);
+        assert_eq!(agent.get_stored_purpose(), None);
+        agent.end_read_back(is_final);
+    }
+    agent.send_report();
+    assert!(matches!(agent.next_action(), Action::Destroy(_)));
+}
+
+#[test]
+fn return_does_not_wait_for_the_read_back_and_the_next_eviction_repeats_it() {
+    let mut agent = Agent::with_second_upload();
+    agent.end_read_back(false);
+    agent.observe(Observation::Uploaded(MANIFEST));
+    agent.commit(Command::Resume(get_session_id(), ResumeOptions::default()));
+    assert_eq!(agent.machine.get_read_back_plan(), None);
+    agent.perform(Action::Run(LeasePeriod(1)), Observation::Running(LeasePeriod(1)));
+    assert_eq!(agent.get_stored_purpose(), Some(SnapshotPurpose::Checkpoint));
+    agent.commit(Command::Evict(get_session_id(), Epoch(2)));
+    agent.perform(Action::Freeze, Observation::Frozen);
+    agent.end_read_back(false);
+}
+
+#[test]
+fn checkpoint_does_not_wait_for_the_read_back_of_an_eviction() {
+    let mut agent = Agent::with_second_upload();
+    agent.commit(Command::Checkpoint(get_session_id(), Epoch(1)));
+    agent.observe(Observation::Uploaded(MANIFEST));
+    assert_eq!(agent.get_stored_purpose(), Some(SnapshotPurpose::Checkpoint));
+    agent.send_report();
+    agent.cluster.assert_state(SessionState::Evicting, 1);
+}
+
+#[test]
+fn drained_vm_serves_until_its_parent_is_read_back() {
+    let mut agent = Agent::with_running_vm();
+    agent.commit(Command::Checkpoint(get_session_id(), Epoch(1)));
+    agent.start_upload();
+    agent.record_upload(true);
+    let generation = agent.cluster.get_host("a").generation();
+    agent.commit(Command::SetDraining { host: parse_name("a"), generation, is_draining: true });
+    assert_eq!(agent.next_action(), Action::Wait(None));
+    let ticket = agent.admit_request(1).unwrap();
+    agent.machine.finish_request(&ticket, agent.view.now);
+    agent.end_read_back(false);
+    assert_eq!(agent.next_action(), Action::Freeze);
+}

@@ -1,0 +1,67 @@
+//! Deciding what an eviction reads from the store before its VM may be destroyed.
+//!
+//! An object can be damaged after the VM has loaded it, and the VM then holds the only good copy. So
+//! the final snapshot is reported only once the pages that it inherits and the VM holds were read
+//! back. Most are the parent's, which is read first: during the upload, or while a drained VM serves.
+
+use sandplane_testpoint::is_bug_planted;
+
+use super::{HostView, Process, VmMachine};
+use crate::{Epoch, Intent, SnapshotBasis, SnapshotOrigin, SnapshotRef};
+
+/// A snapshot whose packs the agent reads in the background.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReadBackPlan {
+    /// The snapshot.
+    pub snapshot: SnapshotRef,
+    /// `false`: it is the parent, and is read only to shorten the final read-back. That one decides
+    /// about damage, because the parent's packs can be collected meanwhile.
+    pub is_final: bool,
+}
+
+/// The latest snapshots whose read-back has ended in the present eviction.
+#[derive(Debug, Default)]
+pub(super) struct EndedReadBacks {
+    parent: Option<SnapshotRef>,
+    final_snapshot: Option<SnapshotRef>,
+}
+
+impl VmMachine {
+    /// Returns the epoch of the assigned eviction. A read-back counts only until this changes.
+    pub fn get_eviction_epoch(&self) -> Option<Epoch> {
+        self.assignment().filter(|it| matches!(it.intent, Intent::Evict { .. })).map(|it| it.epoch)
+    }
+
+    /// Returns the read-back that must be running. The agent stops any other.
+    pub fn get_read_back_plan(&self) -> Option<ReadBackPlan> {
+        let (assignment, ended) = (self.assignment()?, &self.ended_read_backs);
+        // A rewrite inherits no page that the VM holds.
+        let is_rewrite = self.is_rewrite_required(assignment)
+            || self.upload.as_ref().is_some_and(|it| it.basis != SnapshotBasis::Incremental);
+        let is_needed = self.get_eviction_epoch().is_some()
+            && (self.is_eviction_accepted() || assignment.is_drain)
+            && matches!(self.process, Process::Alive(_))
+            && !is_rewrite
+            && !is_bug_planted("r22_eviction_skips_read_back");
+        let parent = assignment.parent().filter(|_| is_needed)?;
+        if ended.parent.as_ref() != Some(parent) {
+            return Some(ReadBackPlan { snapshot: parent.clone(), is_final: false });
+        }
+        let upload = self.upload.as_ref().filter(|upload| upload.is_latest_state)?;
+        let origin = SnapshotOrigin::Session { session: self.key.session.clone(), id: upload.id };
+        let snapshot = SnapshotRef { origin, manifest: upload.manifest.clone()? };
+        (ended.final_snapshot.as_ref() != Some(&snapshot))
+            .then_some(ReadBackPlan { snapshot, is_final: true })
+    }
+
+    pub(super) fn record_read_back(&mut self, plan: ReadBackPlan) {
+        let ended = &mut self.ended_read_backs;
+        let slot = if plan.is_final { &mut ended.final_snapshot } else { &mut ended.parent };
+        *slot = Some(plan.snapshot);
+    }
+
+    /// Returns whether a drained VM keeps serving until its parent is read back.
+    pub(super) fn is_serving_during_read_back(&self, host: &HostView) -> bool {
+        !self.is_eviction_accepted() && self.is_running(host) && self.get_read_back_plan().is_some()
+    }
+}

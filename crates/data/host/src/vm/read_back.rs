@@ -1,0 +1,77 @@
+//! Running the read-backs that a VM's machine asks for, beside its other actions.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sandplane_lifecycle::{Epoch, Observation, ReadBackPlan, UploadPriority};
+use sandplane_runtime::Task;
+use sandplane_snapshot::{ReadBackProgress, RestoreError};
+use sandplane_testpoint::record_coverage;
+use sandplane_vm::PageSets;
+
+use crate::host::{Host, VmSlot};
+
+/// A VM that does not name its missing pages within this is taken to hold every page.
+const MISSING_PAGES_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The read-backs of one VM's present eviction.
+#[derive(Default)]
+pub(crate) struct ReadBackRunner {
+    eviction_epoch: Option<Epoch>,
+    progress: Arc<ReadBackProgress>,
+    running: Option<(ReadBackPlan, Task<()>)>,
+}
+
+impl ReadBackRunner {
+    /// Starts the machine's read-back unless it is running, and stops any other.
+    pub(crate) fn follow_machine(&mut self, host: &Arc<Host>, slot: &Arc<VmSlot>) {
+        let machine = slot.machine.lock();
+        let (plan, priority) = (machine.get_read_back_plan(), machine.get_upload_priority());
+        let eviction_epoch = machine.get_eviction_epoch();
+        drop(machine);
+        if self.eviction_epoch != eviction_epoch {
+            *self = Self { eviction_epoch, ..Self::default() };
+        }
+        if priority == UploadPriority::Urgent {
+            self.progress.promote();
+        }
+        if self.running.as_ref().map(|(running_plan, _)| running_plan) != plan.as_ref() {
+            self.running = plan.map(|plan| {
+                let task =
+                    read_back(host.clone(), slot.clone(), plan.clone(), self.progress.clone());
+                (plan, host.runtime.spawn(task))
+            });
+        }
+    }
+}
+
+/// Observes the result of `plan`. It waits for as long as the store fails.
+async fn read_back(
+    host: Arc<Host>,
+    slot: Arc<VmSlot>,
+    plan: ReadBackPlan,
+    progress: Arc<ReadBackProgress>,
+) {
+    let missing_pages = fetch_missing_pages(&host, &slot).await.unwrap_or_default();
+    let observation = loop {
+        match host.engine.read_back(&plan, &missing_pages, &progress).await {
+            Err(error @ RestoreError::Stalled(_)) => {
+                tracing::warn!(vm = %slot.key, %error, "cannot read back inherited pages; retrying");
+            }
+            Err(error) if plan.is_final => {
+                record_coverage("read_back_found_damage");
+                tracing::warn!(vm = %slot.key, %error, "an inherited pack is unusable; rewriting");
+                break Observation::DamageFound;
+            }
+            _ => break Observation::ReadBackEnded(plan),
+        }
+    };
+    host.observe(&slot, observation);
+}
+
+async fn fetch_missing_pages(host: &Host, slot: &VmSlot) -> Option<PageSets> {
+    slot.paging.lock().upgrade()?;
+    let pager = slot.vm.lock().as_ref()?.get_pager()?;
+    let result = host.runtime.timeout(MISSING_PAGES_TIMEOUT, pager.get_missing_pages()).await;
+    Some(result.ok()?.ok()?.pages)
+}

@@ -1,0 +1,35 @@
+# Reading back inherited packs
+
+## Problem
+
+A VM can hold the only good copy of a page whose pack was damaged later. `bugs/eviction-inherits-damage.md` has the case.
+
+## Decisions
+
+These options were compared by reasoning, not by measurement.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What shows that a pack is intact | A read from the store | A listing or an ETag, which do not change when stored bytes do. A recent read: that is a timer again. |
+| Where it runs | Beside the upload, as a plan that `VmMachine` derives from its state | Inside the upload: a checkpoint and a return would wait for it, and a drain would freeze the VM meanwhile. |
+| Which snapshot | The parent first, then the rest of the final one. Only the second can report damage. | Only the final one: nothing would overlap. Only the parent: its packs can be collected meanwhile, and the final snapshot can take more pages from the template. |
+| How much of a pack | All of it if half is needed, which takes one request and no decompression | Always all: a VM that holds a few template pages would read the whole template. |
+| Priority | That of background loads, and above it if a client waits | The uploads' read budget, for which checkpoints would then wait |
+
+## Cost
+
+`sandplane sim --scenario NAME --reduced --seed 0`, before and after this change alone. The reduced store sends 4 GB/s.
+
+| Scenario | Downloaded GB | Eviction p99 in the wave, s | Cold resume p50, s | Missed requests |
+|---|---|---|---|---|
+| `idle-wave` | 107, 869 | 3.2, 105 | 0.153, 0.207 | 0, 0 |
+| `fleet-roll` | 312, 729 | 14.6, 191 | 0.154, 0.175 | 0, 0 |
+| `hosts-return-empty` | 402, 1,022 | 19.0, 181 | 0.177, 0.146 | 0, 749 |
+
+`combined` missed 8 resumes, against a bound of 5. `hosts-return-empty` erases its hosts 58 s after their drain begins,
+without waiting for it. The drain now takes longer, so the erasure destroys running VMs, and 2 sessions are rolled back.
+The former bounds stay in the scenario files as expected failures, each with a `known_max`.
+
+An eviction now moves about as many bytes as the resume before it, and a wave is limited by the store's download
+bandwidth. The simulator's settling bound counts the pages that an evicting VM reads back; without that term, four
+scenarios exceeded it.
