@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use http::Method;
-use sandplane_lifecycle::{HostId, SessionId, TemplateName};
-use sandplane_protocol::api::{Session, VmComparison};
+use sandplane_lifecycle::{CallId, Generation, HostId, SessionId, TemplateName};
+use sandplane_protocol::api::{ExpectedGeneration, Host, Session, VmComparison};
+use sandplane_protocol::resume_fence::REQUEST_ID_HEADER;
 
 use crate::exchange::{Request, decode_json};
 use crate::failover::Latency;
@@ -30,6 +31,20 @@ impl Client {
     pub async fn report_template_damage(&self, name: &TemplateName) -> Result<(), ClientError> {
         let request = Request::new(Method::POST, format!("/v1/templates/{name}/report-damage"));
         self.send_with_failover(&request, Latency::Consensus).await.map(drop)
+    }
+
+    /// Like [`Self::drain_host`], but fails if a request with another `request_id` has drained the
+    /// host at `generation`.
+    pub async fn claim_drain(
+        &self,
+        id: &HostId,
+        generation: Generation,
+        request_id: CallId,
+    ) -> Result<Host, ClientError> {
+        let mut request = Request::new(Method::POST, format!("/v1/hosts/{id}/drain"))
+            .with_json(&ExpectedGeneration { generation });
+        request.headers.insert(REQUEST_ID_HEADER, request_id.0.into());
+        decode_json(self.send_with_failover(&request, Latency::Consensus).await?)
     }
 
     /// Compares the VMs that a host's driver lists with the coordinators' table.

@@ -1,5 +1,6 @@
 //! `sandplane dev`.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use bytesize::ByteSize;
 use sandplane_local_cluster::{ClusterOptions, LocalCluster};
 use sandplane_runtime_tokio::create_runtime;
 use sandplane_throttle::{Latency, StoreProfile};
+use sandplane_vm_process::{find_vm_processes, terminate_all_vms};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::arguments::{
@@ -46,6 +48,9 @@ pub(crate) struct DevArguments {
     #[arg(long, env = "SANDPLANE_SHUTDOWN_TIMEOUT", value_name = "DURATION", default_value = "5s",
         value_parser = parse_duration)]
     shutdown_timeout: Duration,
+    /// Kill the VMs that are not saved at the end, instead of leaving them for the next start
+    #[arg(long, env = "SANDPLANE_DISCARD_UNSAVED")]
+    discard_unsaved: bool,
     #[command(flatten, next_help_heading = EXTERNAL_STORE_HEADING)]
     s3: S3Arguments,
     #[command(flatten, next_help_heading = "VM driver")]
@@ -80,6 +85,7 @@ pub(crate) async fn run_dev(arguments: DevArguments, log: &LogArguments) -> anyh
     );
     options.host_count = arguments.hosts;
     options.port = arguments.port;
+    options.keeps_vms = true;
     options.timeouts = arguments.timeouts.get_timeouts()?;
     options.store_profile = arguments.throttle.update_profile(options.store_profile);
     options
@@ -107,7 +113,10 @@ pub(crate) async fn run_dev(arguments: DevArguments, log: &LogArguments) -> anyh
         }
     }
     save_sessions(&cluster, &mut signals, arguments.shutdown_timeout).await;
-    Ok(())
+    let host_directories = cluster.list_host_directories()?;
+    // Only without nodes is it certain which VMs are left: a request can resume a session at any time.
+    drop(cluster);
+    handle_remaining_vms(&host_directories, arguments.discard_unsaved).await
 }
 
 fn print_nodes(cluster: &LocalCluster, data_dir: &Path) {
@@ -137,10 +146,9 @@ async fn remove_throttle(cluster: &LocalCluster) {
 
 async fn save_sessions(cluster: &LocalCluster, signals: &mut StopSignals, timeout: Duration) {
     print_diagnostic("Saving the running sessions; a second signal skips this.");
-    let mut unsaved = None;
     let saving = async {
         tokio::select! {
-            result = cluster.save_sessions(&mut unsaved) => result,
+            result = cluster.save_sessions() => result,
             never = async { remove_throttle(cluster).await; std::future::pending().await } => never,
         }
     };
@@ -148,17 +156,36 @@ async fn save_sessions(cluster: &LocalCluster, signals: &mut StopSignals, timeou
     if let Some(Ok(Err(error))) = signals.run_until_signal(saving).await {
         print_diagnostic(format_args!("warning: cannot list the sessions: {error}"));
     }
-    let Some(sessions) = unsaved else {
-        return print_diagnostic(
-            "warning: the coordinators did not answer; running sessions lose their writes since their last snapshot",
-        );
-    };
-    if sessions.is_empty() {
-        return print_diagnostic("All sessions are saved.");
+}
+
+async fn handle_remaining_vms(
+    host_directories: &[PathBuf],
+    discards_vms: bool,
+) -> anyhow::Result<()> {
+    let (mut session_ids, mut pids) = (BTreeSet::new(), Vec::new());
+    for directory in host_directories {
+        for vm in find_vm_processes(directory).await.context("cannot list the remaining VMs")? {
+            session_ids.insert(vm.key.session.to_string());
+            pids.push(vm.get_pid().to_string());
+        }
+        if discards_vms {
+            terminate_all_vms(directory).await?;
+        }
     }
-    let ids: Vec<_> = sessions.iter().map(|session| session.id.as_str()).collect();
-    print_diagnostic(format_args!(
-        "warning: these sessions are not saved, and lose their writes since their last snapshot: {}",
-        ids.join(", ")
-    ));
+    let ids = Vec::from_iter(session_ids).join(", ");
+    if pids.is_empty() {
+        print_diagnostic("All sessions are saved.");
+    } else if discards_vms {
+        print_diagnostic(format_args!(
+            "warning: these sessions are not saved, and lose their writes since their last snapshot: {ids}"
+        ));
+    } else {
+        print_diagnostic(format_args!(
+            "The remaining VMs keep their state until the next `sandplane dev` on this directory \
+             adopts them. A reboot loses it, and so does: kill -KILL {}\n\
+             warning: these sessions are not saved: {ids}",
+            pids.join(" ")
+        ));
+    }
+    Ok(())
 }

@@ -69,10 +69,14 @@ impl Dev {
 
     /// Returns the log once `dev` has exited successfully and left nothing running.
     async fn wait_for_exit(mut self) -> String {
-        wait_until("dev exits", async || self.process.0.try_wait().unwrap().is_some()).await;
-        assert!(self.process.0.wait().unwrap().success(), "{}", self.read_log());
+        self.wait_for_success().await;
         assert_no_processes(&self.description);
         self.read_log()
+    }
+
+    async fn wait_for_success(&mut self) {
+        wait_until("dev exits", async || self.process.0.try_wait().unwrap().is_some()).await;
+        assert!(self.process.0.wait().unwrap().success(), "{}", self.read_log());
     }
 }
 
@@ -95,7 +99,7 @@ pub(crate) fn assert_no_processes(description: &ClusterDescription) {
 #[tokio::test]
 async fn nodes_restart_from_their_argv_on_an_erased_directory() {
     let directory = tempfile::tempdir().unwrap();
-    let dev = Dev::start(directory.path(), "--suspect-timeout 60s").await;
+    let dev = Dev::start(directory.path(), "--suspect-timeout 60s --shutdown-timeout 60s").await;
     let description = dev.description.clone();
     let ids: Vec<_> = description.list_nodes().map(|node| node.id.as_str()).collect();
     assert_eq!(ids, ["store", "1", "2", "3", "host-1", "host-2"]);
@@ -167,7 +171,7 @@ async fn running_sessions_survive_a_restart_of_dev() {
         wait_until("the node has exited", async || lock_directory(&node.data_dir).is_ok()).await;
     }
     fs::remove_file(directory.path().join("a b/cluster.json")).unwrap();
-    let dev = Dev::start(directory.path(), "").await;
+    let dev = Dev::start(directory.path(), "--discard-unsaved").await;
     for sandbox in &mut sandboxes {
         sandbox.set_client(&dev.client);
         sandbox.verify().await;
@@ -177,7 +181,7 @@ async fn running_sessions_survive_a_restart_of_dev() {
 #[tokio::test]
 async fn second_signal_stops_paused_nodes_and_names_the_unsaved_sessions() {
     let directory = tempfile::tempdir().unwrap();
-    let dev = Dev::start(directory.path(), "--shutdown-timeout 1h").await;
+    let dev = Dev::start(directory.path(), "--shutdown-timeout 1h --discard-unsaved").await;
     let sandbox = Sandbox::create(&dev.client, "unsaved").await;
     signal_node(dev.description.get_local_store().unwrap(), Signal::STOP);
     dev.send_signal(Signal::TERM);
@@ -190,7 +194,9 @@ async fn second_signal_stops_paused_nodes_and_names_the_unsaved_sessions() {
 #[tokio::test]
 async fn short_lease_alone_works_and_shutdown_needs_no_quorum() {
     let directory = tempfile::tempdir().unwrap();
-    let dev = Dev::start(directory.path(), "--lease-duration 2s --shutdown-timeout 1h").await;
+    let dev =
+        Dev::start(directory.path(), "--lease-duration 2s --shutdown-timeout 1h --discard-unsaved")
+            .await;
     let session = dev.client.create_default_session().await.unwrap();
     signal_node(dev.description.get_node(session.host.unwrap().as_str()).unwrap(), Signal::STOP);
     dev.client.wait_for_session_state(&session.id, SessionState::Unreachable).await.unwrap();
@@ -199,7 +205,33 @@ async fn short_lease_alone_works_and_shutdown_needs_no_quorum() {
         wait_until("the node is reaped", async || !has_process(node)).await;
     }
     dev.send_signal(Signal::TERM);
-    assert!(dev.wait_for_exit().await.contains("the coordinators did not answer"));
+    assert!(dev.wait_for_exit().await.ends_with(&format!(": {}\n", session.id)));
+}
+
+#[tokio::test]
+async fn unsaved_vm_outlives_a_shutdown_and_a_failed_start() {
+    let directory = tempfile::tempdir().unwrap();
+    let timeouts = "--suspect-timeout 2s --lease-duration 6s --host-lost-timeout 6s";
+    let mut dev = Dev::start(directory.path(), timeouts).await;
+    let mut sandbox = Sandbox::create(&dev.client, "unsaved").await;
+    for host in &dev.description.hosts {
+        signal_node(host, Signal::KILL);
+    }
+    sandbox.wait_for_state(SessionState::Dead).await;
+    dev.send_signal(Signal::INT);
+    dev.wait_for_success().await;
+    assert!(dev.read_log().ends_with("not saved: unsaved\n"), "{}", dev.read_log());
+
+    // The store's directory is locked, so that node exits at its start.
+    let lock = lock_directory(&dev.description.get_local_store().unwrap().data_dir).unwrap();
+    let mut failing_dev = create_command("dev --port 0 --hosts 2 --data-dir");
+    run_command(failing_dev.arg(directory.path().join("a b"))).expect_failure(1, &["in use"]);
+    drop(lock);
+
+    let dev = Dev::start(directory.path(), "--discard-unsaved").await;
+    sandbox.set_client(&dev.client);
+    sandbox.wait_for_state(SessionState::Active).await;
+    sandbox.verify().await;
 }
 
 #[test]

@@ -81,3 +81,62 @@ async fn failed_command_stops_the_roll_and_earlier_drains_are_kept() {
     assert_eq!(read_file(&cluster, "rolled"), "host-1\nhost-1\nhost-2\n");
     assert_eq!(list_states(&cluster).await, [HostState::Ready, HostState::Drained]);
 }
+
+#[tokio::test]
+async fn host_stays_drained_while_the_command_of_any_roll_runs() {
+    let cluster = TestCluster::start().await;
+    let directory = cluster.get_directory();
+    let start_blocked_roll = async |name: &str| {
+        let options = format!("--only host-1 --no-restart --state-file {name}");
+        let mut command = create_command(&format!("fleet roll {options} -- /bin/sh -c"));
+        let script = format!(
+            "echo 1 >> {name}.started; while [ -e {name} -a ! -e {name}.released ]; do /bin/sleep 0.05; done"
+        );
+        command.arg(script).current_dir(directory).env("SANDPLANE_CLUSTER", directory);
+        command.stdout(Stdio::null()).spawn().unwrap()
+    };
+    let wait_for_command = async |name: &str| {
+        let path = directory.join(format!("{name}.started"));
+        wait_until("the command runs", async || path.exists()).await;
+    };
+    let mut first_roll = start_blocked_roll("first").await;
+    wait_for_command("first").await;
+    assert_eq!(wait_for_exit_code(&mut start_blocked_roll("first").await).await, Some(1));
+    let mut second_roll = start_blocked_roll("second").await;
+    wait_for_command("second").await;
+    fs::write(directory.join("first.released"), "").unwrap();
+    assert_eq!(wait_for_exit_code(&mut first_roll).await, Some(1));
+    assert_eq!(list_states(&cluster).await[0], HostState::Drained);
+
+    // The command outlives its roll, and keeps the lock.
+    second_roll.kill().unwrap();
+    second_roll.wait().unwrap();
+    assert_eq!(wait_for_exit_code(&mut start_blocked_roll("second").await).await, Some(1));
+    assert_eq!(
+        read_file(&cluster, "first.started") + &read_file(&cluster, "second.started"),
+        "1\n1\n"
+    );
+    fs::write(directory.join("second.released"), "").unwrap();
+    wait_until("the roll can be continued", async || {
+        wait_for_exit_code(&mut start_blocked_roll("second").await).await == Some(0)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn left_state_file_replaces_neither_the_hosts_nor_a_whole_roll() {
+    let cluster = TestCluster::start().await;
+    let directory = cluster.get_directory();
+    fs::write(directory.join("host-2.fail"), "").unwrap();
+    assert_eq!(wait_for_exit_code(&mut start_roll(&cluster, "--no-restart")).await, Some(1));
+    fs::remove_file(directory.join("host-2.fail")).unwrap();
+    let mut roll = start_roll(&cluster, "--no-restart --only host-1");
+    assert_eq!(wait_for_exit_code(&mut roll).await, Some(1));
+    assert_eq!(read_file(&cluster, "rolled"), "host-1\nhost-2\n");
+
+    // A power loss can bring back the file of a finished roll.
+    let finished_state = read_file(&cluster, "sandplane-roll.json").replace("run_command", "done");
+    fs::write(directory.join("sandplane-roll.json"), finished_state).unwrap();
+    assert_eq!(wait_for_exit_code(&mut start_roll(&cluster, "--no-restart")).await, Some(0));
+    assert_eq!(read_file(&cluster, "rolled"), "host-1\nhost-2\n".repeat(2));
+}

@@ -25,7 +25,8 @@ use crate::{ClusterDescription, ClusterError, ClusterOptions, NodeDescription};
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// A cluster of child processes. Dropping it kills the nodes and their VMs, and keeps its files.
+/// A cluster of child processes. Dropping it kills the nodes, and their VMs unless
+/// [`ClusterOptions::keeps_vms`] is set. It keeps its files.
 ///
 /// The kernel kills a node when the thread that started it ends, so that a killed launcher leaves
 /// no nodes behind. Call [`Self::start`] and [`Self::restart_node`] from a thread that outlives
@@ -34,6 +35,7 @@ pub struct LocalCluster {
     pub(crate) runtime: Runtime,
     client: Client,
     data_dir: PathBuf,
+    keeps_vms: bool,
     description: Mutex<ClusterDescription>,
     /// The processes that have not been reaped, by node id. Their pids cannot have been reused.
     children: Mutex<BTreeMap<String, Child>>,
@@ -58,6 +60,7 @@ impl LocalCluster {
             runtime,
             client: client.map_err(|error| invalid(&error))?,
             data_dir,
+            keeps_vms: options.keeps_vms,
             description: Mutex::new(description.clone()),
             children: Mutex::default(),
             _ports: ports,
@@ -83,6 +86,18 @@ impl LocalCluster {
     /// Returns the content of `cluster.json`.
     pub fn get_description(&self) -> ClusterDescription {
         self.description.lock().clone()
+    }
+
+    /// Returns the data directory of each host, also of those that only an earlier start had.
+    pub fn list_host_directories(&self) -> io::Result<Vec<PathBuf>> {
+        let mut directories = Vec::new();
+        for entry in fs::read_dir(self.data_dir.join("nodes"))? {
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().starts_with("host-") {
+                directories.push(entry.path().join("data"));
+            }
+        }
+        Ok(directories)
     }
 
     /// Returns the node `id`.
@@ -173,7 +188,7 @@ impl LocalCluster {
         Err(create_not_running_error(id))
     }
 
-    /// Kills every node and VM. Nodes are crash-safe, and SIGKILL also ends a stopped process.
+    /// Kills every node, and the VMs. Nodes are crash-safe, and SIGKILL also ends a stopped process.
     async fn kill_all_processes(&self) -> Vec<Result<(), ClusterError>> {
         let description = self.get_description();
         let mut results = vec![remove_description(&self.data_dir)];
@@ -181,7 +196,9 @@ impl LocalCluster {
         results.extend(children.values_mut().map(|child| Ok(child.kill()?)));
         results.extend(children.values_mut().map(|child| Ok(child.wait().map(drop)?)));
         results.push(kill_restarted_nodes(&description).await);
-        results.extend(join_all(description.hosts.iter().map(terminate_vms)).await);
+        if !self.keeps_vms {
+            results.extend(join_all(description.hosts.iter().map(terminate_vms)).await);
+        }
         results
     }
 }

@@ -65,7 +65,7 @@ pub(crate) fn replace_file(path: &Path, content: &str) -> Result<(), ClusterErro
         file.write_all(content.as_bytes())?;
         file.as_file().sync_all()?;
         file.persist(path)?;
-        Ok(())
+        File::open(directory)?.sync_all()
     };
     replace().map_err(describe_io_error("write", path.display()))
 }

@@ -57,6 +57,8 @@ pub struct ClusterOptions {
     pub host_settings: toml::Table,
     /// Without it, nodes connect to each other directly.
     pub proxy_factory: Option<Arc<dyn ProxyFactory>>,
+    /// Leaves the VM processes when the cluster stops or fails to start, for the next one to adopt.
+    pub keeps_vms: bool,
 }
 
 impl ClusterOptions {
@@ -74,6 +76,7 @@ impl ClusterOptions {
             coordinator_settings: toml::Table::new(),
             host_settings: toml::Table::new(),
             proxy_factory: None,
+            keeps_vms: false,
         }
     }
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use sandplane_client::ClientError;
-use sandplane_lifecycle::SessionState;
-use sandplane_protocol::api::{ListSessions, Session};
+use sandplane_lifecycle::{HostState, SessionState};
+use sandplane_protocol::api::{Host, ListSessions, Session};
 use sandplane_runtime::TransportError;
 
 use crate::{LocalCluster, NodeDescription, STORE_ID};
@@ -17,15 +17,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_CONCURRENT_EVICTIONS: usize = 64;
 
 impl LocalCluster {
-    /// Evicts sessions until none is running, or until the rest cannot be saved because a node that
+    /// Evicts sessions until no VM is left, or until the rest cannot be saved because a node that
     /// they need is down. There is no timeout; the caller may drop the future at any time.
-    ///
-    /// `unsaved` always holds the last known sessions that have a running VM, and is `None` until
-    /// the coordinators have answered.
-    pub async fn save_sessions(
-        &self,
-        unsaved: &mut Option<Vec<Session>>,
-    ) -> Result<(), ClientError> {
+    pub async fn save_sessions(&self) -> Result<(), ClientError> {
         let description = self.get_description();
         loop {
             let down_ids = self.find_down_nodes(description.list_nodes().collect()).await;
@@ -34,7 +28,7 @@ impl LocalCluster {
             if down_count * 2 > description.coordinators.len() {
                 return Ok(());
             }
-            let sessions = unsaved.insert(self.list_running_sessions().await?);
+            let sessions = self.list_running_sessions().await?;
             let savable: Vec<_> = sessions
                 .iter()
                 .filter(|session| session.state != SessionState::Unreachable)
@@ -43,7 +37,16 @@ impl LocalCluster {
                 })
                 .map(|session| (session.id.clone(), session.epoch, session.state))
                 .collect();
-            if savable.is_empty() || down_ids.contains(STORE_ID) {
+            let is_destroying = |host: &Host| {
+                host.vm_count > 0
+                    && matches!(host.state, HostState::Ready | HostState::Draining)
+                    && host.earlier_incarnations.is_empty()
+                    && !down_ids.contains(host.id.as_str())
+            };
+            if down_ids.contains(STORE_ID)
+                || (savable.is_empty()
+                    && !self.client().list_hosts().await?.iter().any(is_destroying))
+            {
                 return Ok(());
             }
             // A refusal means that the session has changed, which the next listing shows.

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use http::StatusCode;
+use http::{HeaderMap, StatusCode};
 use sandplane_lifecycle::{Command, HostId};
 use sandplane_protocol::json::{Checked, JsonBody};
+use sandplane_protocol::resume_fence::parse_request_id;
 use sandplane_protocol::{ApiError, api};
 
 use super::commit;
@@ -35,12 +36,12 @@ pub(super) async fn list_hosts(
 pub(super) async fn drain_host(
     State(node): State<Arc<Node>>,
     Checked(Path(id)): Checked<Path<HostId>>,
-    JsonBody(request): JsonBody<api::ExpectedGeneration>,
+    headers: HeaderMap,
+    JsonBody(api::ExpectedGeneration { generation }): JsonBody<api::ExpectedGeneration>,
 ) -> HostResponse {
-    let command = Command::SetDraining {
-        host: id.clone(),
-        generation: request.generation,
-        is_draining: true,
+    let command = match parse_request_id(&headers)? {
+        Some(request_id) => Command::ClaimDrain(id.clone(), generation, request_id),
+        None => Command::SetDraining { host: id.clone(), generation, is_draining: true },
     };
     update_host(&node, &id, command, StatusCode::ACCEPTED).await
 }

@@ -152,6 +152,9 @@ pub enum Command {
     },
     /// Records a saved snapshot's manifest, which the recovery from a backup could not read.
     RecordManifest(SessionId, Box<FoundManifest>),
+    /// Drains a host at the given generation. Only a repeat with the same id is accepted, so that
+    /// two clients never both believe that a drain is theirs.
+    ClaimDrain(HostId, Generation, crate::CallId),
 }
 
 impl Command {

@@ -46,6 +46,8 @@ pub(super) struct Version4SessionFields {
 pub(super) struct Version4HostFields {
     /// `None` until the current incarnation has sent one.
     pub(super) inventory: Option<VmInventory>,
+    /// The generation that the latest claimed drain began, and the id of its request.
+    pub(super) drain_claim: Option<(Generation, CallId)>,
 }
 
 /// The fields of the cluster that format version 4 adds.

@@ -43,7 +43,7 @@ impl Command {
             Self::Delete(..) => EventCause::Delete,
             Self::ApproveCollection { .. } => EventCause::Collection,
             Self::RegisterHost(_) => EventCause::AgentStarted,
-            Self::SetDraining { .. } => EventCause::Drain,
+            Self::SetDraining { .. } | Self::ClaimDrain(..) => EventCause::Drain,
             Self::ConfirmLost(..) => EventCause::HostLost,
             Self::DegradeLease { state: LeaseState::Lost, .. } => EventCause::HostLost,
             Self::DegradeLease { state: LeaseState::Expired, .. } => EventCause::LeaseExpired,

@@ -108,6 +108,27 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    pub(super) fn claim_drain(
+        &mut self,
+        id: &HostId,
+        expected: Generation,
+        request_id: crate::CallId,
+    ) -> Result<(), Refusal> {
+        let host = self.state.require_host(id)?;
+        let current = host.generation;
+        if current.follows(expected) && host.version4.drain_claim == Some((current, request_id)) {
+            return Ok(());
+        }
+        if expected != current {
+            return Err(Refusal::StaleGeneration { expected, current });
+        }
+        self.set_draining(id, expected, true)?;
+        self.update_host(id, |host| {
+            host.version4.drain_claim = Some((host.generation, request_id))
+        });
+        Ok(())
+    }
+
     pub(super) fn confirm_lost(
         &mut self,
         id: &HostId,

@@ -160,6 +160,9 @@ impl ClusterState {
             Command::SetDraining { host, generation, is_draining } => {
                 transaction.set_draining(&host, generation, is_draining)
             }
+            Command::ClaimDrain(host, generation, id) => {
+                transaction.claim_drain(&host, generation, id)
+            }
             Command::ConfirmLost(host, incarnation) => transaction.confirm_lost(&host, incarnation),
             Command::DegradeLease { term: observed_term, .. } if observed_term != term => {
                 Err(Refusal::StaleObservation)

@@ -38,3 +38,16 @@ fn duplicate_idle_timeout_is_not_activity_and_reverts_nothing() {
     fixture.assert_no_effect(create_command(0, 60)).unwrap_err();
     assert_eq!(fixture.get_assignment("a").idle_timeout, Some(Duration::from_secs(3600)));
 }
+
+#[test]
+fn claimed_drain_belongs_to_one_request() {
+    let claim =
+        |generation, id| Command::ClaimDrain(parse_name("a"), Generation(generation), CallId(id));
+    let mut fixture = Fixture::with_active_session();
+    fixture.commit(claim(0, 1));
+    fixture.assert_no_effect(claim(0, 1)).unwrap();
+    fixture.assert_no_effect(claim(0, 2)).unwrap_err();
+    fixture.commit(claim(1, 2));
+    fixture.assert_no_effect(claim(0, 1)).unwrap_err();
+    fixture.assert_no_effect(claim(1, 1)).unwrap_err();
+}

@@ -37,3 +37,10 @@ pub(super) fn replace_file_durably(path: &Path, content: &[u8]) -> io::Result<()
     file.persist(&path)?;
     File::open(directory)?.sync_all()
 }
+
+/// Removes a file so that a power loss does not bring it back.
+pub(super) fn remove_file_durably(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    std::fs::remove_file(&path)?;
+    File::open(path.parent().ok_or(io::ErrorKind::IsADirectory)?)?.sync_all()
+}

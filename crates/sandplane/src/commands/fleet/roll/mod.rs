@@ -1,12 +1,12 @@
 //! `sandplane fleet roll`: drains hosts a few at a time, and runs a command for each.
 
+mod lock;
 mod state;
 
 use std::cell::{Cell, RefCell};
 use std::io;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -14,16 +14,21 @@ use clap::Args;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use sandplane_client::Client;
-use sandplane_lifecycle::{HostId, HostState};
+use sandplane_lifecycle::{CallId, Generation, HostId, HostState};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::Host;
+use sandplane_runtime_tokio::create_runtime;
 use serde_json::json;
 
+use self::lock::RollLock;
 use self::state::{Drain, RollState, Step};
+use super::backup::remove_file_durably;
 use crate::arguments::{format_duration, parse_duration};
 use crate::output::{OutputFormat, create_progress_bar, print_diagnostic};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const FOREIGN_DRAIN_MESSAGE: &str = "another client drained or undrained the host; to start it anew, \
+    set its step to \"start\" in the state file";
 
 #[derive(Args)]
 pub(super) struct RollArguments {
@@ -51,6 +56,7 @@ struct Roll<'a> {
     client: &'a Client,
     arguments: &'a RollArguments,
     state: RefCell<RollState>,
+    lock: RollLock,
     progress: ProgressBar,
 }
 
@@ -66,14 +72,16 @@ pub(super) async fn roll_fleet(
     hosts.retain(|id| arguments.only.is_empty() || arguments.only.contains(id));
     ensure!(!hosts.is_empty(), "the cluster has no host");
     let cluster = client.get_cluster().await?.id;
-    let state = RollState::open(&arguments.state_file, cluster, &arguments.program, hosts)?;
+    let lock = RollLock::acquire(&arguments.state_file)?;
+    let only = arguments.only.iter().cloned().collect();
+    let state = RollState::open(&arguments.state_file, cluster, &arguments.program, only, hosts)?;
 
     // Hosts that are already out of service go first, so that they count toward the batch.
     let mut steps: Vec<_> = state.hosts.clone().into_iter().collect();
     steps.sort_by_key(|(_, step)| matches!(step, Step::Start));
     let host_count = steps.len();
     let progress = create_progress_bar(host_count as u64, "{pos}/{len} hosts");
-    let roll = Roll { client, arguments, state: state.into(), progress };
+    let roll = Roll { client, arguments, state: state.into(), lock, progress };
     let failure_count = Cell::new(0);
     stream::iter(steps)
         .for_each_concurrent(arguments.batch_size.get(), async |(id, step)| {
@@ -93,8 +101,12 @@ pub(super) async fn roll_fleet(
          the command to continue from {}",
         path.display()
     );
-    std::fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))?;
+    remove_file_durably(path).with_context(|| format!("cannot remove {}", path.display()))?;
     format.print_result(&json!({"host_count": host_count}), format!("rolled {host_count} hosts"))
+}
+
+fn is_drained(host: &Host) -> bool {
+    host.state == HostState::Drained
 }
 
 impl Roll<'_> {
@@ -112,27 +124,25 @@ impl Roll<'_> {
         Ok(match step {
             Step::Start => {
                 let Host { state, generation, .. } = self.client.get_host(id).await?;
-                let drain = match state {
-                    HostState::Ready => Drain { generation: generation.next(), is_owned: true },
-                    HostState::Draining | HostState::Drained => {
-                        Drain { generation, is_owned: false }
-                    }
-                    _ => bail!("the host is {state}; wait for it, or remove it from the roll"),
+                let is_owned = match state {
+                    HostState::Ready => true,
+                    HostState::Draining | HostState::Drained => false,
+                    _ => bail!("the host is {state}; wait for it, or skip it in the state file"),
                 };
-                Step::Drain { drain }
+                let request_id = Some(CallId(create_runtime().random_u64()));
+                Step::Drain { drain: Drain { generation: generation.next(), is_owned, request_id } }
             }
             Step::Drain { drain } => {
                 self.report(id, "draining");
-                let generation = self.client.get_host(id).await?.generation;
-                if generation.next() == drain.generation {
-                    self.client.drain_host(id, generation).await?;
-                }
-                self.wait_until_drained(id, drain, "the drain", |_| true).await?;
+                self.request_drain(id, drain).await?;
+                self.wait_for_host(id, drain, "the drain", is_drained).await?;
                 Step::RunCommand { drain }
             }
             Step::RunCommand { drain } => {
                 // An interrupted command may have left the host down.
-                let host = self.get_host_under(id, drain).await?;
+                let is_empty =
+                    |host: &Host| host.state != HostState::Draining && host.vm_count == 0;
+                let host = self.wait_for_host(id, drain, "the drain", is_empty).await?;
                 self.report(id, "running the command");
                 self.run_command(id).await?;
                 Step::AwaitReturn { drain, previous_incarnation: host.incarnation }
@@ -140,9 +150,10 @@ impl Roll<'_> {
             Step::AwaitReturn { drain, previous_incarnation } => {
                 self.report(id, "waiting for its agent");
                 let has_returned = |host: &Host| {
-                    self.arguments.no_restart || host.incarnation > previous_incarnation
+                    is_drained(host)
+                        && (self.arguments.no_restart || host.incarnation > previous_incarnation)
                 };
-                self.wait_until_drained(id, drain, "the agent's restart", has_returned).await?;
+                self.wait_for_host(id, drain, "the agent's restart", has_returned).await?;
                 Step::Undrain { drain }
             }
             Step::Undrain { drain } => {
@@ -160,29 +171,41 @@ impl Roll<'_> {
         })
     }
 
+    /// Drains the host, also if it is drained already: the new generation voids the undrain of any
+    /// other roll that has it.
+    async fn request_drain(&self, id: &HostId, drain: Drain) -> anyhow::Result<()> {
+        let generation = Generation(drain.generation.0.saturating_sub(1));
+        let result = match drain.request_id {
+            Some(request_id) => self.client.claim_drain(id, generation, request_id).await,
+            None => self.client.drain_host(id, generation).await,
+        };
+        match result {
+            Err(error) if error.code() == Some(ErrorCode::StaleEpoch) => {
+                bail!(FOREIGN_DRAIN_MESSAGE)
+            }
+            result => Ok(result.map(drop)?),
+        }
+    }
+
     /// Returns the host, unless another client has ended `drain`.
     async fn get_host_under(&self, id: &HostId, drain: Drain) -> anyhow::Result<Host> {
         let host = self.client.get_host(id).await?;
-        ensure!(
-            host.generation == drain.generation,
-            "another client drained or undrained the host; to start it anew, set its step to \
-             \"start\" in the state file"
-        );
+        ensure!(host.generation == drain.generation, FOREIGN_DRAIN_MESSAGE);
         Ok(host)
     }
 
-    async fn wait_until_drained(
+    async fn wait_for_host(
         &self,
         id: &HostId,
         drain: Drain,
         description: &str,
         condition: impl Fn(&Host) -> bool,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Host> {
         let polling = async {
             loop {
                 let host = self.get_host_under(id, drain).await?;
-                if host.state == HostState::Drained && condition(&host) {
-                    return Ok(());
+                if condition(&host) {
+                    return Ok(host);
                 }
                 self.progress.set_message(format!("{id}: {}, {} VMs", host.state, host.vm_count));
                 tokio::time::sleep(POLL_INTERVAL).await;
@@ -199,7 +222,7 @@ impl Roll<'_> {
         let status = tokio::process::Command::new(program)
             .args(arguments)
             .env("ROLL_HOST", id.as_str())
-            .stdin(Stdio::null())
+            .stdin(self.lock.create_standard_input()?)
             .stdout(io::stderr())
             .status()
             .await

@@ -1,14 +1,15 @@
 //! The file with which an interrupted roll continues.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
-use sandplane_lifecycle::{ClusterId, Generation, HostId, Incarnation};
+use sandplane_lifecycle::{CallId, ClusterId, Generation, HostId, Incarnation};
 use serde::{Deserialize, Serialize};
 
 use crate::commands::fleet::backup::replace_file_durably;
+use crate::output::print_diagnostic;
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -17,8 +18,10 @@ const FORMAT_VERSION: u32 = 1;
 pub(super) struct Drain {
     /// The host's generation while it is drained.
     pub(super) generation: Generation,
-    /// Whether the roll requested the drain, and therefore ends it.
+    /// Whether the host was in service before, so that the roll ends the drain.
     pub(super) is_owned: bool,
+    /// Identifies the roll's drain request. A file of 9804ebf has none.
+    pub(super) request_id: Option<CallId>,
 }
 
 /// What a host does next. Each step is written before it has any effect, and can be repeated.
@@ -38,6 +41,8 @@ pub(super) struct RollState {
     version: u32,
     cluster: ClusterId,
     command: Vec<String>,
+    /// The value of `--only`. A file of 9804ebf has none.
+    only: Option<BTreeSet<HostId>>,
     pub(super) hosts: BTreeMap<HostId, Step>,
     #[serde(skip)]
     path: PathBuf,
@@ -49,29 +54,59 @@ impl RollState {
         path: &Path,
         cluster: ClusterId,
         command: &[String],
+        only: BTreeSet<HostId>,
         hosts: Vec<HostId>,
     ) -> anyhow::Result<Self> {
         let describe_file = || format!("cannot continue the roll in {}", path.display());
-        let bytes = match fs::read(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                let hosts = hosts.into_iter().map(|id| (id, Step::Start)).collect();
-                let (command, path) = (command.to_vec(), path.to_owned());
-                return Ok(Self { version: FORMAT_VERSION, cluster, command, hosts, path });
+        let state: Option<Self> = match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            result => {
+                let bytes = result.with_context(describe_file)?;
+                Some(serde_json::from_slice(&bytes).with_context(describe_file)?)
             }
-            result => result.with_context(describe_file)?,
         };
-        let state: Self = serde_json::from_slice(&bytes).with_context(describe_file)?;
-        state.check_identity(&cluster, command).with_context(describe_file)?;
-        Ok(Self { path: path.to_owned(), ..state })
+        let path = path.to_owned();
+        let Some(state) = state.filter(|state| state.count_remaining_hosts() > 0) else {
+            let hosts = hosts.into_iter().map(|id| (id, Step::Start)).collect();
+            let (command, only) = (command.to_vec(), Some(only));
+            return Ok(Self { version: FORMAT_VERSION, cluster, command, only, hosts, path });
+        };
+        state.check_identity(&cluster, command, &only).with_context(describe_file)?;
+        print_diagnostic(format_args!(
+            "continuing the roll in {}: {} of {} hosts are left",
+            path.display(),
+            state.count_remaining_hosts(),
+            state.hosts.len()
+        ));
+        Ok(Self { path, ..state })
     }
 
-    fn check_identity(&self, cluster: &ClusterId, command: &[String]) -> anyhow::Result<()> {
+    fn count_remaining_hosts(&self) -> usize {
+        self.hosts.values().filter(|step| !matches!(step, Step::Done)).count()
+    }
+
+    fn check_identity(
+        &self,
+        cluster: &ClusterId,
+        command: &[String],
+        only: &BTreeSet<HostId>,
+    ) -> anyhow::Result<()> {
         ensure!(self.version == FORMAT_VERSION, "its version {} is unknown", self.version);
         ensure!(self.cluster == *cluster, "it belongs to cluster {}", self.cluster);
         ensure!(
             self.command == command,
             "its command is {:?}; repeat that command, edit it in the file, or use another --state-file",
             self.command
+        );
+        let has_same_hosts = match &self.only {
+            Some(stored) => stored == only,
+            None => only.is_empty() || self.hosts.keys().eq(only),
+        };
+        ensure!(
+            has_same_hosts,
+            "it was started with another --only, and has the hosts {}; repeat that command line, \
+             or use another --state-file",
+            self.hosts.keys().map(HostId::as_str).collect::<Vec<_>>().join(",")
         );
         Ok(())
     }
