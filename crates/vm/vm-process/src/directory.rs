@@ -18,7 +18,7 @@ const VMS_DIRECTORY: &str = "vms";
 const RECORD_FILE: &str = "process.json";
 const STORED_SNAPSHOT_FILE: &str = "snapshot.json";
 /// The standard error of the VM's process, which writes to it only when it ends.
-const ERROR_LOG_FILE: &str = "error.log";
+pub(crate) const ERROR_LOG_FILE: &str = "error.log";
 const ERROR_LOG_BYTES: u64 = 4096;
 
 pub(crate) struct VmDirectory {

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
+use crate::directory::ERROR_LOG_FILE;
 use crate::identity::{HostTag, VmName};
 
 /// A reference to one process, which a reuse of its pid cannot redirect.
@@ -85,11 +86,27 @@ fn read_process_file(pid: i32, name: &str) -> io::Result<Option<String>> {
     }
 }
 
+/// Returns `false` if `pid` is no VM of this user, without accessing its memory. Reading `cmdline` or
+/// `status` can block on the memory of an unrelated process, or have to free all of it.
+///
+/// A VM runs in `/`. Its standard error is its error log, or `/dev/null` if the first release started
+/// it. Its standard input is a socket until it leads a session, which no fork of it does.
+fn may_be_vm(pid: Pid) -> bool {
+    let read_link = |name| {
+        let target = fs::read_link(format!("/proc/{pid}/{name}")).ok()?;
+        Some(target.to_string_lossy().into_owned())
+    };
+    // SAFETY: the call takes no pointer. That of `rustix` cannot return the session 0 of a kernel thread.
+    let leads_session = || unsafe { libc::getsid(pid.as_raw_pid()) } == pid.as_raw_pid();
+    test_kill_process(pid) != Err(Errno::PERM)
+        && read_link("cwd").is_none_or(|it| it == "/")
+        && read_link("fd/2").is_none_or(|it| it == "/dev/null" || it.contains(ERROR_LOG_FILE))
+        && (read_link("fd/0").is_some_and(|it| it.starts_with("socket:")) || leads_session())
+}
+
 /// Returns the name of `pid` if it is a VM process of this user.
 fn read_vm_name(pid: Pid) -> io::Result<Option<VmName>> {
-    // Reading `cmdline` can block on the memory of an unrelated process, or have to free all of it.
-    // Every VM runs in `/`.
-    if fs::read_link(format!("/proc/{pid}/cwd")).is_ok_and(|path| path.as_os_str() != "/") {
+    if !may_be_vm(pid) {
         return Ok(None);
     }
     let command_line = read_process_file(pid.as_raw_pid(), "cmdline")?.unwrap_or_default();
@@ -98,10 +115,7 @@ fn read_vm_name(pid: Pid) -> io::Result<Option<VmName>> {
     };
     let status = read_process_file(pid.as_raw_pid(), "status")?.unwrap_or_default();
     let uid_prefix = format!("Uid:\t{}\t", rustix::process::getuid().as_raw());
-    // A monitor's child has its parent's command line until it has executed its own program.
-    let parent = status.lines().find_map(|line| line.strip_prefix("PPid:\t")?.parse().ok());
-    let is_fork = read_process_file(parent.unwrap_or(0), "cmdline")? == Some(command_line);
-    Ok((!is_fork && status.lines().any(|line| line.starts_with(&uid_prefix))).then_some(name))
+    Ok(status.lines().any(|line| line.starts_with(&uid_prefix)).then_some(name))
 }
 
 /// Returns every VM process of `host`.
@@ -224,12 +238,44 @@ impl ProcessRecord {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Read;
+    use std::os::unix::net::UnixStream;
+    use std::os::unix::process::CommandExt;
+    use std::process::{Command, Stdio};
+
     use super::*;
+
+    #[test]
+    fn scan_reads_the_command_line_only_of_a_process_that_can_be_a_vm() {
+        let name = "sandplane-vm-v1/tag/c/s/1/4096/4096";
+        for case @ (is_leader, has_socket, directory, has_error_pipe, is_read) in [
+            (true, false, "/", false, true),
+            (false, true, "/", false, true),
+            (false, false, "/", false, false),
+            (true, false, "/proc", false, false),
+            (true, false, "/", true, false),
+        ] {
+            let (_peer, socket) = UnixStream::pair().unwrap();
+            let mut command = Command::new("sh");
+            command.args(["-c", "echo; read line", name]).current_dir(directory);
+            command.stdin(if has_socket { OwnedFd::from(socket).into() } else { Stdio::piped() });
+            command.stderr(if has_error_pipe { Stdio::piped() } else { Stdio::null() });
+            if is_leader {
+                // SAFETY: `setsid` is one system call, which is allowed between fork and exec.
+                unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
+            }
+            let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+            child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+            let actual = read_vm_name(Pid::from_child(&child)).unwrap();
+            child.kill().and_then(|()| child.wait()).unwrap();
+            assert_eq!(actual.is_some(), is_read, "{case:?}");
+        }
+    }
 
     #[test]
     fn hidden_process_has_not_ended() {
         let scope = PidScope::read().unwrap();
-        let mut child = std::process::Command::new("sleep").arg("600").spawn().unwrap();
+        let mut child = Command::new("sleep").arg("600").spawn().unwrap();
         let pid = Pid::from_child(&child).as_raw_pid();
         let start_time = read_start_time(pid).unwrap().unwrap();
         let record = ProcessRecord::V1 { scope: scope.clone(), pid, start_time };
