@@ -149,3 +149,13 @@ impl Adapter {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sandplane_protocol::guest::GUEST_AGENT_HEADER;
+
+    #[test]
+    fn hosts_and_clients_know_the_header_of_the_guest_agent() {
+        assert_eq!(super::VERSION_HEADER, GUEST_AGENT_HEADER);
+    }
+}

@@ -6,14 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{FutureExt, future};
 use http::{HeaderMap, Method, header};
-use sandplane_protocol::guest::MAX_TRANSFER_BYTES;
+use sandplane_protocol::guest::{GUEST_AGENT_HEADER, MAX_TRANSFER_BYTES};
 use sandplane_protocol::json::read_body;
 use sandplane_protocol::{ApiError, ErrorCode, Token};
 use sandplane_runtime::{Backoff, Body, Runtime, TransportError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Cause, ClientError};
+use crate::{Cause, ClientError, Outcome};
 
 const MAX_RESPONSE_BYTES: usize = MAX_TRANSFER_BYTES as usize;
 const MAX_QUOTED_BYTES: usize = 200;
@@ -134,6 +134,11 @@ impl Request {
 /// Fails if the body of `response` is an [`ApiError`].
 pub(crate) fn check_api_error(response: Response) -> Result<Response, AttemptError> {
     match parse_api_error(&response) {
+        // The guest has received this request, so the status says nothing about its effects.
+        Some(error) if response.headers().contains_key(GUEST_AGENT_HEADER) => Err(AttemptError {
+            error: ClientError { cause: Cause::Api(error), outcome: Outcome::Unknown },
+            retry_after: Duration::ZERO,
+        }),
         Some(error) => Err(AttemptError {
             error: Cause::Api(error).into(),
             retry_after: parse_retry_after(response.headers()).unwrap_or_default(),

@@ -12,6 +12,7 @@ use sandplane_client::{Cause, Client, ClientConfig, ClientError, Device, Guest, 
 use sandplane_lifecycle::{Epoch, SessionId};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{ResumeSession, Session};
+use sandplane_protocol::guest::GUEST_AGENT_HEADER;
 use sandplane_runtime::Request;
 use sandplane_runtime_sim::{Process, Simulation};
 use serde_json::json;
@@ -27,6 +28,8 @@ enum Reply {
     SlowSuccess(Duration),
     Error(ErrorCode),
     SlowError(Duration, ErrorCode),
+    /// An error of a server inside a Linux guest.
+    GuestError(ErrorCode),
     Silence,
 }
 
@@ -61,6 +64,10 @@ impl Fixture {
                     Reply::SlowError(delay, code) => {
                         world.sleep(delay).await;
                         return code.with_message("scripted").into_response();
+                    }
+                    Reply::GuestError(code) => {
+                        let error = code.with_message("scripted");
+                        return ([(GUEST_AGENT_HEADER, "1")], error).into_response();
                     }
                     Reply::Silence => std::future::pending().await,
                 };
@@ -265,6 +272,17 @@ fn handle_resolves_again_when_its_request_was_not_applied() {
     fixture.kill_servers(&["h1"]);
     fixture.write(&fixture.client.open_guest(&get_session_id())).unwrap();
     assert_eq!(fixture.list_hosts_called(), ["h2"]);
+}
+
+#[test]
+fn guest_request_is_not_repeated_after_an_error_of_the_guest_itself() {
+    for code in [ErrorCode::NotServing, ErrorCode::Overloaded] {
+        let fixture =
+            Fixture::new(&[Reply::Success("h1"), Reply::GuestError(code), Reply::Success("h1")]);
+        let error = fixture.write(&fixture.client.open_guest(&get_session_id())).unwrap_err();
+        assert_eq!((error.code(), error.outcome), (Some(code), Outcome::Unknown));
+        assert_eq!(fixture.list_hosts_called(), ["h1"]);
+    }
 }
 
 #[test]

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 pub const MAX_TRANSFER_BYTES: u64 = 64 << 20;
 /// Response header of a read: the number of writes applied before it.
 pub const WRITE_SEQUENCE_HEADER: &str = "write-sequence";
+/// Set by a Linux guest's agent on every response, also on one that it forwards from a guest's
+/// server. A response with it is no refusal by a proxy, whatever else it contains.
+pub const GUEST_AGENT_HEADER: &str = "sandplane-guest-agent";
 
 /// Response of a write and of `GET status`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

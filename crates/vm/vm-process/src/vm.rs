@@ -12,6 +12,7 @@ use http::header;
 use http_body_util::BodyExt;
 use hyper_util::rt::TokioIo;
 use sandplane_lifecycle::{LeasePeriod, SnapshotId};
+use sandplane_protocol::guest::GUEST_AGENT_HEADER;
 use sandplane_runtime::{Body, Request, Response};
 use sandplane_vm::{
     AccessedPages, Capture, Device, Geometry, PageWriter, Pager, RoaringBitmap, Vm, VmError,
@@ -156,7 +157,7 @@ impl Connection {
             Err(error) => return Err(self.endpoint.classify_failure(error).await),
         };
         match exchange_request(stream, request).await {
-            Ok(response) if response.headers().contains_key(FROZEN_HEADER) => Err(VmError::Frozen),
+            Ok(response) if is_frozen_refusal(&response) => Err(VmError::Frozen),
             Ok(response) => Ok(response),
             Err(error) if error.is_user() => {
                 Err(VmError::Failed(format!("cannot forward the request: {error}")))
@@ -164,6 +165,13 @@ impl Connection {
             Err(error) => Err(self.endpoint.classify_failure(error).await),
         }
     }
+}
+
+/// Returns whether the VM's process has refused a request. A supervisor copies the guest's responses
+/// unchanged, so a server in the guest can send [`FROZEN_HEADER`] too.
+fn is_frozen_refusal(response: &Response) -> bool {
+    let headers = response.headers();
+    headers.contains_key(FROZEN_HEADER) && !headers.contains_key(GUEST_AGENT_HEADER)
 }
 
 /// Sends `request` on a connection of its own, which closes when the response is dropped.
@@ -191,7 +199,7 @@ async fn exchange_request(
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::AsyncWriteExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::UnixListener;
 
     use super::*;
@@ -204,18 +212,49 @@ mod tests {
     /// The first release's reply to `CountDirtyPages`, with a count of 0.
     const OLD_COUNT_FRAME: [u8; 11] = [2, 0, 0, 0, 2, 0, 0, 0, 0, 9, 0];
 
-    #[tokio::test]
-    async fn vm_of_the_first_release_has_no_dirty_page_count_and_is_asked_once_for_reboots() {
-        let data_dir = tempfile::TempDir::new().unwrap();
+    /// Returns a connection to a VM whose `service` the listener provides.
+    fn start_connection(
+        data_dir: &tempfile::TempDir,
+        service: Service,
+    ) -> (Connection, UnixListener) {
         let (host, key) =
             (HostTag::new(data_dir.path()).unwrap(), parse_key("c", "s", "1").unwrap());
         let name = VmName { host, key, size: sandplane_lifecycle::VmSize::DEFAULT };
-        let address = name.get_socket_address(Service::Control).unwrap();
+        let address = name.get_socket_address(service).unwrap();
         let listener = UnixListener::bind_addr(&address).unwrap();
         let endpoint =
             Endpoint { name, process: Process::open(rustix::process::getpid()).unwrap() };
         let lease = Arc::new(LeasePage::new(SharedPage::create().unwrap()));
-        let vm = Connection::start(endpoint, None, Default::default(), lease);
+        (Connection::start(endpoint, None, Default::default(), lease), listener)
+    }
+
+    #[tokio::test]
+    async fn response_of_the_guest_is_no_refusal_whatever_its_headers() {
+        let data_dir = tempfile::TempDir::new().unwrap();
+        let (vm, listener) = start_connection(&data_dir, Service::Guest);
+        for (agent_header, expected) in [
+            (String::new(), Err(VmError::Frozen)),
+            (format!("{GUEST_AGENT_HEADER}: 1\r\n"), Ok(409)),
+        ] {
+            let answer = async {
+                let (mut stream, _) = listener.accept().await.unwrap();
+                stream.read_u8().await.unwrap();
+                let head = format!("HTTP/1.1 409 Conflict\r\n{FROZEN_HEADER}: 1\r\n{agent_header}");
+                stream
+                    .write_all(format!("{head}content-length: 0\r\n\r\n").as_bytes())
+                    .await
+                    .unwrap();
+                stream
+            };
+            let (result, _stream) = tokio::join!(vm.send_request(Request::default()), answer);
+            assert_eq!(result.map(|response| response.status().as_u16()), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn vm_of_the_first_release_has_no_dirty_page_count_and_is_asked_once_for_reboots() {
+        let data_dir = tempfile::TempDir::new().unwrap();
+        let (vm, listener) = start_connection(&data_dir, Service::Control);
         let answer_and_close = async |reply: &[u8]| {
             let (mut stream, _) = listener.accept().await.unwrap();
             receive_frame::<CommandMessage>(&mut stream).await.unwrap();
