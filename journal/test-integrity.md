@@ -115,8 +115,6 @@ limit below, which had no second review. The last reviewed commit is e8e60a8.
 
 ### Remaining gaps
 
-- The shared client of the process tests and that of the E2B tests still never hedge, because a late duplicate
-  of a resume can wake a session. Tests that never evict do not need that. The CLI, `chaos` and `swarm` hedge.
 - CI runs two README commands with an added flag: `cargo test --no-fail-fast` and `examples/e2b/run --test`.
 - CI checks no full-size bound. It ran `fleet-roll` at full size until that took 12 minutes, and now runs its
   detailed size.

@@ -54,7 +54,7 @@ fn parse_run_duration(text: &str) -> Result<Duration, String> {
 }
 
 pub(crate) async fn run_chaos(arguments: ChaosArguments) -> anyhow::Result<()> {
-    let mut signals = StopSignals::install()?;
+    let mut signals = StopSignals::install_with_hangup()?;
     let history = arguments.history.as_deref().map(create_history_writer).transpose()?;
     let directory = tempfile::Builder::new().prefix("sandplane-chaos-").tempdir()?;
     let config = RunnerConfig {

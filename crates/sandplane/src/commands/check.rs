@@ -28,10 +28,12 @@ pub(crate) fn run_check(arguments: &CheckArguments) -> anyhow::Result<ExitCode> 
     require_no_violation(&report).and(printed).map(|()| ExitCode::SUCCESS)
 }
 
-/// Check this before the result of printing, because a closed standard output exits with 0.
+/// Also fails if nothing was compared. Check this before the result of printing, because a closed
+/// standard output exits with 0.
 pub(super) fn require_no_violation(report: &CheckReport) -> anyhow::Result<()> {
     let count = report.violations.len();
     ensure!(count == 0, "{count} of {} sessions violate a promise", report.session_count);
+    ensure!(report.verified_answer_count > 0, "no answer of a guest was verified");
     Ok(())
 }
 

@@ -39,7 +39,7 @@ struct WrittenRange {
 }
 
 pub(crate) async fn run_demo(arguments: DemoArguments) -> anyhow::Result<()> {
-    let mut signals = StopSignals::install()?;
+    let mut signals = StopSignals::install_with_hangup()?;
     let directory = tempfile::Builder::new().prefix("sandplane-demo-").tempdir()?;
     let demo = async {
         let start_time = Instant::now();

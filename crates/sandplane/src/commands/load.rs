@@ -149,10 +149,11 @@ pub(crate) async fn run_load(arguments: LoadArguments) -> anyhow::Result<()> {
     };
     let runtime = connection.create_runtime(&config.client)?;
     let report = run_phase(&runtime, config, &phase).await?;
-    arguments.format.print_result(&report, &report)?;
+    // A closed standard output exits with 0, so the failures come first.
+    let printed = arguments.format.print_result(&report, &report);
     let failure_count: u64 = report.operations.values().map(|it| it.failure_count).sum();
     ensure!(failure_count == 0, "{failure_count} operations failed");
-    Ok(())
+    printed
 }
 
 async fn run_hosts(

@@ -9,6 +9,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use humantime::format_duration;
 use indicatif::{ProgressBar, ProgressStyle};
 use sandplane_lifecycle::SessionId;
 use sandplane_sim::fleet::ResultTable;
@@ -16,7 +17,7 @@ use sandplane_sim::swarm::{EXPECTED_COVERAGE, MIN_SEEDS_FOR_COVERAGE, Plan};
 use sandplane_sim::{PLANTED_BUGS, RunOptions, RunReport, render_report, run_sweep};
 
 use super::sim_scenario::SimScenario;
-use crate::output::{format_rows, print_diagnostic, print_line};
+use crate::output::{StdoutClosed, format_rows, print_diagnostic, print_line};
 
 /// Number of timeline entries that are printed before a violation, without `--timeline`.
 const TIMELINE_TAIL_LENGTH: usize = 200;
@@ -132,12 +133,21 @@ fn run_one_seed(
             &render_report(&arguments.scenario, &report).map_err(anyhow::Error::from_boxed)?,
         )?;
     }
-    report.timeline.iter().try_for_each(print_line)?;
-    print_report(arguments, &report)?;
-    if !report.violations.is_empty() && !arguments.timeline {
+    let printed = report.timeline.iter().try_for_each(print_line);
+    let printed = printed.and_then(|()| print_report(arguments, &report));
+    // The timeline omits the detailed run.
+    if !report.violations.is_empty() && (!arguments.timeline || report.fails_only_in_detail) {
         print_diagnostic(explain_failure(arguments, scenario, &report, options));
     }
-    Ok(report.violations.is_empty())
+    combine_results(report.violations.is_empty(), printed)
+}
+
+/// A failed run outranks a closed standard output, which exits with 0.
+fn combine_results(has_passed: bool, printed: anyhow::Result<()>) -> anyhow::Result<bool> {
+    match printed {
+        Err(error) if has_passed || !error.is::<StdoutClosed>() => Err(error),
+        _ => Ok(has_passed),
+    }
 }
 
 fn run_seeds(
@@ -151,10 +161,11 @@ fn run_seeds(
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} seeds, {eta} left {msg}")?;
     let progress = ProgressBar::new(seed_count).with_style(style);
     let (started_at, mut simulated_seconds) = (Instant::now(), 0.0);
-    let (mut first_failure, mut failure_count) = (None, 0);
+    let (mut first_failure, mut failure_count, mut visited_count) = (None, 0, 0);
     let mut unreached: BTreeSet<_> = EXPECTED_COVERAGE.iter().copied().collect();
     let visit = |report: RunReport| {
         progress.inc(1);
+        visited_count += 1;
         simulated_seconds += report.simulated_seconds;
         unreached.retain(|name| !report.coverage.contains_key(name));
         if (arguments.json || !report.violations.is_empty())
@@ -171,7 +182,10 @@ fn run_seeds(
     };
     let outcome = run_sweep(seeds, thread_count, |seed| scenario.run(seed, options), visit);
     progress.finish_and_clear();
-    outcome.break_value().map_or(Ok(()), Err)?;
+    if let ControlFlow::Break(error) = outcome {
+        // This replaces the error's type, because a closed standard output exits with 0.
+        bail!("the sweep ended after {visited_count} of {seed_count} seeds: {error:#}");
+    }
 
     let elapsed_seconds = started_at.elapsed().as_secs_f64();
     if let Some(report) = &first_failure {
@@ -190,12 +204,13 @@ fn run_seeds(
          {elapsed_seconds:.1} s on {thread_count} threads",
         seed_count - failure_count
     );
-    if arguments.json {
-        print_diagnostic(summary)
+    let printed = if arguments.json {
+        print_diagnostic(summary);
+        Ok(())
     } else {
-        print_line(summary)?
-    }
-    Ok(failure_count == 0 && !lacks_coverage)
+        print_line(summary)
+    };
+    combine_results(failure_count == 0 && !lacks_coverage, printed)
 }
 
 fn print_report(arguments: &SimArguments, report: &RunReport) -> anyhow::Result<()> {
@@ -232,9 +247,14 @@ fn explain_failure(
     let bug = options.planted_bug.as_ref().map(|name| format!(" --planted-bug {name}"));
     let session = report.violations[0].session.as_ref();
     let timeline = session.map(|id| format!(" --timeline --session {id}"));
-    let size = arguments.reduced.then(|| " --reduced".to_owned());
-    let detail = arguments.detailed.then(|| " --detailed".to_owned());
-    let flags: String = [size, detail, bug, timeline].into_iter().flatten().collect();
+    let size = match arguments.detailed || report.fails_only_in_detail {
+        true => Some(" --detailed".to_owned()),
+        false => arguments.reduced.then(|| " --reduced".to_owned()),
+    };
+    let limit = arguments
+        .stop_after
+        .map(|it| format!(" --stop-after {}", format_duration(it).to_string().replace(' ', "")));
+    let flags: String = [size, limit, bug, timeline].into_iter().flatten().collect();
     format!("replay: sandplane sim --scenario {} --seed {}{flags}", arguments.scenario, report.seed)
 }
 

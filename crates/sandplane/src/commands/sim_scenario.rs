@@ -36,7 +36,12 @@ impl SimScenario {
                 read_text_file(Path::new(name), MAX_FILE_BYTES)?
             }
         };
-        let scenario = Box::new(text.parse().with_context(|| format!("invalid scenario {name}"))?);
+        let describe_error = || format!("invalid scenario {name}");
+        let scenario: Box<Scenario> = Box::new(text.parse().with_context(describe_error)?);
+        // A run with a time limit does not check settling.
+        if time_limit.is_none() {
+            scenario.check_endless_faults().with_context(describe_error)?;
+        }
         Ok(Self::File { text, scenario, time_limit })
     }
 

@@ -47,6 +47,9 @@ fn smoke_workload_passes_and_check_rejects_its_altered_history() {
     let result = run_in(directory, "check altered");
     assert_eq!(result.code, Some(1));
     assert!(String::from_utf8(result.stdout).unwrap().contains("P5 content_mismatch: session"));
+
+    fs::write(directory.join("empty"), history.lines().next().unwrap()).unwrap();
+    run_in(directory, "check empty").expect_failure(1, &["no answer of a guest was verified"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

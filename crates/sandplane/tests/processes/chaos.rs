@@ -10,6 +10,7 @@ use sandplane_client::Client;
 use sandplane_local_cluster::{ClusterDescription, find_vm_pids};
 use sandplane_runtime_tokio::create_runtime;
 use sandplane_workload::check_history;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::dev::assert_no_processes;
 use crate::support::{CommandResult, Sandbox, create_command, run_command, wait_until};
@@ -54,12 +55,23 @@ fn a_short_run_keeps_every_promise() {
 
 #[tokio::test]
 async fn an_interrupted_run_leaves_no_process_and_no_file() {
+    check_interrupted_run(Signal::INT).await;
+}
+
+#[tokio::test]
+async fn a_run_whose_terminal_closes_leaves_no_process_and_no_file() {
+    // A child inherits an ignored SIGHUP, as under `nohup`, but not a handler.
+    let _handler = signal(SignalKind::hangup()).unwrap();
+    check_interrupted_run(Signal::HUP).await;
+}
+
+async fn check_interrupted_run(signal: Signal) {
     let directory = tempfile::tempdir().unwrap();
     let is_stopped = |pid| {
         fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| stat.contains(") T "))
     };
     let (child, description) = start_run(directory.path(), "pause_vm", is_stopped).await;
-    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    kill_process(Pid::from_child(&child), signal).unwrap();
     wait_for_result(child).expect_failure(1, &["interrupted"]);
     assert_no_processes(&description);
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);

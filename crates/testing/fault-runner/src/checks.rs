@@ -68,7 +68,7 @@ async fn wait_until_ready(injector: &Injector, deadline: Instant) -> Result<(), 
     let lost_id = injector.lost_host.lock().as_ref().map(|host| host.id.clone());
     let description = injector.cluster.get_description();
     for node in description.list_nodes().filter(|node| Some(&node.id) != lost_id.as_ref()) {
-        let check = async || match injector.cluster.is_node_ready(node).await {
+        let check = async || match injector.cluster.probe_readiness(node).await {
             true => Ok(()),
             false => Err(format!("node {} is not ready at the settling bound", node.id)),
         };
@@ -136,7 +136,7 @@ async fn check_vm_leaks(injector: &Injector, host: &NodeDescription) -> Result<(
     if let Some(key) = list_vm_directories(&host.data_dir).map_err(|it| it.to_string())?.first() {
         return Err(format!("{id} still has the files of VM {key}"));
     }
-    let hosts = injector.client.list_hosts().await.map_err(|error| error.to_string())?;
+    let hosts = injector.cluster.client().list_hosts().await.map_err(|error| error.to_string())?;
     match hosts.iter().find(|host| host.id.as_str() == id && host.vm_count > 0) {
         Some(host) => Err(format!("{id} has no VM, but its vm_count is {}", host.vm_count)),
         None => Ok(()),

@@ -165,7 +165,8 @@ impl FaultRunner {
         clients.await;
         tracing::debug!("all faults have ended");
         check_nodes(injector)?;
-        let sessions = load.open_sessions(runtime, &injector.client);
+        // Only the settling bound limits these requests: a slow answer shows no unsettled session.
+        let sessions = load.open_sessions(runtime, injector.cluster.client());
         let settling_time = wait_until_settled(injector, &sessions).await?;
         load.audit(runtime, injector.cluster.client(), BASE_SETTLING_TIME).await;
         Ok(settling_time)

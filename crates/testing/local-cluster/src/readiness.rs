@@ -63,7 +63,8 @@ impl LocalCluster {
         self.runtime.timeout(PROBE_TIMEOUT, self.probe_readiness(node)).await == Ok(true)
     }
 
-    async fn probe_readiness(&self, node: &NodeDescription) -> bool {
+    /// Like [`Self::is_node_ready`], without a timeout.
+    pub async fn probe_readiness(&self, node: &NodeDescription) -> bool {
         let description = self.get_description();
         if node.id == STORE_ID {
             return self.probe_node(node, "/healthz").await == Ok(StatusCode::OK);

@@ -298,7 +298,12 @@ impl Injector<'_> {
         }
         *cluster.monitor().forced_branches.lock() = forced_branches;
         network.configure(|config| *config = network_config);
-        network.set_filter(move |message| select_action(&message_faults, message));
+        let matched_paths = cluster.monitor().matched_paths.clone();
+        network.set_filter(move |message| {
+            let (path, action) = select_action(&message_faults, message)?;
+            matched_paths.lock().insert(path.clone());
+            Some(action)
+        });
         store.model().set_profile(profile).expect("a store fault has a value out of range");
         store.configure_faults(|faults| *faults = store_faults);
         for (node, conditions) in nodes {
@@ -337,23 +342,26 @@ struct NodeConditions {
     faults: Faults,
 }
 
-fn select_action(
-    faults: &[(String, MessageFault)],
+/// Returns the path of the first fault that selects `message`, and its action.
+fn select_action<'a>(
+    faults: &'a [(String, MessageFault)],
     message: &Message<'_>,
-) -> Option<MessageAction> {
+) -> Option<(&'a String, MessageAction)> {
     if faults.is_empty() {
         return None;
     }
     let (message_path, is_response) = classify_message(message);
     let mut matching = faults.iter().filter(|(path, _)| message_path.contains(path));
-    matching.find_map(|(_, fault)| match (*fault, is_response) {
+    matching.find_map(|(path, fault)| match (*fault, is_response) {
         (MessageFault::DropRequest, false) | (MessageFault::DropResponse, true) => {
-            Some(MessageAction::Drop)
+            Some((path, MessageAction::Drop))
         }
         (MessageFault::DelayRequest(delay), false) | (MessageFault::DelayResponse(delay), true) => {
-            Some(MessageAction::Delay(delay))
+            Some((path, MessageAction::Delay(delay)))
         }
-        (MessageFault::DuplicateRequest(delay), false) => Some(MessageAction::Duplicate(delay)),
+        (MessageFault::DuplicateRequest(delay), false) => {
+            Some((path, MessageAction::Duplicate(delay)))
+        }
         _ => None,
     })
 }

@@ -81,7 +81,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r7_late_idle_timeout_applies", P5, "idle_timeout_reverted", 2000),
     expect_swarm("r7_late_registration_applies", Process, "unexpected_exit", 500),
     expect_swarm("r7_late_resume_wakes_session", P3, "resume_after_call_returned", 2000),
-    expect_test("r7_loss_keeps_epoch", "core/lifecycle/tests/machines/resumes.rs"),
+    expect_swarm("r7_loss_keeps_epoch", P5, "rollback_after_call_returned", 5000),
     expect_swarm("r7_repeated_drain_refused", P4, "drain_not_idempotent", 200),
     expect_swarm("r7_retry_unknown_guest_request", P5, "unexplained_write", 200),
     expect_swarm("r7_rollback_epoch_stays_valid", P3, "stale_epoch_accepted", 2000),

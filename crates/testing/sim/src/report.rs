@@ -68,6 +68,9 @@ pub struct RunReport {
     pub trace_hash: String,
     /// Empty if the run passed. A run stops at the first event that breaks an invariant.
     pub violations: Vec<Violation>,
+    /// Whether all of `violations` belong to the detailed run that follows a scenario file's.
+    #[serde(skip)]
+    pub fails_only_in_detail: bool,
     /// Number of hosts.
     pub host_count: usize,
     /// Number of sessions that were created.

@@ -94,9 +94,20 @@ impl Cluster {
         self.require_success(check().map_err(|finding| (None, finding))).await;
     }
 
+    fn has_endless_fault(&self, host_number: usize) -> bool {
+        let start_times = self.monitor().endless_fault_starts.lock();
+        start_times.get(&host_number).is_some_and(|&start_time| start_time <= self.world().now())
+    }
+
+    /// Returns whether `node` is enabled, and not under a fault that never heals.
+    fn is_node_available(&self, node: Node) -> bool {
+        self.is_enabled(node)
+            && !matches!(node, Node::Host(number) if self.has_endless_fault(number))
+    }
+
     fn check_nodes_ready(&self) -> Result<(), Finding> {
         let committed = self.monitor().get_committed_state();
-        for node in self.list_servers().filter(|&node| self.is_enabled(node)) {
+        for node in self.list_servers().filter(|&node| self.is_node_available(node)) {
             let is_ready = match node {
                 Node::Host(number) => {
                     committed.get_host(&self.get_host_id(number)).is_some_and(|it| {
@@ -162,7 +173,7 @@ impl Cluster {
         let is_given_up =
             record.is_rollback_required() || record.dead_reason() == Some(DeadReason::HostLost);
         require!(
-            !is_given_up || vm.is_some_and(|vm| vm.is_lost()),
+            !is_given_up || vm.is_some_and(|vm| vm.is_lost() || self.has_endless_fault(vm.host)),
             P4,
             "needless_loss",
             "the session is {state} without its VM at the settling bound, but the VM is intact"
@@ -172,7 +183,8 @@ impl Cluster {
 
     /// Returns the VMs that have a process or files on an enabled host, with that host's number.
     pub(crate) fn list_vms(&self) -> BTreeSet<(usize, VmKey)> {
-        let hosts = (1..=self.config().host_count).filter(|&it| self.is_enabled(Node::Host(it)));
+        let hosts =
+            (1..=self.config().host_count).filter(|&it| self.is_node_available(Node::Host(it)));
         let list_host_vms = |number| {
             let machine = self.get_vms(number);
             let processes = machine.get_vms().into_iter().map(|vm| vm.key().clone());

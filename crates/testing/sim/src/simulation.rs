@@ -69,6 +69,7 @@ impl ClusterSimulation {
             Err(failure) => monitor.report_violation(Invariant::Process, "stuck", None, failure),
         }
         RunReport {
+            fails_only_in_detail: false,
             fault_intervals: Vec::new(),
             tail_causes: Vec::new(),
             seed: simulation.seed(),

@@ -7,7 +7,7 @@ use sandplane_lifecycle::{SessionState, VmSize};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::ResumeSession;
 use sandplane_protocol::guest::{ByteRange, Device};
-use sandplane_runtime::Backoff;
+use sandplane_runtime::{Backoff, Instant};
 
 use crate::history::{GuestRequest, Step};
 use crate::recorded_session::RecordedSession;
@@ -26,6 +26,10 @@ pub(crate) fn list_all_ranges(size: VmSize) -> Vec<ByteRange> {
         })
     };
     devices.into_iter().flat_map(split_device).collect()
+}
+
+fn create_backoff() -> Backoff {
+    Backoff::new(Duration::from_millis(50), Duration::from_secs(2))
 }
 
 impl RecordedSession {
@@ -48,7 +52,7 @@ impl RecordedSession {
     ) {
         let mut ranges = list_all_ranges(size);
         self.log.record(Step::Audit(ranges.clone()));
-        let mut backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(2));
+        let mut backoff = create_backoff();
         let mut deadline = self.runtime.now() + settle_timeout;
         loop {
             let is_last_attempt = self.runtime.now() >= deadline;
@@ -66,6 +70,19 @@ impl RecordedSession {
                 }
                 _ => backoff.wait(&self.runtime).await,
             }
+        }
+    }
+
+    /// Reads the session until it is `active`, `idle` or `dead`, which the checker examines. One that
+    /// has not settled by `deadline` gets a last attempt of the audit, and fails with it.
+    pub(crate) async fn check_settling(&self, size: VmSize, deadline: Instant) {
+        use SessionState::{Active, Dead, Idle};
+        let mut backoff = create_backoff();
+        while !self.get().await.is_ok_and(|it| matches!(it.state, Active | Idle | Dead)) {
+            if self.runtime.now() >= deadline {
+                return self.audit(size, Duration::ZERO).await;
+            }
+            backoff.wait(&self.runtime).await;
         }
     }
 

@@ -69,6 +69,12 @@ pub trait Environment: Send + Sync {
     /// `settle_timeout`.
     async fn wait_until_settled(&self, _session: &SessionId) {}
 
+    /// Returns whether the environment itself checks that every session settles and none dies
+    /// needlessly. Otherwise the audit also reads the sessions outside its sample.
+    fn checks_all_sessions(&self) -> bool {
+        false
+    }
+
     /// Injects `fault`, and returns once it has healed. It returns at once if `fault` has no
     /// `duration`.
     async fn inject_fault(&self, fault: &Fault) -> Result<(), EnvironmentError>;

@@ -31,17 +31,6 @@ fn consent_that_preceded_a_loss_does_not_accept_it() {
 }
 
 #[test]
-fn consent_accepts_a_later_loss_if_the_loss_keeps_the_epoch() {
-    sandplane_testpoint::run_with_planted_bug("r7_loss_keeps_epoch", || {
-        let mut fixture = Fixture::with_saved_session();
-        fixture.commit(create_rollback(1));
-        fixture.report("a", VmEvent::Exited);
-        fixture.commit(create_rollback(1));
-        fixture.assert_state(Resuming, 2);
-    });
-}
-
-#[test]
 fn consent_stays_valid_while_the_same_loss_lasts() {
     let mut fixture = Fixture::with_saved_session();
     fixture.degrade_lease("a", LeaseState::Expired);

@@ -123,7 +123,7 @@ pub(crate) async fn run_bench(arguments: BenchArguments) -> anyhow::Result<()> {
     if let Some(directory) = &arguments.export_session {
         return images::export_session(workload, directory);
     }
-    let mut signals = StopSignals::install()?;
+    let mut signals = StopSignals::install_with_hangup()?;
     let mut own_cluster = None;
     if !arguments.connection.is_cluster_named() {
         let start = signals.run_until_signal(start_own_cluster(&workload, &arguments));

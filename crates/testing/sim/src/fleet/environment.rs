@@ -106,6 +106,10 @@ impl Environment for SimulatedEnvironment<'_> {
         wait_until_settled(self.scenario, self.cluster, |id| id == session).await;
     }
 
+    fn checks_all_sessions(&self) -> bool {
+        true
+    }
+
     /// `inject_scenario_faults` applies the timeline's faults, because they can overlap.
     async fn inject_fault(&self, fault: &Fault) -> Result<(), EnvironmentError> {
         self.cluster.world().sleep(fault.duration.unwrap_or_default().0).await;

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use sandplane_vm_sim::DiskLoss;
-use sandplane_workload::file::{self, Action, FaultTarget, Time};
+use sandplane_workload::file::{self, Action, FaultTarget, InvalidWorkload, Time, require};
 
 use super::Scenario;
 use super::file::{HostEffect, HostFault, MessageEffect};
@@ -22,6 +22,10 @@ pub(super) fn check_action(action: &Action) -> Result<(), &'static str> {
     }
 }
 
+fn stops_node(kind: file::FaultKind) -> bool {
+    matches!(kind, file::FaultKind::Kill | file::FaultKind::PowerLoss | file::FaultKind::EraseDisk)
+}
+
 /// Returns the numbers of `count` hosts from `first_index` on, in ascending order of id.
 pub(super) fn select_hosts(cluster: &Cluster, first_index: u32, count: u32) -> Vec<usize> {
     let mut numbers: Vec<_> = (1..=cluster.config().host_count).collect();
@@ -37,6 +41,38 @@ impl Scenario {
             _ => None,
         })
     }
+
+    /// Refuses a fault that never heals if sessions need not settle during it. The run would report
+    /// that as a violation.
+    pub fn check_endless_faults(&self) -> Result<(), InvalidWorkload> {
+        self.workload.timeline.iter().enumerate().try_for_each(|(index, entry)| {
+            let Action::Fault(fault) = &entry.action else { return Ok(()) };
+            let can_settle = match fault.target {
+                FaultTarget::Store => false,
+                FaultTarget::Host => fault.kind != file::FaultKind::PartitionStore,
+                FaultTarget::Coordinator | FaultTarget::Leader => stops_node(fault.kind),
+            };
+            require(
+                can_settle || fault.duration.is_some(),
+                format_args!("timeline[{index}]"),
+                "have a `duration`, unless it stops a coordinator or takes a host from the fleet",
+            )
+        })
+    }
+
+    /// Describes each `lost_responses` whose path has selected no message.
+    pub(super) fn list_unmatched_faults(&self, cluster: &Cluster) -> Vec<String> {
+        let matched_paths = cluster.monitor().matched_paths.lock();
+        let faults = self.settings.message_faults.iter().enumerate();
+        let descriptions = faults.filter_map(|(index, fault)| match &fault.effect {
+            MessageEffect::LostResponses(path) if !matched_paths.contains(path) => Some(format!(
+                "`simulation.message_fault[{index}]`: no response to a path with {path:?} was sent \
+                 during the fault"
+            )),
+            _ => None,
+        });
+        descriptions.collect()
+    }
 }
 
 /// Injects every fault of `scenario`, whose timeline starts now.
@@ -44,6 +80,15 @@ pub(super) async fn inject_scenario_faults(scenario: &Scenario, cluster: &Cluste
     let mut faults = Vec::new();
     for (start, fault) in scenario.list_node_faults() {
         let duration = fault.duration.map_or(Duration::MAX, |duration| duration.0);
+        if fault.duration.is_none() && fault.target == FaultTarget::Host {
+            let numbers = select_hosts(cluster, fault.first_index, fault.count.get());
+            let start_time = cluster.world().now() + start;
+            let mut start_times = cluster.monitor().endless_fault_starts.lock();
+            for number in numbers {
+                let earliest = start_times.entry(number).or_insert(start_time);
+                *earliest = start_time.min(*earliest);
+            }
+        }
         let kinds = translate_fault(cluster, fault).into_iter();
         faults.extend(kinds.map(|kind| Fault { start, trigger: None, duration, kind }));
     }

@@ -21,6 +21,8 @@ const WAVE_MARGIN: Duration = Duration::from_secs(2);
 /// What a run's script observed.
 #[derive(Default)]
 pub(super) struct Observations {
+    /// Describes each message fault that selected no message.
+    pub(super) unmatched_faults: Vec<String>,
     /// Simulated time at which the warm-up ended.
     pub(super) start: Duration,
     /// The load's report, which is incomplete unless the run reached its end.
@@ -223,6 +225,7 @@ impl RunReport {
     pub(super) fn add_detailed_run(&mut self, detailed: Self) {
         let measurements = detailed.measurements.into_iter();
         self.measurements.extend(measurements.map(|(name, it)| (format!("detailed_{name}"), it)));
+        self.fails_only_in_detail = self.violations.is_empty() && !detailed.violations.is_empty();
         self.violations.extend(detailed.violations.into_iter().map(|violation| Violation {
             message: format!("{} (with --detailed)", violation.message),
             ..violation
@@ -252,6 +255,16 @@ impl Scenario {
         if !observations.load.is_complete || !report.violations.is_empty() {
             return;
         }
+        let mut add_violation = |rule, message| {
+            let (invariant, seconds) = (Invariant::Scenario, report.simulated_seconds);
+            report.violations.push(Violation { invariant, rule, session: None, seconds, message });
+        };
+        if observations.load.check.verified_answer_count == 0 {
+            add_violation("nothing_verified", "no answer of a guest was verified".to_owned());
+        }
+        for message in observations.unmatched_faults {
+            add_violation("fault_not_injected", message);
+        }
         for (name, &Bounds { min, max, known_max }) in &self.settings.expect {
             let message = match (report.measurements.get(name.as_str()), min, max) {
                 (None, ..) => format!("{name} has no value in this run"),
@@ -267,13 +280,7 @@ impl Scenario {
                 }
                 _ => continue,
             };
-            report.violations.push(Violation {
-                invariant: Invariant::Scenario,
-                rule: "expectation_not_met",
-                session: None,
-                seconds: report.simulated_seconds,
-                message,
-            });
+            add_violation("expectation_not_met", message);
         }
     }
 

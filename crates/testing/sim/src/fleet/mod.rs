@@ -62,7 +62,8 @@ impl Scenario {
     /// and so are its measurements, under the prefix `detailed_`.
     pub fn run(&self, seed: u64, options: &RunOptions, limit: Option<Duration>) -> RunReport {
         let mut report = self.run_fleet(seed, options, limit);
-        if self.settings.detailed.is_some() && !options.records_timeline {
+        if self.settings.detailed.is_some() {
+            let options = &RunOptions { records_timeline: false, ..options.clone() };
             let scenario = self.to_detailed().expect("the detailed size was validated");
             report.add_detailed_run(scenario.run_fleet(seed, options, limit));
         }
@@ -157,6 +158,7 @@ impl Scenario {
         let finish = async {
             let report = load.await;
             settling::check_leaks(self, cluster).await;
+            observations.borrow_mut().unmatched_faults = self.list_unmatched_faults(cluster);
             observations.borrow_mut().load = report.unwrap_or_default();
         };
         future::select(Box::pin(finish), Box::pin(checks)).await;

@@ -20,7 +20,7 @@ mod truth;
 mod undisturbed;
 mod vms;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::mem;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -74,6 +74,10 @@ pub(crate) struct Monitor {
     pub(crate) leases: Mutex<LeaseMonitor>,
     /// The `buggify` sites that always take their rare branch.
     pub(crate) forced_branches: Mutex<Vec<&'static str>>,
+    /// The paths of the message faults that have selected a message.
+    pub(crate) matched_paths: Arc<Mutex<BTreeSet<String>>>,
+    /// By host number, the time from which a fault that never heals keeps the host away.
+    pub(crate) endless_fault_starts: Mutex<BTreeMap<usize, Duration>>,
     world: World,
     store: SimStore,
     vm_machines: Vec<VmMachine>,
@@ -160,6 +164,8 @@ impl Monitor {
                 timeline,
                 state: Mutex::default(),
                 forced_branches: Mutex::default(),
+                matched_paths: Arc::default(),
+                endless_fault_starts: Mutex::default(),
                 leases: Mutex::new(LeaseMonitor::new(config)),
                 world: world.clone(),
                 store: store.clone(),

@@ -66,6 +66,8 @@ pub(super) struct LifecycleModel {
     /// Number of deletes that may have been applied.
     delete_count: u64,
     is_deleted: bool,
+    /// The latest refusal of a get was `not_found`.
+    was_absent: bool,
     idle_timeout: IdleTimeoutModel,
     pub(super) is_damage_allowed: bool,
 }
@@ -86,6 +88,11 @@ impl LifecycleModel {
     pub(super) fn is_unrecoverable(&self) -> bool {
         self.get_latest_state() == Some(SessionState::Dead)
             && (self.is_deleted || !self.knowledge.has_snapshot)
+    }
+
+    /// Returns whether a get has shown that no create of the session succeeded.
+    pub(super) fn is_absent(&self) -> bool {
+        self.was_absent && !self.knowledge.is_created
     }
 
     /// Returns the `rollback_count` of the VM that answered a guest request, unless a concurrent
@@ -185,7 +192,7 @@ impl LifecycleModel {
             && !self.bindings.iter().any(|it| epoch < it.epoch && it.epoch < before.epoch)
     }
 
-    fn check_refusal(
+    pub(super) fn check_refusal(
         &mut self,
         operation: &Operation,
         code: ErrorCode,
@@ -200,9 +207,32 @@ impl LifecycleModel {
                     UnrequestedDeletion,
                     "get returned not_found after the session was created"
                 );
+                self.was_absent = code == ErrorCode::NotFound;
             }
             _ => {}
         }
+        // A pinned resume also gets `not_found` for its host, and a guest for an unknown path.
+        let names_only_session = !matches!(
+            operation,
+            Operation::Resume { host: Some(_), .. } | Operation::Guest { epoch: Some(_), .. }
+        );
+        let may_be_deleted = self.delete_count > 0 || self.is_deleted;
+        require!(
+            code != ErrorCode::NotFound
+                || !before.is_created
+                || !names_only_session
+                || may_be_deleted,
+            UnrequestedDeletion,
+            "a request was refused with not_found after the session was created"
+        );
+        require!(
+            code != ErrorCode::SessionDead
+                || !before.has_snapshot
+                || self.is_damage_allowed
+                || may_be_deleted,
+            NeedlessDeath,
+            "a request was refused with session_dead, but the session has a saved snapshot"
+        );
         Ok(())
     }
 

@@ -165,10 +165,10 @@ impl SessionChecker {
         outcome: Outcome,
     ) -> Result<(), Finding> {
         let PendingRequest { id: request_id, operation, knowledge, position: before } = pending;
-        let Operation::Guest { epoch, request } = operation else { return Ok(()) };
-        if matches!(outcome, Outcome::Refused(_)) {
-            return Ok(());
+        if let Outcome::Refused(code) = outcome {
+            return self.lifecycle.check_refusal(&operation, code, &knowledge);
         }
+        let Operation::Guest { epoch, request } = operation else { return Ok(()) };
         if let Outcome::Answer { write_sequence, sha256 } = outcome {
             require!(
                 !knowledge.is_destroyed,
@@ -227,13 +227,16 @@ impl SessionChecker {
         let Some(unaudited) = &self.unaudited_ranges else { return Ok(()) };
         let state = self.lifecycle.get_latest_state();
         require!(
-            unaudited.is_empty()
-                || self.lifecycle.is_unrecoverable()
-                || !self.lifecycle.knowledge.is_created,
+            unaudited.is_empty() || self.lifecycle.is_unrecoverable() || self.lifecycle.is_absent(),
             NotSettled,
             "{} ranges could not be compared after faults healed; the last state was {}",
             unaudited.len(),
             state.map_or("unknown", SessionState::as_str)
+        );
+        require!(
+            self.contents.has_candidates() || self.lifecycle.is_unrecoverable(),
+            NotSettled,
+            "the audit compared nothing, because writes of unknown outcome allow too many states"
         );
         Ok(())
     }

@@ -446,3 +446,65 @@ fn session_with_allowed_damage_may_die_but_must_revive_in_the_audit() {
         assert_eq!(history.digest(&[]).get_first_rule(), Some(Rule::AcknowledgedWriteLost));
     }
 }
+
+#[test]
+fn refusal_as_dead_or_missing_needs_a_cause() {
+    let proxied_request = Operation::Guest { epoch: None, request: GuestRequest::Status };
+    for operation in [RESUME, Operation::Evict { epoch: Epoch(1) }, proxied_request] {
+        for (code, rule) in [
+            (ErrorCode::SessionDead, Rule::NeedlessDeath),
+            (ErrorCode::NotFound, Rule::UnrequestedDeletion),
+        ] {
+            let mut history = create_checkpointed_history();
+            history
+                .clone()
+                .exchange(operation.clone(), Outcome::Refused(code))
+                .assert_violates(rule);
+            history.exchange(Operation::Delete { epoch: None }, create_timeout());
+            history.exchange(operation.clone(), Outcome::Refused(code)).assert_valid();
+        }
+    }
+    let death = Outcome::Refused(ErrorCode::SessionDead);
+    History::new().exchange(RESUME, death.clone()).assert_valid();
+    let mut damaged = create_checkpointed_history();
+    damaged.steps.push(Step::AllowDamage);
+    damaged.exchange(RESUME, death).assert_valid();
+}
+
+#[test]
+fn audit_without_any_answer_fails() {
+    let mut history = History { steps: Vec::new(), epoch: None };
+    history.exchange(Operation::Create, create_timeout()).steps.push(Step::Audit(vec![RANGE]));
+    history.exchange(Operation::Get, create_timeout()).assert_violates(Rule::NotSettled);
+    history.exchange(Operation::Get, Outcome::Refused(ErrorCode::NotFound)).assert_valid();
+}
+
+#[test]
+fn consent_that_needed_no_rollback_authorizes_none() {
+    let consent = Operation::Resume { allow_rollback: true, epoch: Some(Epoch(1)), host: None };
+    let mut history = create_checkpointed_history();
+    history.call(consent.clone(), create_view(SessionState::Active, 1, Some("a")));
+    let rolled_back =
+        SessionView { rollback_count: 1, ..create_view(SessionState::Active, 7, Some("a")) };
+    history.clone().get(rolled_back.clone()).assert_violates(Rule::UnrequestedRollback);
+
+    let mut proxied = History { epoch: None, ..history.clone() };
+    proxied.digest(&[1]).assert_violates(Rule::AcknowledgedWriteLost);
+
+    history.get(create_view(SessionState::Active, 5, Some("a")));
+    history.call(consent, rolled_back).assert_violates(Rule::StaleEpochAccepted);
+}
+
+#[test]
+fn audit_of_a_session_with_too_many_possible_states_fails() {
+    let mut history = History::new();
+    for key in 1..=12 {
+        let range = ByteRange { length: 16, ..RANGE };
+        let request = GuestRequest::Write(Extent { range, ..create_extent(key) });
+        history.exchange(Operation::Guest { epoch: None, request }, create_timeout());
+    }
+    let status = Operation::Guest { epoch: None, request: GuestRequest::Status };
+    history.exchange(status, create_answer(6)).assert_valid();
+    history.steps.push(Step::Audit(vec![RANGE]));
+    history.digest(&[1, 2, 3, 4, 5, 6]).assert_violates(Rule::NotSettled);
+}

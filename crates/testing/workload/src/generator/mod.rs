@@ -145,10 +145,18 @@ impl Generator {
         runtime.sleep_until(start + self.population.workload.duration.0).await;
     }
 
-    /// Compares an evenly spaced sample of the used sessions in full.
+    /// Checks that every used session settles, and compares an evenly spaced sample in full.
     pub(crate) async fn audit(&self, environment: &dyn Environment) {
         let limits = self.population.workload.client;
         let used: Vec<u32> = self.sessions.lock().keys().copied().collect();
+        if !environment.checks_all_sessions() {
+            let deadline = self.context.runtime.now() + limits.settle_timeout.0;
+            let check_session = async |&index: &u32| {
+                let size = self.population.get_compared_size(index);
+                self.open_session(index).check_settling(size, deadline).await;
+            };
+            stream::iter(&used).for_each_concurrent(self.get_concurrency(), check_session).await;
+        }
         let count = (used.len() as f64 * limits.audit_share.0).ceil() as usize;
         let audit_session = async |number: usize| {
             let index = used[number * used.len() / count];

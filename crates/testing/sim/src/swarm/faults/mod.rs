@@ -1,5 +1,6 @@
 //! Drawing a fault list from a seed.
 
+mod late_resumes;
 mod sequences;
 
 use std::time::Duration;
@@ -129,6 +130,7 @@ pub(super) fn generate_faults(seed: u64, config: &ClusterConfig, phase: Duration
     }
     if fault_count > 0 {
         faults.extend(generator.draw_sequences(phase));
+        faults.extend(generator.draw_late_resumes(phase));
     }
     faults.retain(|fault| fault.start < phase);
     faults.sort_by_key(|fault| fault.start);
