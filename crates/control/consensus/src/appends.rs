@@ -133,10 +133,11 @@ where
         // A lost heartbeat blocks the next until it times out, which must be before an election.
         let is_heartbeat = request.entries.is_empty() && self.pending.is_empty();
         let timeout = if is_heartbeat { tuning.election_timeout } else { tuning.rpc_timeout };
+        let timeout = node.slowdown.stretch_timeout(self.peer_id, timeout);
         let connection = match self.connection {
             Some(connection) => connection,
             None => {
-                let _timer = node.slowdown.start_call();
+                let _timer = node.slowdown.start_call(self.peer_id);
                 let open = node.rpc.open_stream::<AppendStream>(node.get_peer_url(self.peer_id)?);
                 let result = node.runtime.timeout(timeout, open).await;
                 let (sender, receiver) = result.map_err(|_| RpcError::Timeout(timeout))??;
@@ -147,7 +148,7 @@ where
             self.last_progress_time = node.runtime.now();
         }
         connection.has_pending_replies = true;
-        self.pending.push_back((timeout, node.slowdown.start_call()));
+        self.pending.push_back((timeout, node.slowdown.start_call(self.peer_id)));
         let envelope = node.create_envelope(self.peer_id, Append(request));
         let result = node.runtime.timeout(timeout, connection.sender.send(&envelope)).await;
         result.map_err(|_| RpcError::Timeout(timeout))?.map_err(to_rpc_error)

@@ -94,7 +94,8 @@ impl<M: StateMachine> Node<M> {
         request: R,
         timeout: Duration,
     ) -> Result<R::Reply, RpcError> {
-        let _timer = self.slowdown.start_call();
+        let _timer = self.slowdown.start_call(peer_id);
+        let timeout = self.slowdown.stretch_timeout(peer_id, timeout);
         self.rpc
             .call(self.get_peer_url(peer_id)?, &self.create_envelope(peer_id, request), timeout)
             .await

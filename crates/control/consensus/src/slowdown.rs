@@ -3,12 +3,15 @@
 //! Raft elects no leader and commits nothing if a round trip outlasts the election timeout, and
 //! `openraft`'s timeouts cannot change while it runs. So the replica has a clock of its own, and
 //! slows that instead. No guarantee depends on this clock.
+//!
+//! One distant peer does not slow the clock. Only the timeouts of the calls to it are stretched.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::RwLock;
@@ -25,6 +28,9 @@ use crate::node::Node;
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
 /// A new connection needs up to three round trips for its first reply: TCP, TLS and the request.
 const QUERY_TIMEOUT: Duration = MAX_ROUND_TRIP.saturating_mul(3);
+/// The timeouts of calls to a peer are stretched until `election_timeout` lasts this many of its
+/// round trips. A heartbeat may need a new connection, and 1 MiB on a new one takes about ten.
+const ROUND_TRIPS_PER_ELECTION_TIMEOUT: u32 = 5;
 /// A sleep notices within this time that the clock has become faster.
 const RATE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -37,6 +43,15 @@ struct Shared {
     rate: RwLock<Rate>,
     /// Round trips up to this long need no slowdown.
     normal_round_trip: Duration,
+    slow_call_signal: Notify,
+    /// The same for the calls to one peer.
+    normal_peer_round_trip: Duration,
+    peers: BTreeMap<u64, PeerLink>,
+}
+
+#[derive(Default)]
+struct PeerLink {
+    round_trip: RwLock<Duration>,
     slow_call_signal: Notify,
 }
 
@@ -56,6 +71,7 @@ impl Rate {
 /// Requests a measurement if it is dropped later than a normal round trip.
 pub(crate) struct CallTimer<'a> {
     shared: &'a Shared,
+    peer_id: u64,
     started_at: Instant,
 }
 
@@ -63,18 +79,27 @@ impl Drop for CallTimer<'_> {
     fn drop(&mut self) {
         if self.shared.base.now() - self.started_at > self.shared.normal_round_trip {
             self.shared.slow_call_signal.notify_one();
+            if let Some(peer) = self.shared.peers.get(&self.peer_id) {
+                peer.slow_call_signal.notify_one();
+            }
         }
     }
 }
 
 impl Slowdown {
-    pub(crate) fn new(base: Runtime, election_timeout: Duration) -> Self {
+    pub(crate) fn new(
+        base: Runtime,
+        election_timeout: Duration,
+        peer_ids: impl Iterator<Item = u64>,
+    ) -> Self {
         let now = base.now();
         Self(Arc::new(Shared {
             base,
             rate: RwLock::new(Rate { factor: 1, base_time: now, time: now }),
             normal_round_trip: election_timeout / 2,
             slow_call_signal: Notify::new(),
+            normal_peer_round_trip: election_timeout / ROUND_TRIPS_PER_ELECTION_TIMEOUT,
+            peers: peer_ids.map(|id| (id, PeerLink::default())).collect(),
         }))
     }
 
@@ -86,8 +111,19 @@ impl Slowdown {
         self.0.rate.read().factor
     }
 
-    pub(crate) fn start_call(&self) -> CallTimer<'_> {
-        CallTimer { shared: &self.0, started_at: self.0.base.now() }
+    pub(crate) fn start_call(&self, peer_id: u64) -> CallTimer<'_> {
+        CallTimer { shared: &self.0, peer_id, started_at: self.0.base.now() }
+    }
+
+    /// Returns `timeout` for a call to `peer_id`, on the replica's clock.
+    pub(crate) fn stretch_timeout(&self, peer_id: u64, timeout: Duration) -> Duration {
+        let round_trip =
+            self.0.peers.get(&peer_id).map_or(Duration::ZERO, |it| *it.round_trip.read());
+        let factor = self.get_factor();
+        let ratio = round_trip.div_duration_f64(self.0.normal_peer_round_trip * factor);
+        // A slowed clock already suits a peer that is about as distant as the nearest.
+        let threshold = if factor > 1 { 2.0 } else { 1.0 };
+        if ratio > threshold { timeout.mul_f64(ratio) } else { timeout }
     }
 
     /// Makes the election timeout last at least three times a slow `round_trip`. The factor falls by
@@ -151,41 +187,74 @@ impl Transport for Slowdown {
 }
 
 impl<M: StateMachine> Node<M> {
-    /// Measures round trips after a slow call, until they and the factor are normal again.
+    /// Keeps the factor and each peer's round trip current.
     pub(crate) async fn adapt_to_latency(&self) {
-        let Shared { base, normal_round_trip, slow_call_signal, .. } = &*self.slowdown.0;
-        let (mut previous_round_trip, mut queries) = (Duration::ZERO, FuturesUnordered::new());
-        loop {
+        let Shared { normal_round_trip, slow_call_signal, normal_peer_round_trip, peers, .. } =
+            &*self.slowdown.0;
+        let adapt_clock = |round_trip| {
             let was_normal = self.slowdown.get_factor() == 1;
-            if was_normal && previous_round_trip <= *normal_round_trip && queries.is_empty() {
-                slow_call_signal.notified().await;
-            }
-            let round_trip = self.measure_round_trip(&mut queries).await.unwrap_or_default();
-            // One late reply can come from a pause or a partition that has ended.
-            self.slowdown.adapt_factor(round_trip.min(previous_round_trip));
-            if queries.is_empty() {
-                previous_round_trip = round_trip;
-            }
-            if was_normal && self.slowdown.get_factor() > 1 {
+            self.slowdown.adapt_factor(round_trip);
+            let is_normal = self.slowdown.get_factor() == 1;
+            if was_normal && !is_normal {
                 let replica_id = self.config.id;
                 tracing::warn!(replica_id, ?round_trip, "peers are slow; extending the timeouts");
             }
-            base.sleep(normal_round_trip.saturating_sub(round_trip)).await;
+            is_normal
+        };
+        let peer_tasks = peers.iter().map(|(&id, peer)| {
+            let record = |round_trip| {
+                *peer.round_trip.write() = round_trip;
+                true
+            };
+            self.track_round_trip(vec![id], &peer.slow_call_signal, *normal_peer_round_trip, record)
+        });
+        // The replica forms a majority of three with its fastest peer.
+        let peer_ids = peers.keys().copied().collect();
+        let clock_task =
+            self.track_round_trip(peer_ids, slow_call_signal, *normal_round_trip, adapt_clock);
+        futures::join!(clock_task, join_all(peer_tasks));
+    }
+
+    /// After each `signal`, passes the round trip to the fastest of `peer_ids` to `record`, until it is
+    /// at most `normal_round_trip` and `record` returns `true`.
+    async fn track_round_trip(
+        &self,
+        peer_ids: Vec<u64>,
+        signal: &Notify,
+        normal_round_trip: Duration,
+        record: impl Fn(Duration) -> bool,
+    ) {
+        let (mut previous_round_trip, mut queries) = (Duration::ZERO, FuturesUnordered::new());
+        let mut is_settled = true;
+        loop {
+            if is_settled && previous_round_trip <= normal_round_trip && queries.is_empty() {
+                signal.notified().await;
+            }
+            let round_trip =
+                self.measure_round_trip(&peer_ids, &mut queries).await.unwrap_or_default();
+            // One late reply can come from a pause or a partition that has ended.
+            is_settled = record(round_trip.min(previous_round_trip));
+            if queries.is_empty() {
+                previous_round_trip = round_trip;
+            }
+            let Shared { base, normal_round_trip: interval, .. } = &*self.slowdown.0;
+            base.sleep(interval.saturating_sub(round_trip)).await;
         }
     }
 
-    /// Returns the round trip to the fastest peer, with which this replica forms a majority of three.
-    /// A peer answers floor queries from memory, so its disk does not count.
+    /// Returns the round trip to the fastest of `peer_ids`. A peer answers floor queries from memory,
+    /// so its disk does not count.
     ///
     /// Without a reply it leaves its queries in `queries`, where the next call finds them: they may
     /// be waiting for a connection.
     async fn measure_round_trip<'a>(
         &'a self,
+        peer_ids: &[u64],
         queries: &mut FuturesUnordered<BoxFuture<'a, Option<Duration>>>,
     ) -> Option<Duration> {
         let base = &self.slowdown.0.base;
         let started_at = base.now();
-        for &id in self.config.peers.keys().filter(|&&id| id != self.config.id) {
+        for &id in peer_ids {
             let query = self.call(id, QueryFloor { nonce: 0 }, QUERY_TIMEOUT);
             queries.push(Box::pin(async move {
                 base.timeout(QUERY_TIMEOUT, query).await.ok()?.ok()?;

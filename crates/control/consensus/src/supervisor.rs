@@ -33,7 +33,8 @@ pub(crate) async fn start_node<M: StateMachine>(
     on_apply: OnApply<M::Effect>,
 ) -> Result<Arc<Node<M>>, StartError> {
     let raft_config = config.to_raft_config()?;
-    let slowdown = Slowdown::new(runtime, config.tuning.election_timeout);
+    let peer_ids = config.peers.keys().copied().filter(|&id| id != config.id);
+    let slowdown = Slowdown::new(runtime, config.tuning.election_timeout, peer_ids);
     let runtime = slowdown.create_runtime();
     let (initial_state, backup_hash) = load_initial_state(&mut config, &runtime).await?;
     // The log is decoded while a compute thread decodes the snapshot.

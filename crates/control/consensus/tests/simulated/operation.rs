@@ -248,6 +248,28 @@ fn latency_that_also_delays_each_connect_keeps_a_leader() {
 }
 
 #[test]
+fn one_distant_replica_catches_up_and_lets_the_others_restart() {
+    for (seed, round_trip_ms) in (0..).zip([200, 600, 1200, 5000].repeat(2)) {
+        let mut cluster = Cluster::start_three(seed, &create_small_tuning());
+        let [leader, near, distant] = cluster.get_roles();
+        let round_trip = round_trip_ms * MILLISECOND;
+        cluster.lose_power(distant);
+        cluster.append(leader, 100);
+        cluster.simulation.network().set_extra_latency(&cluster.machines[distant], round_trip / 2);
+        for id in [distant, near, leader] {
+            cluster.start(id);
+            cluster.simulation.run_for(10 * SECOND + 200 * round_trip);
+            let is_ready = (0..3).map(|id| cluster.get_replica(id).is_ready());
+            assert_eq!(
+                Vec::from_iter(is_ready),
+                [true; 3],
+                "{round_trip:?}, after the start of {id}"
+            );
+        }
+    }
+}
+
+#[test]
 fn neither_one_slow_peer_nor_a_partition_extends_the_timeouts() {
     let cluster = Cluster::start_three(1, &Tuning::default());
     let [leader, slow_follower, _] = cluster.get_roles();
