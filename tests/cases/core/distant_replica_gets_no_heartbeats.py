@@ -4,7 +4,8 @@
 Steps: with one session, delay every IP packet between one follower and its peers by 100 ms in each direction, and lose
 none. Restart that follower with SIGTERM, and wait 30 s. Needs root and /dev/net/tun.
 Expected: the follower is ready within 30 s, and is still ready in each of the following 15 s.
-With --control the round trip is 100 ms. --empty erases the follower's directory, and --commands commits 5 commands a second.
+With --control the round trip is 100 ms. --empty erases the follower's directory, and --commands
+commits 5 commands a second.
 """
 
 import signal
@@ -54,7 +55,8 @@ def check_restart_of_distant_replica():
         time.sleep(1)
     check_equal(statuses, {200}, "statuses of /readyz afterwards")
     print("a read through the follower:", cluster.call_api("GET", "sessions/s1", coordinator=follower))
-    return f"the follower was {'' if is_ready else 'not '}ready after {elapsed:.0f} s at a round trip of {ROUND_TRIP_SECONDS} s"
+    state = "ready" if is_ready else "not ready"
+    return f"the follower was {state} after {elapsed:.0f} s at a round trip of {ROUND_TRIP_SECONDS} s"
 
 
 run_case(check_restart_of_distant_replica)

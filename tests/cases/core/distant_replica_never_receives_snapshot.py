@@ -74,7 +74,8 @@ def check_replacement_of_distant_replica():
     for replica in (leader, follower):
         print(replica.name, "applied index:", cluster.get_metrics(replica).get("sandplane_replica_applied_index"))
     check_that(is_ready, f"the follower is ready within {CATCH_UP_SECONDS} s")
-    return f"the follower was {'' if is_ready else 'not '}ready after {elapsed:.0f} s at a round trip of {ROUND_TRIP_SECONDS} s"
+    state = "ready" if is_ready else "not ready"
+    return f"the follower was {state} after {elapsed:.0f} s at a round trip of {ROUND_TRIP_SECONDS} s"
 
 
 run_case(check_replacement_of_distant_replica, 240)

@@ -23,7 +23,7 @@ def check_reported_health():
     disks = [move_to_faulty_disk(node, size_bytes=128 * MIB) for node in faulty_nodes]
     cluster.create_idle_session("s1", b"saved")
     with contextlib.ExitStack() as stack:
-        for node, disk in zip(faulty_nodes, disks):
+        for node, disk in zip(faulty_nodes, disks, strict=False):
             node.stop_process() if IS_CONTROL else stack.enter_context(disk.stall_writes())
         deadline = time.monotonic() + 40
         while time.monotonic() < deadline:

@@ -30,7 +30,27 @@ SILENCING_FAULTS = CRASH_FAULTS | set(
         "reset_host_links",
     ]
 )
-PARTIAL_FAULTS = {"partition_host_from_one", "partition_host_from_two", "delay_host_links"}
+PARTIAL_FAULTS = {"partition_host_from_one", "partition_host_from_two", "delay_host_links", "slow_host_links"}
+DAMAGE_FAULTS = {"damage_object", "damage_template", "corrupt_store_reads", "request_verification"}
+# A restore from a backup resets host states, metadata and idle timeouts, and offers a rollback for every session.
+RULES_WITHOUT_RESTORES = set(
+    [
+        "needless_host_expired",
+        "needless_host_lost",
+        "needless_idle",
+        "needless_dead",
+        "needless_unreachable",
+        "needless_410",
+        "needless_refusal",
+        "wrong_idle_timeout_or_metadata",
+        "not_linearizable_generation",
+        "idle_timeout_not_applied",
+        "evicted_before_timeout",
+        "list_omits_session",
+        "created_twice",
+        "session_not_found",
+    ]
+)
 ERROR_STATUSES = {
     "invalid_request": 400, "not_found": 404, "stale_epoch": 409, "not_serving": 409, "rollback_required": 409,
     "already_exists": 409, "invalid_state": 409, "session_dead": 410, "overloaded": 429, "no_capacity": 503,
@@ -67,10 +87,13 @@ class Checker:
             self.events[event["kind"]].append(event)
         self.settings, self.faults = self.events["settings"][0], self.events["fault"]
         self.heartbeat = min(2.5, self.settings["suspect"] / 4, self.settings["lease"] / 4)
+        self.restores = [it for it in self.faults if it["fault"] == "restore_backup"]
+        self.damage_start = min((it["start"] for it in self.faults if it["fault"] in DAMAGE_FAULTS), default=INFINITY)
         self.counts["faults"] = len(self.faults)
 
     def report(self, rule, session, *evidence):
-        self.violations.append((rule, session, evidence))
+        if not (self.restores and rule in RULES_WITHOUT_RESTORES):
+            self.violations.append((rule, session, evidence))
 
     def list_faults(self, start, end, node=None, margin=0.0):
         """Return the faults that overlap an interval, each extended by margin. Faults of other hosts are omitted."""
@@ -183,6 +206,8 @@ class Checker:
                 maxima = PrefixMaximum(views, lambda it: it[key])
                 for view in views:
                     if (previous := maxima.find_before(view["start"])) and previous[key] > view[key]:
+                        if any(it["start"] < view["end"] and view["start"] < it["end"] for it in self.restores):
+                            continue  # Until the recovery has begun, the replicas list the backup's hosts.
                         self.report("host_list_not_linearizable", name, previous, view)
             previous_state = None
             for view in views:
@@ -211,6 +236,7 @@ class SessionChecker:
     def __init__(self, checker, spec, events):
         self.checker, self.spec, self.id, self.counts = checker, spec, spec["session"], checker.counts
         events.sort(key=lambda it: it["start"])
+        events = self.remove_revival(events)
         self.calls = [it for it in events if it["kind"] == "api"]
         self.requests_with_aborts = [it for it in events if it["kind"] == "guest"]
         # An aborted write must never be applied, so the model does not know it.
@@ -218,7 +244,28 @@ class SessionChecker:
         self.answers = [it for it in self.requests if it["status"] == 200]
         self.observations = [it for it in events if "reply" in it]
         self.starts = [it["start"] for it in self.observations]
+        # A restore raises rollback_count by more than 2^32, so lineages are numbered by rank.
+        counts = {0, *(it["reply"]["rollback_count"] for it in self.observations)}
+        self.lineages = (
+            {count: rank for rank, count in enumerate(sorted(counts))} if checker.restores else range(max(counts) + 1)
+        )
         self.latest = PrefixMaximum(self.observations, lambda it: (*self.get_rank(it), it["start"]))
+
+    def remove_revival(self, events):
+        """Report a deleted session that a restore has revived, and return the events before that restore."""
+        deleted_at = min(
+            (it["end"] for it in events if it["status"] == 204 or it.get("reply", {}).get("dead_reason") == "deleted"),
+            default=INFINITY,
+        )
+        restore_start = min((it["start"] for it in self.checker.restores if it["start"] > deleted_at), default=INFINITY)
+        revivals = [
+            it
+            for it in events
+            if it["start"] > restore_start and "reply" in it and it["reply"]["dead_reason"] != "deleted"
+        ]
+        if revivals:
+            self.report("restore_revived_deleted_session", revivals[0])
+        return [it for it in events if it["end"] < restore_start]
 
     @staticmethod
     def get_rank(event):
@@ -249,6 +296,7 @@ class SessionChecker:
         self.check_pinned_resumes()
         self.check_progress()
         self.check_data()
+        self.check_consents()
         self.check_transition_log()
 
     def check_observations(self):
@@ -298,9 +346,9 @@ class SessionChecker:
                 reply["state"] == "idle" and not reply["snapshot"]
             ):
                 self.report("inconsistent_session", event)
-            if reply["integrity"] not in (None, "intact"):
+            if reply["integrity"] not in (None, "intact") and event["end"] < self.checker.damage_start:
                 self.report("needless_damage", event)
-            if reply["rollback_count"] > len(
+            if not self.checker.restores and reply["rollback_count"] > len(
                 {it["body"].get("epoch") for it in rollbacks if it["start"] < event["end"]}
             ):
                 self.report("unrequested_rollback", event)
@@ -348,6 +396,7 @@ class SessionChecker:
                 self.report("session_not_found", event, before)
             if (
                 event["status"] == 410
+                and event["end"] < self.checker.damage_start
                 and after
                 and after["reply"]["state"] != "dead"
                 and after["reply"]["snapshot"]
@@ -367,11 +416,18 @@ class SessionChecker:
                 if (
                     event.get("code") in ("rollback_required", "invalid_state")
                     and before["reply"]["state"] != "resuming"
-                ) and (
-                    after["reply"]["state"] in ("active", "evicting", "idle")
-                    and not after["reply"]["rollback_required"]
                 ):
-                    self.report("needless_refusal", event, before, after)
+                    if (
+                        command == "checkpoint"
+                        and "object is put back" in event["message"]
+                        and event["end"] > self.checker.damage_start
+                    ):
+                        continue
+                    if (
+                        after["reply"]["state"] in ("active", "evicting", "idle")
+                        and not after["reply"]["rollback_required"]
+                    ):
+                        self.report("needless_refusal", event, before, after)
             if command == "idle-timeout" and reply and "generation" in body and reply["dead_reason"] != "deleted":
                 generation = reply["idle_timeout_generation"]
                 if generation <= body["generation"] or (
@@ -453,6 +509,13 @@ class SessionChecker:
             reply = event["reply"]
             has_snapshot |= bool(reply["snapshot"])
             is_loss = reply["rollback_required"] or reply["dead_reason"] not in (None, "deleted")
+            if (
+                reply["dead_reason"] in ("snapshot_corrupt", "host_lost")
+                and reply["integrity"] == "corrupt"
+                and event["end"] > checker.damage_start
+            ):
+                self.counts["corrupt_observations"] += 1
+                continue
             if not is_loss or (key := (reply["epoch"], reply["state"], reply["host"])) in seen:
                 continue
             seen.add(key)
@@ -601,17 +664,18 @@ class SessionChecker:
     def assign_lineages(self):
         """Return the answers of each lineage, and the writes that may have been applied to it without an answer."""
         answers, unknown_writes = collections.defaultdict(list), collections.defaultdict(list)
-        last = max((it["reply"]["rollback_count"] for it in self.observations), default=0)
+        last, ranks = len(self.lineages) - 1, self.lineages
         for event in self.requests:
-            lineages = [event["lineage"]]
-            if event["lineage"] is None:
+            if event["lineage"] is not None:
+                lineages = [ranks[event["lineage"]]]
+            else:
                 before, after = (
                     self.find_before(event["start"]),
                     self.find_after(event["end"]) if event["status"] else None,
                 )
                 lineages = range(
-                    before["reply"]["rollback_count"] if before else 0,
-                    (after["reply"]["rollback_count"] if after else last) + 1,
+                    ranks[before["reply"]["rollback_count"]] if before else 0,
+                    (ranks[after["reply"]["rollback_count"]] if after else last) + 1,
                 )
             if event["status"] == 200 and len(lineages) == 1:
                 answers[lineages[0]].append(event)
@@ -629,7 +693,7 @@ class SessionChecker:
         maxima, floor, snapshot_times = PrefixMaximum(answers, lambda it: it["sequence"]), (0, None), {}
         for event in self.observations:
             reply = event["reply"]
-            if reply["rollback_count"] != lineage:
+            if self.lineages[reply["rollback_count"]] != lineage:
                 continue
             is_clean = reply["state"] == "idle" and not reply["rollback_required"]
             time = event["start"] if is_clean or event.get("command") == "checkpoint" else 0
@@ -651,7 +715,7 @@ class SessionChecker:
     def check_data(self):
         answers, unknown_writes, last = self.assign_lineages()
         # history[n] is the write with write_sequence n + 1, or the list of its candidates if it had no answer.
-        history, floor = [], (0, None)
+        history, floor, previous_events = [], (0, None), []
         for lineage in range(last + 1):
             events, unknown = answers[lineage], unknown_writes[lineage]
             if not events:
@@ -670,6 +734,8 @@ class SessionChecker:
                     self.report(
                         "rewound_past_saved", f"lineage {lineage} starts at {first}, saved {floor[0]}", floor[1]
                     )
+                self.check_restored_writes(previous_events, events, first)
+            previous_events = events
             early_count = sum(it["start"] < first_end for it in unknown)
             attempts = []
             for fork in range(
@@ -686,6 +752,32 @@ class SessionChecker:
             floor = max(
                 (max(0, first - early_count), None), self.compute_saved_floor(lineage, events), key=lambda it: it[0]
             )
+
+    def check_restored_writes(self, previous_events, events, first_sequence):
+        """If restores are the only faults, every VM survives, and a rollback loses no acknowledged write."""
+        if previous_events and len(self.checker.restores) == len(self.checker.faults):
+            last = max(previous_events, key=lambda it: it["sequence"])
+            if first_sequence < last["sequence"]:
+                self.report("restore_lost_write", last, events[0])
+
+    def check_consents(self):
+        """A rollback needs a request for a current epoch, first sent after the last answer of the ended lineage."""
+        consents = [it for it in self.list_calls("resume") if it["body"].get("allow_rollback")]
+        for lineage in {it["lineage"] for it in self.answers} - {None}:
+            last = max((it for it in self.answers if it["lineage"] == lineage), key=lambda it: it["start"])
+            successor = min(
+                (it for it in self.observations if it["reply"]["rollback_count"] == lineage + 1),
+                key=lambda it: it["end"],
+                default=None,
+            )
+            if successor and not self.checker.restores:
+                candidates = [
+                    it for it in consents if it["body"]["epoch"] >= last["epoch"] and it["start"] < successor["end"]
+                ]
+                if not candidates:
+                    self.report("rollback_with_old_epoch", last, successor)
+                elif all(it.get("first_start", it["start"]) < last["start"] for it in candidates):
+                    self.report("rollback_with_earlier_consent", last, candidates[-1], successor)
 
     def replay_lineage(self, prefix, events, unknown):
         violations, history = [], prefix + [unknown] * (max(it["sequence"] for it in events) - len(prefix))

@@ -11,6 +11,7 @@ import itertools
 import json
 import multiprocessing
 import os
+import queue
 import random
 import shutil
 import signal
@@ -24,9 +25,11 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from check_history import SECTOR, TEMPLATE_TAG, check_directory, print_report
 
+import harness.cluster
 from harness import (
     MIB,
     Cluster,
+    Proxy,
     check_equal,
     enter_network_namespace,
     map_concurrently,
@@ -37,6 +40,7 @@ from harness import (
     start_task,
     wait_until,
 )
+from harness.power_support import cut_power, move_to_faulty_disk
 from harness.processes import enter_mount_namespace
 
 DEVICES = ("memory", "disk")
@@ -94,6 +98,16 @@ STORE_FAULTS = ["kill_store", "stop_store", "store_errors", "store_outage", "sto
 HOST_FAULTS = PROCESS_FAULTS + DISK_FAULTS + LINK_FAULTS
 VOLUME_FAULTS = ["stall_host_disk", "fill_host_disk"]  # These need the loop devices of a profile in VOLUME_PROFILES.
 VOLUME_PROFILES = ("disks", "one_disk")
+DAMAGE_FAULTS = [
+    "damage_object",
+    "damage_object",
+    "damage_object",
+    "damage_template",
+    "corrupt_store_reads",
+    "request_verification",
+]
+DEVICE_FAULTS = ["fail_host_writes", "cut_host_power"]  # These need the FaultyDisk of the profile disk_errors.
+AGENT_FAULTS = ["kill_agent", "terminate_agent", "stop_agent", "stop_vm"]
 CLUSTER_FAULTS = COORDINATOR_FAULTS + PEER_FAULTS + STORE_FAULTS
 PROFILES = {
     "calm": [["drain"]],
@@ -105,12 +119,25 @@ PROFILES = {
     "one_disk": [["stall_host_disk", "fill_host_disk", "stall_coordinator_disk"], ["drain"]],
     "coordinators": [COORDINATOR_FAULTS + PEER_FAULTS, ["drain"]],
     "agents": [["kill_agent", "terminate_agent", "empty_disk_live_vms", "stop_vm"]] * 2 + [STORE_FAULTS, ["drain"]],
+    "damage": [DAMAGE_FAULTS, DAMAGE_FAULTS, ["drain"]],
+    "damage_mixed": [DAMAGE_FAULTS, DAMAGE_FAULTS, HOST_FAULTS, CLUSTER_FAULTS, ["drain"]],
+    "mass_rollbacks": [["partition_hosts"], AGENT_FAULTS + ["kill_vm"], COORDINATOR_FAULTS + STORE_FAULTS, ["drain"]],
+    "slow_links": [
+        ["slow_host_links"],
+        ["slow_host_links", "slow_store_link"],
+        ["slow_peer_links"],
+        AGENT_FAULTS,
+        ["drain"],
+    ],
+    "restores": [["restore_backup"], ["drain"]],
+    "restores_mixed": [["restore_backup"], AGENT_FAULTS + LINK_FAULTS + ["kill_vm"], ["drain"]],
+    "disk_errors": [DEVICE_FAULTS, AGENT_FAULTS, ["drain"]],
     "losses": [["kill_vm", "kill_vm", "partition_host", "crash_host", "kill_agent", "stop_agent"]] * 2 + [["drain"]],
 }
 OPERATION_WEIGHTS = {
     "write": 30, "read": 24, "read_all": 0.4, "proxied_write": 4, "proxied_read": 4, "get": 8, "resume": 2,
     "checkpoint": 1.5, "evict": 0.8, "move": 0.8, "idle_timeout": 1, "stale_guest": 2, "stale_command": 1.5,
-    "create": 0.5, "pause": 0.25, "slow_write": 1, "aborted_write": 0.5,
+    "create": 0.5, "pause": 0.25, "slow_write": 1, "aborted_write": 0.5, "early_rollback": 0,
 }  # fmt: skip
 SESSION_FIELDS = [
     "id",
@@ -125,6 +152,29 @@ SESSION_FIELDS = [
     "metadata",
 ]
 FORK_CONTEXT = multiprocessing.get_context("fork")
+
+
+class LatencyProxy(Proxy):
+    """A Proxy that delays each chunk of both directions by `latency` seconds, without limiting the throughput."""
+
+    latency = 0
+
+    def _copy_stream(self, source, destination, filter_chunks):
+        def delay_chunks(chunks):
+            pending = queue.Queue(256)
+
+            def read_chunks():
+                with contextlib.suppress(OSError):
+                    for chunk in chunks:
+                        pending.put((time.monotonic() + self.latency, chunk))
+                pending.put(None)
+
+            start_task(read_chunks)
+            for due_time, chunk in iter(pending.get, None):
+                time.sleep(max(0, due_time - time.monotonic()))
+                yield chunk
+
+        super()._copy_stream(source, destination, lambda chunks: filter_chunks(delay_chunks(chunks)))
 
 
 def run_nft(script):
@@ -220,6 +270,11 @@ class Run:
             coordinator_flags += f" --max-requests {options.max_requests}"
             host_flags += f" --max-requests {options.max_requests // 4}"
         host_flags += " --precopy-min-size 256KiB --store-spare-connections 4"
+        if options.profile == "slow_links":
+            harness.cluster.Proxy = LatencyProxy
+        if options.profile.startswith("restores"):
+            self.settings["retention"] = 43200
+            coordinator_flags = coordinator_flags.replace("--deleted-retention 4000ms", "")
         self.store_profile = STORE_PROFILES[self.settings["store"]]
         self.cluster = cluster = Cluster(
             4, coordinator_flags, host_flags, proxy_nodes=True, proxy_store=True, store_profile=self.store_profile
@@ -235,6 +290,11 @@ class Run:
             enter_mount_namespace()
             for node in cluster.nodes[1:]:
                 mount_volume(node, "500M" if node.name in cluster.hosts else "100M")
+        if options.profile == "disk_errors":
+            self.disks = {
+                name: move_to_faulty_disk(cluster.hosts[name], size_bytes=600 * MIB) for name in ("host-2", "host-3")
+            }
+        self.backups, self.damaged_paths, self.repaired_paths = [], set(), set()
         arguments = []
         for device in DEVICES:
             path = cluster.directory / f"{device}.img"
@@ -272,7 +332,9 @@ class SharedSession:
 
     def __init__(self, run, recorder, session_id, rng):
         self.run, self.recorder, self.id = run, recorder, session_id
-        has_template = rng.random() < min(0.5, 5 / run.options.sessions)
+        has_template = rng.random() < min(
+            run.options.template_share, 10 * run.options.template_share / run.options.sessions
+        )
         self.size = (
             TEMPLATE_DEVICE_BYTES
             if has_template
@@ -283,7 +345,7 @@ class SharedSession:
         self.tags, self.timeout_values = itertools.count(2), itertools.count(1000)
         self.mean_delay = rng.choice([0.015, 0.04, 0.1, 0.4]) * run.options.delay_factor
         self.command_factor = rng.choice([0.15, 1, 1, 3]) * run.options.command_factor
-        self.rollback_probability = rng.choice([0, 0.02, 0.3])
+        self.rollback_probability = run.options.rollback_probability or rng.choice([0, 0.02, 0.3])
         self.paused_until, self.is_finished, self.is_dead = 0, False, False
         recorder.record_event(kind="session", session=session_id, size=self.size, has_template=has_template)
 
@@ -293,8 +355,9 @@ class Client:
         self.shared, self.run, self.cluster, self.rng = shared, shared.run, shared.run.cluster, rng
         self.bound, self.latest, self.old_bindings, self.old_writes = None, None, [], []
 
-    def call_api(self, command, body=None, may_duplicate=True, is_duplicate=False):
-        path = f"/v1/sessions/{self.shared.id}"
+    def call_api(self, command, body=None, may_duplicate=True, first_start=None):
+        path, is_duplicate = f"/v1/sessions/{self.shared.id}", first_start is not None
+        first_start = first_start or time.monotonic()
         method, path, payload = {
             "create": ("POST", "/v1/sessions", body),
             "get": ("GET", path, None),
@@ -302,19 +365,19 @@ class Client:
         }.get(command, ("POST", f"{path}/{command}", body))
         if command != "get" and may_duplicate and self.rng.random() < 0.2:
             delay = self.rng.choice([0, 0.02, self.rng.random(), self.rng.random() * 8])
-            timer = threading.Timer(delay, self.send_duplicate, (command, body))
+            timer = threading.Timer(delay, self.send_duplicate, (command, body, first_start))
             timer.daemon = False
             timer.start()
         node, start = self.rng.choice(self.cluster.coordinators), time.monotonic()
         is_abandoned = may_duplicate and self.rng.random() < self.run.options.abandon_probability
         timeout = self.rng.choice([0.0005, 0.003, 0.02]) if is_abandoned else API_TIMEOUT
         response = send_request(node.port, method, path, self.cluster.tokens["client"], payload, timeout)
-        fields = dict(describe_response(response, start), is_abandoned=is_abandoned)
+        fields = dict(describe_response(response, start), is_abandoned=is_abandoned, first_start=first_start)
         if response.status in (200, 201, 202):
             fields["reply"] = summarize_session(response.json)
             if not is_duplicate:
                 self.latest = response.json
-            self.shared.is_dead |= response.json["dead_reason"] in ("vm_exited", "deleted", "snapshot_corrupt")
+            self.shared.is_dead |= response.json["dead_reason"] in ("vm_exited", "deleted")
         self.shared.recorder.record_event(
             kind="api",
             session=self.shared.id,
@@ -326,9 +389,9 @@ class Client:
         )
         return response
 
-    def send_duplicate(self, command, body):
+    def send_duplicate(self, command, body, first_start=None):
         if not self.run.stop_event.is_set():
-            self.call_api(command, body, False, True)
+            self.call_api(command, body, False, first_start or time.monotonic())
 
     def call_guest(
         self, binding, operation, device=None, offset=0, length=0, tag=None, timeout=GUEST_TIMEOUT, mode=None
@@ -456,6 +519,8 @@ class Client:
             body = {"epoch": rng.randint(max(1, epoch - 3), epoch - 1)}
             command = rng.choice(["evict", "checkpoint", "resume", "resume", "delete"])
             self.call_api(command, {**body, "allow_rollback": rng.random() < 0.7} if command == "resume" else body)
+        elif operation == "early_rollback":
+            self.bind_session({"allow_rollback": True, "epoch": epoch})
         elif operation == "create":
             self.call_api("create", shared.create_body)
         elif operation == "pause":
@@ -475,7 +540,9 @@ class Client:
         """Read everything on the session's host and on another, and leave the session idle."""
         response = wait_until(lambda: (it := self.call_api("get", None, False)).status in (200, 404) and it, 30)
         if response.json.get("state", "dead") == "dead":
-            return
+            # Every damaged object has been put back, so a resume must revive the session.
+            if response.json.get("dead_reason") != "snapshot_corrupt":
+                return
         start, response = time.monotonic(), self.cluster.call_api("GET", f"sessions/{self.shared.id}/history")
         if response.status == 200:
             self.shared.recorder.record_event(
@@ -587,11 +654,11 @@ class Injector:
         )
 
     def restart_node(self, node, delay, action=lambda: None, signal_number=signal.SIGKILL):
-        if not node.is_running():
+        if not node.is_running() and not (self.run.backups and node.name in self.cluster.hosts):
             detail = f"{node.name} exited with {node.process.returncode}: {node.log_path.read_text()[-400:]}"
             self.recorder.record_event(kind="violation", rule="node_exited", detail=detail)
         node.stop_process(signal_number)
-        if signal_number == signal.SIGTERM and node.process.returncode != 0:
+        if signal_number == signal.SIGTERM and not self.run.backups and node.process.returncode != 0:
             self.recorder.record_event(
                 kind="violation", rule="sigterm_exit_code", detail=f"{node.name} {node.process.returncode}"
             )
@@ -781,6 +848,150 @@ class Injector:
                     kind="violation", rule="replica_not_ready", detail=f"{peer.name} 30 s after {kind}"
                 )
 
+    def damage_object(self, kind, fault):
+        """Remove, truncate or change stored objects, and put them back later."""
+        rng, cluster = self.rng, self.cluster
+        paths = cluster.list_objects("templates" if kind == "damage_template" else "sessions")
+        paths = [it for it in paths if it not in self.run.damaged_paths]
+        originals = {}
+        for path in rng.sample(paths, min(len(paths), 1 if kind == "damage_template" else rng.choice([1, 4, 12]))):
+            with contextlib.suppress(OSError, ValueError):
+                data, mode = path.read_bytes(), rng.choice(["remove", "truncate", "change", "change"])
+                offset = rng.randrange(len(data))
+                self.run.damaged_paths.add(path)
+                originals[path] = data
+                fault.setdefault("objects", []).append([path.name, mode])
+                if mode == "remove":
+                    path.unlink()
+                    continue
+                with open(path, "r+b") as file:
+                    file.seek(offset)
+                    file.truncate() if mode == "truncate" else file.write(bytes([data[offset] ^ 0xFF]))
+        if rng.random() < 0.5:
+            self.request_verifications()
+        time.sleep(rng.choice([0.5, 2, 6, 12]))
+        for path, data in originals.items():
+            temporary_path = cluster.directory / f"repair-{rng.getrandbits(48)}"
+            temporary_path.write_bytes(data)
+            temporary_path.replace(path)
+            self.run.damaged_paths.discard(path)
+            self.run.repaired_paths.add(path)
+
+    def request_verifications(self):
+        for session in self.cluster.call_api("GET", "sessions?limit=1000", None, 2).json.get("sessions", []):
+            if session["saved_snapshot"] and self.rng.random() < 0.7:
+                self.cluster.call_api("POST", f"sessions/{session['id']}/verify", {}, 0.3)
+        if self.rng.random() < 0.3:
+            self.cluster.call_api("POST", "templates/base/report-damage", {}, 1)
+
+    def set_latency(self, proxies, round_trips):
+        latency = self.rng.choice(round_trips) / 2
+        for proxy in proxies:
+            proxy.latency = latency
+        time.sleep(self.rng.uniform(4, 16))
+        for proxy in proxies:
+            proxy.latency = 0
+
+    def partition_hosts(self):
+        """Partition two or three hosts until about host_lost_timeout."""
+        lease, lost = self.run.settings["lease"], self.run.settings["lost"]
+        hosts, start = self.rng.sample(list(self.cluster.hosts.values()), self.rng.choice([2, 3])), time.monotonic()
+        seconds = self.rng.choice([lease + self.rng.uniform(0, 1.5), lost + self.rng.uniform(-0.5, 3)])
+        self.disturb_links(
+            [proxy for host in hosts for proxy in host.proxies], self.rng.choice(["both", "both", "replies"]), seconds
+        )
+        for host in hosts:
+            self.recorder.record_event(
+                kind="fault", fault="partition_host", node=host.name, start=start, end=time.monotonic()
+            )
+        time.sleep(2)
+
+    def restore_backup(self):
+        """Take a backup, and restore it or, with --older-backups, any earlier one."""
+        cluster, run = self.cluster, self.run
+        path = cluster.directory / f"backup-{len(run.backups)}"
+        if cluster.run_cli("fleet", "backup", path).returncode:
+            return
+        run.backups.append(path)
+        time.sleep(self.rng.uniform(3, 14))
+        path, start = self.rng.choice(run.backups) if run.options.older_backups else path, time.monotonic()
+        for node in cluster.coordinators:
+            node.stop_process()
+        for node in cluster.coordinators:
+            node.erase_data()
+            node.start_process("--restore", path)
+
+        def is_recovered():
+            # Agents exit after a restore, and the documented unit restarts them.
+            for host in cluster.hosts.values():
+                if run.node_locks[host.name].acquire(blocking=False):
+                    if not host.is_running():
+                        host.start_process()
+                    run.node_locks[host.name].release()
+            hosts = cluster.call_api("GET", "hosts", None, 1).json.get("hosts", [])
+            is_leased = len(hosts) == len(cluster.hosts) and all(
+                it["state"] in ("ready", "draining", "drained") for it in hosts
+            )
+            return is_leased and cluster.call_api("GET", "sessions", None, 1).status == 200
+
+        if not wait_until(is_recovered, 120, 0.3):
+            self.recorder.record_event(kind="violation", rule="replica_not_ready", detail="120 s after restore_backup")
+        self.recorder.record_event(
+            kind="fault", fault="restore_backup", node="coordinators", start=start, end=time.monotonic()
+        )
+        time.sleep(6)
+
+    def inject_device_fault(self, kind):
+        name, disk = self.rng.choice(list(self.run.disks.items()))
+        host = self.cluster.hosts[name]
+        with self.run.node_locks[name]:
+            start = time.monotonic()
+            if kind == "fail_host_writes":
+                with disk.fail_writes():
+                    time.sleep(self.rng.uniform(0.5, 7))
+                time.sleep(self.rng.uniform(0, 4))
+            # The file system may be read-only now, so the operator reboots the machine.
+            cut_power([host], [disk])
+            host.start_process()
+            host.wait_until_ready()
+            self.recorder.record_event(
+                kind="fault", fault="crash_host", cause=kind, node=name, start=start, end=time.monotonic()
+            )
+
+    def inject_unlocked_fault(self, kind, host):
+        """Inject a fault that can overlap any other. Return False if kind is not such a fault."""
+        cluster, fault = self.cluster, dict(fault=kind, node="store", start=time.monotonic())
+        if kind in ("partition_hosts", "restore_backup", *DEVICE_FAULTS):
+            self.inject_device_fault(kind) if kind in DEVICE_FAULTS else getattr(self, kind)()
+            return True
+        if kind in ("damage_object", "damage_template"):
+            self.damage_object(kind, fault)
+        elif kind == "request_verification":
+            self.request_verifications()
+        elif kind == "corrupt_store_reads":
+            host.store_proxy.is_corrupting = True
+            time.sleep(self.rng.uniform(1, 8))
+            host.store_proxy.is_corrupting = False
+        elif kind == "slow_host_links":
+            fault["node"] = host.name
+            self.set_latency(host.proxies, [0.2, 0.8, 1.5, self.run.settings["lease"] * 0.35])
+        elif kind == "slow_store_link":
+            self.set_latency([host.store_proxy], [0.1, 0.5, 2])
+        elif kind == "slow_peer_links":
+            fault["node"], ports = "coordinators", [node.port for node in cluster.coordinators]
+            nodes = self.rng.sample(cluster.coordinators, self.rng.choice([1, 3]))
+            links = [
+                it
+                for node in nodes
+                for it in node.proxies
+                if it.source in cluster.coordinators and it.target_port in ports
+            ]
+            self.set_latency(links, [0.1, 0.4, 1])
+        else:
+            return False
+        self.recorder.record_event(kind="fault", end=time.monotonic(), **fault)
+        return True
+
     def inject_faults(self, kinds, deadline):
         cluster, rng = self.cluster, self.rng
         while time.monotonic() < deadline:
@@ -793,6 +1004,8 @@ class Injector:
                 wait_until(lambda: cluster.is_host_drained(host.name), rng.choice([0.05, 0.5, 12]), 0.05)
                 time.sleep(rng.choice([0, 1]))
                 self.change_drain(host.name, "undrain")
+                continue
+            if self.inject_unlocked_fault(kind, host):
                 continue
             node = host
             if kind not in HOST_FAULTS + VOLUME_FAULTS:
@@ -829,7 +1042,12 @@ def audit_cluster(run, recorder, processes):
     def list_resources():
         vms = [it for host in cluster.hosts.values() for it in list_vm_sessions(host).values()]
         directories = [str(it) for host in cluster.hosts.values() for it in host.data_directory.glob("vms/*/*")]
-        return [path.name for path in cluster.list_objects("sessions")] + vms + directories
+        # The store does not list a file that a repair wrote after the object was deleted.
+        return (
+            [path.name for path in cluster.list_objects("sessions") if path not in run.repaired_paths]
+            + vms
+            + directories
+        )
 
     run.stop_event.set()
     recorder.record_event(kind="end_of_load", start=time.monotonic())
@@ -849,6 +1067,9 @@ def audit_cluster(run, recorder, processes):
     run.audit_event.set()
     wait_until(lambda: not any(process.is_alive() for process in processes), 340)
     assert {process.exitcode for process in processes} == {0}, f"exit codes: {[it.exitcode for it in processes]}"
+    for session in list_sessions(cluster) if run.backups else []:
+        if session["state"] == "dead":  # The checker reports the deleted sessions that a restore has revived.
+            cluster.call_api("DELETE", f"sessions/{session['id']}")
     if (result := cluster.verify_fleet()).returncode:
         recorder.record_event(kind="violation", rule="fleet_verify", detail=(result.stdout + result.stderr)[:1500])
     for session in list_sessions(cluster):
@@ -863,6 +1084,7 @@ def audit_cluster(run, recorder, processes):
 
 def run_load(options):
     options.output_directory.mkdir(parents=True)
+    OPERATION_WEIGHTS["early_rollback"] = options.early_rollback_weight
     if options.drop_packets:
         enter_network_namespace()
     run = Run(options)
@@ -917,6 +1139,12 @@ parser.add_argument(
 )
 parser.add_argument("--clients", type=int, default=4, help="maximum number of clients of one session")
 parser.add_argument("--command-factor", type=float, default=1, help="multiplies the share of lifecycle commands")
+parser.add_argument("--template-share", type=float, default=0.5, help="share of sessions with a template")
+parser.add_argument("--rollback-probability", type=float, help="probability that a client accepts an offered rollback")
+parser.add_argument(
+    "--early-rollback-weight", type=float, default=0, help="weight of allow_rollback resumes that no 409 preceded"
+)
+parser.add_argument("--older-backups", action="store_true", help="restore any earlier backup instead of the latest")
 parser.add_argument("--sweep-interval", default="4s")
 parser.add_argument("--default-timeouts", action="store_true")
 arguments = parser.parse_args()

@@ -17,7 +17,10 @@ from harness import Cluster, Proxy, check_equal, run_case, wait_until
 from harness.operator_support import IS_CONTROL, spawn_cli
 
 # The case restarts the agent that the file `request` names, and then removes the file.
-SCRIPT = 'echo "$ROLL_HOST" > next && mv next request; for _ in $(seq 300); do [ -e request ] || exit 0; sleep 0.1; done; exit 1'
+SCRIPT = (
+    'echo "$ROLL_HOST" > next && mv next request; '
+    "for _ in $(seq 300); do [ -e request ] || exit 0; sleep 0.1; done; exit 1"
+)
 
 
 def refuse_stream(chunk):
@@ -44,7 +47,10 @@ def check_roll():
     check_equal(
         (exit_code, leased_count), (0, 3) if IS_CONTROL else (1, 2), "the exit code and the number of leased hosts"
     )
-    return f"exit code {exit_code}, {roll.read_log().splitlines()[-1][:60]!r}, restarted {restarted_names}, {leased_count} of 3 hosts have a lease"
+    return (
+        f"exit code {exit_code}, {roll.read_log().splitlines()[-1][:60]!r}, "
+        f"restarted {restarted_names}, {leased_count} of 3 hosts have a lease"
+    )
 
 
 run_case(check_roll)
