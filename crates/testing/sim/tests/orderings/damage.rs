@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sandplane_lifecycle::{SnapshotOrigin, VmSize};
+use sandplane_lifecycle::{SnapshotOrigin, VmEvent, VmSize};
 use sandplane_protocol::api::{CreateSession, Template};
 use sandplane_protocol::guest::{ByteRange, Device};
+use sandplane_runtime_sim::MessageAction;
 use sandplane_runtime_sim::ObjectDamage;
 use sandplane_snapshot::UploadRequest;
 use sandplane_vm::Geometry;
@@ -63,14 +64,38 @@ fn a_vm_reads_its_template_from_the_store_once_the_cache_evicts_it() {
     });
 }
 
+/// The first agent finds the damage and cannot report it. The second must find it again.
+#[test]
+fn damage_that_a_restarted_agent_has_forgotten_is_rewritten() {
+    run_script(&create_config(), &["the report is held back", "VM 1: Destroyed"], async |script| {
+        let cluster = &script.cluster;
+        damage_saved_pack(script).await;
+        let damage_report = script.filter_reports(|event| {
+            matches!(event, VmEvent::DamageFound | VmEvent::SnapshotStored(_))
+                .then_some(MessageAction::Drop)
+        });
+        script.start_eviction().await;
+        damage_report.await;
+        cluster.kill_node(FIRST_HOST);
+        script.clear_filter();
+        cluster.start_node(FIRST_HOST);
+        script.check_saved_contents().await;
+    });
+}
+
+/// Saves page 0, damages its pack, and writes page 1.
+async fn damage_saved_pack(script: &Script) {
+    script.save_checkpoint().await;
+    let keys = script.cluster.store().list_keys();
+    let key = keys.iter().find(|key| key.ends_with(".pack")).unwrap();
+    script.cluster.damage_object(key, ObjectDamage::InvertedByte(2000));
+    script.write_page(1).await;
+}
+
 #[test]
 fn eviction_rewrites_a_pack_that_was_damaged_after_its_checkpoint_and_that_nothing_has_read() {
     run_script(&create_config(), &[], async |script| {
-        script.save_checkpoint().await;
-        let keys = script.cluster.store().list_keys();
-        let key = keys.iter().find(|key| key.ends_with(".pack")).unwrap();
-        script.cluster.damage_object(key, ObjectDamage::InvertedByte(2000));
-        script.write_page(1).await;
+        damage_saved_pack(script).await;
         script.start_eviction().await;
         script.check_saved_contents().await;
     });
