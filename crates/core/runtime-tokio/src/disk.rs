@@ -75,12 +75,30 @@ fn read_range(file: &fs::File, offset: u64, length: usize) -> io::Result<Bytes> 
 
 /// A [`Disk`] on a directory, which stays locked while the disk or one of its files is open.
 #[derive(Debug)]
-pub struct DirectoryDisk(Arc<DirectoryLock>);
+pub struct DirectoryDisk {
+    lock: Arc<DirectoryLock>,
+    /// The locked directory, or a subdirectory of it that may not exist yet.
+    path: PathBuf,
+}
 
 impl DirectoryDisk {
     /// Opens `path` with [`lock_directory`].
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
-        Ok(Self(Arc::new(lock_directory(path)?)))
+        let lock = lock_directory(path)?;
+        Ok(Self { path: lock.path.clone(), lock: Arc::new(lock) })
+    }
+
+    /// Opens the subdirectory `name`. If it cannot be created, as on a full disk, it counts as empty
+    /// and is created with its first file, under the lock of this disk.
+    pub fn open_subdirectory(&self, name: &str) -> io::Result<Self> {
+        let path = self.resolve_name(name)?;
+        Self::open(&path).or_else(|error| {
+            if path.exists() {
+                return Err(error);
+            }
+            tracing::warn!(%error, "continuing without the directory");
+            Ok(Self { lock: self.lock.clone(), path })
+        })
     }
 
     fn resolve_name(&self, name: &str) -> io::Result<PathBuf> {
@@ -88,14 +106,14 @@ impl DirectoryDisk {
             let message = format!("{name:?} is not a file name");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        Ok(self.0.path.join(name))
+        Ok(self.path.join(name))
     }
 
     async fn run_locked<T: Send + 'static>(
         &self,
         job: impl FnOnce(Arc<DirectoryLock>) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let lock = self.0.clone();
+        let lock = self.lock.clone();
         // `lock` outlives the job, even if the caller is cancelled and the job drops its clone.
         run_blocking(move || job(lock.clone())).await
     }
@@ -105,7 +123,11 @@ impl DirectoryDisk {
 impl Disk for DirectoryDisk {
     async fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let path = self.resolve_name(name)?;
-        self.run_locked(|lock| {
+        let directory = self.path.clone();
+        self.run_locked(move |lock| {
+            if directory != lock.path {
+                create_directory(&directory)?;
+            }
             let file = OpenOptions::new()
                 .read(true)
                 .write(true)
@@ -123,9 +145,13 @@ impl Disk for DirectoryDisk {
     }
 
     async fn list(&self) -> io::Result<Vec<String>> {
-        self.run_locked(|lock| {
+        let directory = self.path.clone();
+        self.run_locked(move |lock| {
             let mut names = Vec::new();
-            for entry in fs::read_dir(&lock.path)? {
+            if directory != lock.path && !directory.try_exists()? {
+                return Ok(names);
+            }
+            for entry in fs::read_dir(directory)? {
                 let entry = entry?;
                 if !entry.file_type()?.is_dir() {
                     names.extend(entry.file_name().into_string());
@@ -148,7 +174,12 @@ impl Disk for DirectoryDisk {
     }
 
     async fn sync_directory(&self) -> io::Result<()> {
-        self.run_locked(|lock| lock.directory.sync_all()).await
+        let directory = self.path.clone();
+        self.run_locked(move |lock| match directory == lock.path {
+            true => lock.directory.sync_all(),
+            false => fs::File::open(directory)?.sync_all(),
+        })
+        .await
     }
 
     fn is_congested(&self) -> bool {

@@ -30,6 +30,22 @@ async fn directory_stays_locked_while_a_file_is_open() {
     lock_directory(&path).unwrap();
 }
 
+#[tokio::test]
+async fn subdirectory_that_cannot_be_created_is_empty_until_it_can() {
+    let parent = tempfile::tempdir().unwrap();
+    let path = parent.path().join("cache");
+    // A dangling link fails the creation for root too.
+    std::os::unix::fs::symlink("missing", &path).unwrap();
+    let disk = DirectoryDisk::open(parent.path()).unwrap().open_subdirectory("cache").unwrap();
+    assert!(disk.list().await.unwrap().is_empty() && disk.open("file").await.is_err());
+    assert!(disk.get_space().await.unwrap().total_bytes > 0);
+    std::fs::remove_file(&path).unwrap();
+    disk.open("file").await.unwrap();
+    disk.sync_directory().await.unwrap();
+    assert_eq!(disk.list().await.unwrap(), ["file"]);
+    assert!(path.join("file").exists());
+}
+
 #[test]
 fn child_process_does_not_inherit_the_lock() {
     let directory = tempfile::tempdir().unwrap();

@@ -14,9 +14,7 @@ use sandplane_host::{
 };
 use sandplane_lifecycle::{Capacity, CheckpointPolicy, HostId, VmSize};
 use sandplane_runtime::DEFAULT_SPARE_CONNECTIONS;
-use sandplane_runtime_tokio::{
-    DirectoryDisk, S3Config, S3Store, get_connection_limit, lock_directory,
-};
+use sandplane_runtime_tokio::{DirectoryDisk, S3Config, S3Store, get_connection_limit};
 use sandplane_snapshot::EngineConfig;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -145,10 +143,11 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         spare_connections: arguments.store_spare_connections,
         ..arguments.s3.read_config()?
     })?);
-    let _lock = lock_directory(&arguments.data_dir)?;
+    let data_disk = DirectoryDisk::open(&arguments.data_dir)?;
+    sandplane_vm_process::require_adoptable_vms(&arguments.data_dir).await?;
     // A cache write past the file size limit must fail without ending the agent.
     let _file_size_signal = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
-    let cache_disk = Arc::new(DirectoryDisk::open(arguments.data_dir.join("cache"))?);
+    let cache_disk = Arc::new(data_disk.open_subdirectory("cache")?);
     let process = NodeProcess::bind(
         arguments.listen,
         &arguments.network.server,

@@ -6,13 +6,14 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{FallocateFlags, fallocate};
+use rustix::process::Pid;
 use sandplane_lifecycle::{StoredSnapshot, VmKey};
 use sandplane_vm::Device;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::identity::parse_key;
-use crate::process::ProcessRecord;
+use crate::identity::{VmName, parse_key};
+use crate::process::{PidScope, ProcessRecord};
 
 const VMS_DIRECTORY: &str = "vms";
 const RECORD_FILE: &str = "process.json";
@@ -72,6 +73,11 @@ impl VmDirectory {
     /// Returns `None` if the record is missing or damaged, which proves nothing.
     pub(crate) fn read_record(&self) -> io::Result<Option<ProcessRecord>> {
         read_json(&self.path.join(RECORD_FILE))
+    }
+
+    /// Returns the live VM that the record names, unless the record or the process is unreadable.
+    pub(crate) fn find_recorded_vm(&self, scope: &PidScope) -> Option<(Pid, VmName)> {
+        self.read_record().ok()??.find_vm(scope).ok()?
     }
 
     /// Losing `record` in a power loss is harmless, because the agent's record proves that exit.

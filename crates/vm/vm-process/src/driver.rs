@@ -214,8 +214,9 @@ impl Host {
         if self.get_vm(guard).is_none() && !self.absent_vms.lock().contains(&guard.key) {
             #[cfg(test)]
             tests::SCAN_COUNT.fetch_add(1, std::sync::atomic::Ordering::SeqCst);
-            for (pid, name) in scan_vm_processes(&self.scope.tag)? {
-                if name.key == guard.key {
+            let recorded = self.get_directory(guard).find_recorded_vm(&self.scope.pids);
+            for (pid, name) in scan_vm_processes(&self.scope.tag)?.into_iter().chain(recorded) {
+                if name.key == guard.key && name.host == self.scope.tag {
                     self.adopt_vm(guard, pid, name)?;
                 }
             }

@@ -8,10 +8,10 @@ use sandplane_lifecycle::VmKey;
 use sandplane_runtime_tokio::run_blocking;
 use sandplane_vm::VmError;
 
-use crate::directory::VmDirectory;
+use crate::directory::{VmDirectory, list_vm_directories};
 use crate::driver::describe_failure;
 use crate::identity::HostTag;
-use crate::process::{Process, scan_vm_processes};
+use crate::process::{PidScope, Process, scan_vm_processes};
 
 /// A reference to one VM's process, which a reuse of its pid cannot redirect.
 pub struct VmProcess {
@@ -42,6 +42,27 @@ pub async fn find_vm_processes(data_dir: &Path) -> io::Result<Vec<VmProcess>> {
         );
     }
     Ok(vms)
+}
+
+/// Fails if `data_dir` has the files of a live VM that its agent cannot adopt, because the directory
+/// was moved or copied, or the user has changed. That agent would report the VM as absent.
+pub async fn require_adoptable_vms(data_dir: &Path) -> Result<(), VmError> {
+    let path = data_dir.to_owned();
+    let check = move || {
+        let (tag, scope) = (HostTag::new(&path)?, PidScope::read()?);
+        for key in list_vm_directories(&path)? {
+            let vm = VmDirectory::new(&path, &key).find_recorded_vm(&scope);
+            if let Some((pid, _)) = vm.filter(|(_, name)| name.host != tag) {
+                return Err(io::Error::other(format!(
+                    "VM {key} is alive as process {pid}, which was started with another data \
+                     directory path or by another user; start the agent as before and drain it first"
+                )));
+            }
+        }
+        Ok(())
+    };
+    let action = format!("adopt the VMs of {}", data_dir.display());
+    run_blocking(check).await.map_err(describe_failure(action))
 }
 
 /// Kills every VM process of `data_dir`, waits for their exits and removes their memory and disk

@@ -33,5 +33,5 @@ pub use child::{
 };
 pub use directory::list_vm_directories;
 pub use driver::{ProcessDriver, ProcessDriverConfig};
-pub use inventory::{VmProcess, find_vm_processes, terminate_all_vms};
+pub use inventory::{VmProcess, find_vm_processes, require_adoptable_vms, terminate_all_vms};
 pub use wire::FROZEN_HEADER;

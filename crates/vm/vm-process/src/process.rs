@@ -89,30 +89,30 @@ fn read_process_file(pid: i32, name: &str) -> io::Result<Option<String>> {
 /// Returns `false` if `pid` is no VM of this user, without accessing its memory. Reading `cmdline` or
 /// `status` can block on the memory of an unrelated process, or have to free all of it.
 ///
-/// A VM runs in `/`. Its standard error is its error log, or `/dev/null` if the first release started
-/// it. Its standard input is a socket until it leads a session, which no fork of it does.
+/// A VM leads a session, unlike any fork of it, and is found by its record until it does. It runs in
+/// `/`. Its standard error is its error log, or `/dev/null` if the first release started it.
 fn may_be_vm(pid: Pid) -> bool {
     let read_link = |name| {
         let target = fs::read_link(format!("/proc/{pid}/{name}")).ok()?;
         Some(target.to_string_lossy().into_owned())
     };
     // SAFETY: the call takes no pointer. That of `rustix` cannot return the session 0 of a kernel thread.
-    let leads_session = || unsafe { libc::getsid(pid.as_raw_pid()) } == pid.as_raw_pid();
-    test_kill_process(pid) != Err(Errno::PERM)
+    let session = unsafe { libc::getsid(pid.as_raw_pid()) };
+    session == pid.as_raw_pid()
+        && test_kill_process(pid) != Err(Errno::PERM)
         && read_link("cwd").is_none_or(|it| it == "/")
         && read_link("fd/2").is_none_or(|it| it == "/dev/null" || it.contains(ERROR_LOG_FILE))
-        && (read_link("fd/0").is_some_and(|it| it.starts_with("socket:")) || leads_session())
+}
+
+/// Returns the last argument of `pid` if it is the name of a VM.
+fn read_name_argument(pid: Pid) -> io::Result<Option<VmName>> {
+    let command_line = read_process_file(pid.as_raw_pid(), "cmdline")?.unwrap_or_default();
+    Ok(command_line.split_terminator('\0').next_back().and_then(VmName::parse))
 }
 
 /// Returns the name of `pid` if it is a VM process of this user.
 fn read_vm_name(pid: Pid) -> io::Result<Option<VmName>> {
-    if !may_be_vm(pid) {
-        return Ok(None);
-    }
-    let command_line = read_process_file(pid.as_raw_pid(), "cmdline")?.unwrap_or_default();
-    let Some(name) = command_line.split_terminator('\0').next_back().and_then(VmName::parse) else {
-        return Ok(None);
-    };
+    let Some(name) = read_name_argument(pid)? else { return Ok(None) };
     let status = read_process_file(pid.as_raw_pid(), "status")?.unwrap_or_default();
     let uid_prefix = format!("Uid:\t{}\t", rustix::process::getuid().as_raw());
     Ok(status.lines().any(|line| line.starts_with(&uid_prefix)).then_some(name))
@@ -123,7 +123,7 @@ pub(crate) fn scan_vm_processes(host: &HostTag) -> io::Result<Vec<(Pid, VmName)>
     let mut processes = Vec::new();
     for entry in fs::read_dir("/proc")? {
         let pid = entry?.file_name().to_str().and_then(|name| Pid::from_raw(name.parse().ok()?));
-        if let Some(pid) = pid
+        if let Some(pid) = pid.filter(|&pid| may_be_vm(pid))
             && let Some(name) = read_vm_name(pid)?
             && name.host == *host
         {
@@ -208,6 +208,14 @@ impl ProcessRecord {
         Ok(start_time.map(|start_time| Self::V1 { scope: scope.clone(), pid, start_time }))
     }
 
+    /// Returns the recorded process and its name, if it is a live VM of any host or user.
+    pub(crate) fn find_vm(&self, current: &PidScope) -> io::Result<Option<(Pid, VmName)>> {
+        let Self::V1 { scope, pid, start_time } = self;
+        let is_alive = scope == current && read_start_time(*pid)? == Some(*start_time);
+        let Some(pid) = Pid::from_raw((*pid).max(0)).filter(|_| is_alive) else { return Ok(None) };
+        Ok(read_name_argument(pid)?.map(|name| (pid, name)))
+    }
+
     /// Returns whether the recorded process ran on this machine and has verifiably ended.
     pub(crate) fn has_ended(&self, current: &PidScope) -> io::Result<bool> {
         self.verify_exit(current, read_process_file)
@@ -239,7 +247,6 @@ impl ProcessRecord {
 #[cfg(test)]
 mod tests {
     use std::io::Read;
-    use std::os::unix::net::UnixStream;
     use std::os::unix::process::CommandExt;
     use std::process::{Command, Stdio};
 
@@ -247,18 +254,17 @@ mod tests {
 
     #[test]
     fn scan_reads_the_command_line_only_of_a_process_that_can_be_a_vm() {
-        let name = "sandplane-vm-v1/tag/c/s/1/4096/4096";
-        for case @ (is_leader, has_socket, directory, has_error_pipe, is_read) in [
-            (true, false, "/", false, true),
-            (false, true, "/", false, true),
-            (false, false, "/", false, false),
-            (true, false, "/proc", false, false),
-            (true, false, "/", true, false),
+        let name = format!("sandplane-vm-v1/{}/c/s/1/4096/4096", std::process::id());
+        let (tag, scope) = (VmName::parse(&name).unwrap().host, PidScope::read().unwrap());
+        for case @ (is_leader, directory, has_error_pipe, is_read) in [
+            (true, "/", false, true),
+            (false, "/", false, false),
+            (true, "/proc", false, false),
+            (true, "/", true, false),
         ] {
-            let (_peer, socket) = UnixStream::pair().unwrap();
             let mut command = Command::new("sh");
-            command.args(["-c", "echo; read line", name]).current_dir(directory);
-            command.stdin(if has_socket { OwnedFd::from(socket).into() } else { Stdio::piped() });
+            command.args(["-c", "echo; read line", &name]).current_dir(directory);
+            command.stdin(Stdio::piped());
             command.stderr(if has_error_pipe { Stdio::piped() } else { Stdio::null() });
             if is_leader {
                 // SAFETY: `setsid` is one system call, which is allowed between fork and exec.
@@ -266,9 +272,13 @@ mod tests {
             }
             let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
             child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
-            let actual = read_vm_name(Pid::from_child(&child)).unwrap();
+            let scanned_count = scan_vm_processes(&tag).unwrap().len();
+            let pid = Pid::from_child(&child).as_raw_pid();
+            let start_time = read_start_time(pid).unwrap().unwrap();
+            let record = ProcessRecord::V1 { scope: scope.clone(), pid, start_time };
+            let is_found_by_record = record.find_vm(&scope).unwrap().is_some();
             child.kill().and_then(|()| child.wait()).unwrap();
-            assert_eq!(actual.is_some(), is_read, "{case:?}");
+            assert_eq!((scanned_count, is_found_by_record), (is_read.into(), true), "{case:?}");
         }
     }
 

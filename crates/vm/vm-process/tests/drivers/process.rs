@@ -13,7 +13,7 @@ use rustix::process::{Pid, Signal, kill_process_group};
 use sandplane_lifecycle::VmSize;
 use sandplane_protocol::guest::ByteRange;
 use sandplane_vm::{Device, VmDriver, VmError};
-use sandplane_vm_process::{ProcessDriver, terminate_all_vms};
+use sandplane_vm_process::{ProcessDriver, require_adoptable_vms, terminate_all_vms};
 
 use crate::machines::{Machine, ProcessMachine, create_driver_config, get_test_arguments};
 use crate::support::*;
@@ -272,6 +272,18 @@ async fn vms_belong_to_one_data_directory() {
     assert_eq!(get_write_sequence(&*vm).await, Err(VmError::Exited));
     assert!(!machine.get_vm_directory(&create_key(1)).join("disk").exists());
     assert_eq!(describe_lookup(&*machine.open_driver().await, &create_key(1)).await, "exited");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn moved_data_directory_is_refused_while_its_vm_is_alive() {
+    let (machine, _driver, vm) = start_machine::<ProcessMachine>().await;
+    require_adoptable_vms(&machine.data_dir).await.unwrap();
+    let new_path = machine.root.path().join("moved");
+    fs::rename(&machine.data_dir, &new_path).unwrap();
+    assert_failed(require_adoptable_vms(&new_path).await, "another data directory path");
+    machine.crash_vm(&create_key(1));
+    vm.wait_for_exit().await;
+    require_adoptable_vms(&new_path).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
