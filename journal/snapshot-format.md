@@ -50,7 +50,7 @@ the engine.
 The chosen option detects the same accidents, including a read from the wrong offset or object. It
 gives up a hash chain from the coordinator's record to each frame, so it does not resist someone
 who can write to the bucket. Referring to the template's manifest saves another 180 KB in each
-manifest.
+manifest. Restores have since closed that chain through the index: see `bugs/forged-frame-is-served.md`.
 
 ## Generations
 

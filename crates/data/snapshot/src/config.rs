@@ -66,8 +66,8 @@ pub struct EngineConfig {
     pub prefetch_concurrency: usize,
     /// Maximum uncompressed size of the pages of one background read.
     pub prefetch_read_bytes: u32,
-    /// Whether a background read of a pack's first frame includes the pack's index, so that the next
-    /// upload finds it in the cache. Turn it off only where an index is about as long as its pages.
+    /// Whether a read of a pack's first frame includes the pack's index, which otherwise takes a request
+    /// of its own. Turn it off only where an index is about as long as its pages.
     pub prefetches_indexes: bool,
     /// Delay before the first retry of a failed request.
     pub initial_retry_delay: Duration,

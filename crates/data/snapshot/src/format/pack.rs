@@ -1,8 +1,8 @@
 //! Packs: an index, then compressed frames that each end in a checksum.
 //!
-//! A pack's id is the hash of its index. A frame's checksum covers that id and the frame's number,
-//! so a reader that knows the id verifies any frame from one range read, and a manifest needs no
-//! hash per frame.
+//! A pack's id is the hash of its index, which holds the hash of each page and of all frames. So the
+//! recorded hash of a manifest authenticates every page. A frame's checksum only detects accidents:
+//! anyone can compute it.
 
 use std::cell::RefCell;
 use std::io::Cursor;
@@ -87,7 +87,7 @@ pub(crate) struct FrameRead {
 }
 
 impl FrameRead {
-    /// Extends a read of the first frame to the pack's index, so that the cache gets that too.
+    /// Extends a read of the first frame to the pack's index, which then needs no request of its own.
     pub(crate) fn include_adjacent_index(mut self) -> Self {
         if self.first_frame == 0 {
             self.byte_range.start = 0;
@@ -135,6 +135,11 @@ pub(crate) fn encode_pack(
 
 /// Decodes the index at the start of `data` into the pack's description and its page hashes.
 pub(crate) fn decode_index(id: Hash, data: &[u8]) -> Result<(Pack, Vec<Hash>), FormatError> {
+    decode_whole_index(id, data).map(|(pack, page_hashes, _)| (pack, page_hashes))
+}
+
+/// Like [`decode_index`], and also returns the hash of the frames.
+fn decode_whole_index(id: Hash, data: &[u8]) -> Result<(Pack, Vec<Hash>, Hash), FormatError> {
     let (index, rest) = decode_record::<Index>(MAGIC, data)?;
     let index_length = data.len() - rest.len();
     ensure!(hash_bytes(&data[..index_length]) == id, "the index does not match the pack's id");
@@ -142,7 +147,7 @@ pub(crate) fn decode_index(id: Hash, data: &[u8]) -> Result<(Pack, Vec<Hash>), F
     pack.validate()?;
     let (hash_count, page_count) = (index.page_hashes.len() as u64, pack.layout.pages.len());
     ensure!(hash_count == page_count, "the index has {hash_count} hashes for {page_count} pages");
-    Ok((pack, index.page_hashes))
+    Ok((pack, index.page_hashes, index.frames_hash))
 }
 
 /// Returns the number of pages in `object`, without verifying it, or `None` if it is not a pack.
@@ -163,14 +168,20 @@ pub fn measure_pack_range(object: &[u8], range: Range<usize>) -> Option<f64> {
 
 /// Verifies every byte of the complete pack `data`, and returns its description.
 pub(crate) fn verify_pack(id: Hash, data: &[u8]) -> Result<Pack, FormatError> {
-    let (pack, _) = decode_index(id, data)?;
+    let (pack, _, frames_hash) = decode_whole_index(id, data)?;
     let length = pack.length();
     ensure!(data.len() as u64 == length, "length is {}; expected {length}", data.len());
     let mut frames = &data[pack.index_length as usize..];
+    let mut frames_hasher = blake3::Hasher::new();
     for frame_number in 0..pack.layout.frame_lengths.len() {
         let frame = pack.take_frame(frame_number, &mut frames)?;
-        pack.verify_frame(frame_number, frame)?;
+        frames_hasher.update(pack.verify_frame(frame_number, frame)?);
     }
+    ensure!(
+        truncate_hash(frames_hasher.finalize().as_bytes()) == frames_hash
+            || is_bug_planted("r15_skip_frame_checksum"),
+        "the frames do not match their hash in the index"
+    );
     Ok(pack)
 }
 
@@ -238,9 +249,11 @@ impl Pack {
 
     /// Verifies and decompresses the frames in `data` that hold `read.pages`, and returns those
     /// pages concatenated. Damage to the frames between them is irrelevant and ignored.
+    /// `page_hashes` are those of the verified index.
     pub(crate) fn decode_frames(
         &self,
         read: &FrameRead,
+        page_hashes: &[Hash],
         mut data: &[u8],
     ) -> Result<Bytes, FormatError> {
         if read.byte_range.start == 0 {
@@ -264,6 +277,7 @@ impl Pack {
                 continue;
             }
             let compressed = self.verify_frame(frame_number, frame)?;
+            let (output_start, first_index) = (output.len(), frame_number * pages_per_frame);
             let is_whole = needed_count == addresses.len();
             plain.clear();
             let destination = if is_whole { &mut output } else { &mut plain };
@@ -276,6 +290,15 @@ impl Pack {
                 if read.pages.contains(*address) {
                     output.extend_from_slice(page);
                 }
+            }
+            let hashes = addresses.iter().zip(&page_hashes[first_index..]);
+            let needed_hashes = hashes.filter(|(address, _)| read.pages.contains(**address));
+            let pages = output[output_start..].chunks_exact(page_bytes);
+            for ((address, hash), page) in needed_hashes.zip(pages) {
+                ensure!(
+                    hash_bytes(page) == *hash || is_bug_planted("r15_skip_frame_checksum"),
+                    "page {address} does not match its hash in the index"
+                );
             }
         }
         Ok(output.into())

@@ -62,11 +62,15 @@ fn create_manifest() -> Manifest {
     }
 }
 
+fn compute_hashes(pack: &Pack) -> Vec<super::Hash> {
+    pack.layout.pages.iter().map(|address| hash_bytes(&create_page(address))).collect()
+}
+
 fn read_pages(pack: &Pack, data: &[u8], pages: &RoaringBitmap, gap: u64) -> Option<Vec<u8>> {
     let mut output = Vec::new();
     for read in pack.plan_reads(pages, gap) {
         let frames = data.get(read.byte_range.start as usize..read.byte_range.end as usize)?;
-        output.extend(pack.decode_frames(&read, frames).ok()?);
+        output.extend(pack.decode_frames(&read, &compute_hashes(pack), frames).ok()?);
     }
     Some(output)
 }
@@ -114,10 +118,13 @@ fn intact_frame_from_another_offset_or_pack_is_rejected() {
     let (pack, data) = create_pack(0..6);
     let (other_pack, other_data) = create_pack(6..12);
     let [read] = pack.plan_reads(&RoaringBitmap::from([0]), 0).try_into().unwrap();
-    assert!(pack.decode_frames(&read, &data[read.byte_range.start as usize..]).is_ok());
+    assert!(
+        pack.decode_frames(&read, &compute_hashes(&pack), &data[read.byte_range.start as usize..])
+            .is_ok()
+    );
     let second_frame = &data[read.byte_range.end as usize..];
     for frames in [second_frame, &other_data[other_pack.index_length as usize..]] {
-        let error = pack.decode_frames(&read, frames).unwrap_err();
+        let error = pack.decode_frames(&read, &compute_hashes(&pack), frames).unwrap_err();
         assert_eq!(error.0, "frame 0 does not match its checksum");
     }
 }
@@ -253,13 +260,15 @@ fn read_includes_the_index_only_if_that_is_adjacent() {
     for (first_page, is_included) in [(0, true), (4, false)] {
         let contents: Vec<_> = (0..8)
             .zip(plain.chunks(page_bytes))
-            .map(|(index, page)| (index, [0; 16], page))
+            .map(|(index, page)| (index, hash_bytes(page), page))
             .collect();
         let (pack, data) = encode_pack(&contents, page_bytes as u32, 2, 1);
         let read =
             pack.plan_reads(&(first_page..8).collect(), 0).remove(0).include_adjacent_index();
         assert_eq!(read.byte_range.start == 0, is_included);
-        let pages = pack.decode_frames(&read, &data[read.byte_range.start as usize..]).unwrap();
+        let (_, hashes) = decode_index(pack.id, &data).unwrap();
+        let pages =
+            pack.decode_frames(&read, &hashes, &data[read.byte_range.start as usize..]).unwrap();
         assert_eq!(pages, plain[first_page as usize * page_bytes..8 * page_bytes]);
     }
 }

@@ -51,7 +51,8 @@ impl Operation<'_> {
         writer: Option<&dyn PageWriter>,
     ) -> Result<(), RestoreError> {
         let sources = self.list_page_sources(snapshot, manifest).await?;
-        let copy_range = |(source, read)| self.copy_range(source, read, writer);
+        let copy_range =
+            |(source, read)| self.copy_range(source, self.extend_to_index(read), writer);
         let copies = self.run_concurrently(self.plan_reads(&sources).map(copy_range));
         copies.await.map(drop)
     }

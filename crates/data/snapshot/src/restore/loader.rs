@@ -142,6 +142,9 @@ impl PageLoader {
             tiers.push(Tier { class: IoClass::Template, packs });
         }
         let corruption = self.load_tiers(&tiers).await?;
+        if corruption.is_none() {
+            source.own_packs.iter().for_each(|pack| pack.hash_slot.clear_hashes());
+        }
         if let Some(template) = source.template.as_ref().filter(|_| scope == LoadScope::Session) {
             Operation::for_class(&self.engine, IoClass::Template).cache_template(template).await?;
         }
@@ -200,13 +203,8 @@ impl PageLoader {
             };
             let batches = split_batches(pages, (read_bytes / self.geometry.page_bytes).max(1));
             let batches: Vec<_> = batches.filter_map(|pages| pack.select_pages(&pages)).collect();
-            // The next upload compares its pages only with cached indexes.
-            let reads = operation.plan_reads(&batches).map(|(_, read)| match operation.cache {
-                Some(_) if operation.class == IoClass::Session && config.prefetches_indexes => {
-                    read.include_adjacent_index()
-                }
-                _ => read,
-            });
+            let reads =
+                operation.plan_reads(&batches).map(|(_, read)| operation.extend_to_index(read));
             reads.map(|read| (tier, index, read)).collect::<Vec<_>>()
         };
         let reads = indexes.into_iter().flat_map(plan_reads);

@@ -18,6 +18,11 @@ impl PageLoader {
         source: &PackPages,
         read: &FrameRead,
     ) -> Result<(), RestoreError> {
+        let hashes = match operation.load_page_hashes(source, None).await {
+            // No frame can be verified without the index.
+            Err(RestoreError::Corrupt(_)) => return Ok(()),
+            result => result?,
+        };
         let (key, range) = (operation.format_pack_key(source), &read.byte_range);
         let slot = operation.acquire_bulk_slot(range).await;
         let _reservation = operation.reserve_read_buffer(range.end - range.start).await;
@@ -41,9 +46,10 @@ impl PageLoader {
             if let Some(cache) = operation.cache {
                 copies.extend(cache.read_range(operation.class, &key, frame_range).await);
             }
-            let pack = source.pack.clone();
-            let decode =
-                move || copies.iter().find_map(|copy| pack.decode_frames(&frame, copy).ok());
+            let (pack, hashes) = (source.pack.clone(), hashes.clone());
+            let decode = move || {
+                copies.iter().find_map(|copy| pack.decode_frames(&frame, &hashes, copy).ok())
+            };
             let work = CpuWork::Decompress(pages.len() * u64::from(layout.page_bytes));
             if let Some(data) = operation.compute(work, decode).await {
                 record_coverage("snapshot_frame_salvaged");

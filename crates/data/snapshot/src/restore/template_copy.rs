@@ -79,10 +79,11 @@ impl Operation<'_> {
         source: &PackPages,
         read: FrameRead,
     ) -> Result<bool, RestoreError> {
+        let hashes = self.load_page_hashes(source, None).await?;
         let (target, pack) = (self.create_read_target(source, &read), source.pack.clone());
         let (key, offset) = (target.key.clone(), target.range.start);
         let verify = Arc::new(move |data: &[u8]| {
-            pack.decode_frames(&read, data).map(|_| Bytes::copy_from_slice(data))
+            pack.decode_frames(&read, &hashes, data).map(|_| Bytes::copy_from_slice(data))
         });
         if self.read_local_copy(&target, None, &verify).await.is_some() {
             return Ok(true);

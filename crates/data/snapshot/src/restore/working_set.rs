@@ -49,6 +49,8 @@ impl WorkingSetFetch {
             if engine.cache.as_ref().is_some_and(|cache| cache.contains_object(&key, end)) {
                 continue;
             }
+            let start = if engine.config.prefetches_indexes { 0 } else { start };
+            ranges.extend((start > 0).then(|| (key.clone(), 0..start)));
             let length = end.saturating_sub(start);
             let count = length.div_ceil(engine.config.range_bytes.max(1).into());
             let get_offset = |index| start + length * index / count;
@@ -150,6 +152,11 @@ impl PageLoader {
             let operation = &operation;
             async move {
                 let key = operation.format_pack_key(pack);
+                if let Some(index) =
+                    fetch.get_bytes(&key, &(0..pack.pack.index_length.into())).await
+                {
+                    operation.load_page_hashes(pack, Some(index)).await?;
+                }
                 let fetched_data = fetch.get_bytes(&key, &read.byte_range).await;
                 self.load_range(operation, pack, &read, fetched_data).await
             }

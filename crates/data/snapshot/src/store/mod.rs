@@ -1,6 +1,7 @@
 //! Requests to the object store.
 
 pub(crate) mod hedging;
+pub(crate) mod page_hashes;
 pub(crate) mod reader;
 pub(crate) mod requests;
 pub(crate) mod suspects;

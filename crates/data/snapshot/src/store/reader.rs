@@ -11,9 +11,10 @@ use sandplane_vm::Geometry;
 use crate::RestoreError;
 use crate::corruption::ReadTarget;
 use crate::format::manifest::{Manifest, PackEntry};
-use crate::format::pack::{FrameRead, Pack, decode_index};
-use crate::format::{FormatError, Hash, MAX_MANIFEST_BYTES, ensure};
+use crate::format::pack::{FrameRead, Pack};
+use crate::format::{FormatError, MAX_MANIFEST_BYTES, ensure};
 use crate::io::Reservation;
+use crate::store::page_hashes::{HashSlot, create_page_decoder};
 use crate::store::requests::Operation;
 
 /// Unneeded frames between two needed ones are read too, up to this many times `frame_bytes`.
@@ -27,9 +28,16 @@ pub(crate) struct PackPages {
     pub(crate) pages: RoaringBitmap,
     /// See [`PackEntry::is_working_set`].
     pub(crate) is_working_set: bool,
+    pub(crate) hash_slot: Arc<HashSlot>,
 }
 
 impl PackPages {
+    /// Returns all pages of `pack`.
+    pub(crate) fn from_pack(writer: SnapshotOrigin, pack: Pack) -> Self {
+        let (pages, pack) = (pack.layout.pages.clone(), Arc::new(pack));
+        Self { writer, pack, pages, is_working_set: false, hash_slot: Arc::default() }
+    }
+
     /// Returns the live pages of each pack of `manifest`, which `owner` wrote.
     pub(crate) fn from_manifest(manifest: &Manifest, owner: &SnapshotOrigin) -> Vec<Self> {
         let convert_entry = |entry: &PackEntry| Self {
@@ -37,6 +45,7 @@ impl PackPages {
             pack: entry.pack.clone(),
             pages: entry.compute_live_pages(),
             is_working_set: entry.is_working_set,
+            hash_slot: Arc::default(),
         };
         manifest.packs.iter().map(convert_entry).collect()
     }
@@ -44,7 +53,8 @@ impl PackPages {
     /// Returns those of these pages that are in `pages`, if there are any.
     pub(crate) fn select_pages(&self, pages: &RoaringBitmap) -> Option<Self> {
         let pages = Some(&self.pages & pages).filter(|pages| !pages.is_empty())?;
-        Some(Self { pages, writer: self.writer.clone(), pack: self.pack.clone(), ..*self })
+        let (writer, pack) = (self.writer.clone(), self.pack.clone());
+        Some(Self { pages, writer, pack, hash_slot: self.hash_slot.clone(), ..*self })
     }
 
     /// Estimates the stored size of these pages, assuming that a pack's pages compress equally.
@@ -133,32 +143,6 @@ impl Operation<'_> {
         Ok(manifest)
     }
 
-    /// Returns the hash of every page of `source`'s pack, in address order.
-    pub(crate) async fn read_page_hashes(
-        &self,
-        source: &PackPages,
-    ) -> Result<Vec<Hash>, RestoreError> {
-        let decode = create_index_decoder(source);
-        Ok(self.read_verified(self.create_index_target(source), decode).await?.0)
-    }
-
-    /// Like [`Self::read_page_hashes`], but returns `None` instead of downloading the index.
-    pub(crate) async fn read_cached_page_hashes(&self, source: &PackPages) -> Option<Vec<Hash>> {
-        let decode = Arc::new(create_index_decoder(source));
-        Some(self.read_local_copy(&self.create_index_target(source), None, &decode).await?.0)
-    }
-
-    fn create_index_target(&self, source: &PackPages) -> ReadTarget {
-        let length = u64::from(source.pack.index_length);
-        ReadTarget {
-            writer: source.writer.clone(),
-            key: self.format_pack_key(source),
-            range: 0..length,
-            output_bytes: length,
-            work: CpuWork::Serialize(length),
-        }
-    }
-
     /// Plans, one pack at a time, the range reads that fetch the pages of `sources`.
     pub(crate) fn plan_reads<'a>(
         &self,
@@ -180,18 +164,6 @@ impl Operation<'_> {
         self.read_fetched_pages(source, read, None).await
     }
 
-    /// Like [`Self::read_pages`], but first tries `fetched_data`, an earlier read of the range.
-    pub(crate) async fn read_fetched_pages(
-        &self,
-        source: &PackPages,
-        read: &FrameRead,
-        fetched_data: Option<Bytes>,
-    ) -> Result<(Bytes, Reservation), RestoreError> {
-        let target = self.create_read_target(source, read);
-        let (pack, read) = (source.pack.clone(), read.clone());
-        self.read_fetched(target, fetched_data, move |data| pack.decode_frames(&read, data)).await
-    }
-
     /// Like [`Self::read_pages`], but returns `None` unless the cache, or a download that waits for
     /// its install, holds the range intact.
     pub(crate) async fn read_cached_pages(
@@ -200,8 +172,8 @@ impl Operation<'_> {
         read: &FrameRead,
     ) -> Option<(Bytes, Reservation)> {
         let target = self.create_read_target(source, read);
-        let (pack, read) = (source.pack.clone(), read.clone());
-        let decode = Arc::new(move |data: &[u8]| pack.decode_frames(&read, data));
+        let hashes = self.load_cached_page_hashes(source).await?;
+        let decode = Arc::new(create_page_decoder(source, read, Some(hashes)));
         let download = self.engine.io.downloads.find_range(&target.key, &target.range);
         self.read_local_copy(&target, download, &decode).await
     }
@@ -215,16 +187,5 @@ impl Operation<'_> {
             output_bytes,
             work: CpuWork::Decompress(output_bytes),
         }
-    }
-}
-
-fn create_index_decoder(
-    source: &PackPages,
-) -> impl Fn(&[u8]) -> Result<Vec<Hash>, FormatError> + use<> {
-    let expected = source.pack.clone();
-    move |data| {
-        let (pack, hashes) = decode_index(expected.id, data)?;
-        ensure!(pack == *expected, "the index differs from the manifest's description");
-        Ok(hashes)
     }
 }

@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use roaring::RoaringBitmap;
 use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef};
@@ -186,8 +185,7 @@ impl Upload<'_> {
         };
         match self.operation.read_verified(target, move |data| verify_pack(pack_id, data)).await {
             Ok((pack, _)) if pack.layout.page_bytes == self.geometry.page_bytes => {
-                let pages = pack.layout.pages.clone();
-                Ok(Some(PackPages { writer, pack: Arc::new(pack), pages, is_working_set: false }))
+                Ok(Some(PackPages::from_pack(writer, pack)))
             }
             Ok(_) | Err(RestoreError::Corrupt(_)) => Ok(None),
             Err(error) => Err(error),
@@ -230,7 +228,7 @@ impl Upload<'_> {
             None => {
                 let hashes = match candidate.comparison {
                     Comparison::Always => {
-                        Some(self.cached_operation.read_page_hashes(source).await?)
+                        Some(self.cached_operation.read_page_hashes(source, None).await?)
                     }
                     _ => self.cached_operation.read_cached_page_hashes(source).await,
                 };
@@ -254,7 +252,7 @@ impl Upload<'_> {
             let is_needed =
                 *comparison == Comparison::IfAvailable && !source.pages.is_disjoint(&self.pages);
             is_needed.then_some(async move {
-                let index = self.cached_operation.read_page_hashes(source).await?;
+                let index = self.cached_operation.read_page_hashes(source, None).await?;
                 *hashes.lock().await = Some(self.select_hashes(source, &index));
                 Ok(())
             })

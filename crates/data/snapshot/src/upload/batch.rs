@@ -92,9 +92,7 @@ impl Encoder {
         }
         let (pack, data) =
             encode_pack(&contents, self.page_bytes, self.pages_per_frame, self.compression_level);
-        let (writer, pages) = (self.writer.clone(), pack.layout.pages.clone());
-        outcome.new_pack =
-            Some(PackPages { writer, pack: Arc::new(pack), pages, is_working_set: false });
+        outcome.new_pack = Some(PackPages::from_pack(self.writer.clone(), pack));
         (outcome, data)
     }
 }

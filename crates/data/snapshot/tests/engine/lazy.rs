@@ -398,3 +398,65 @@ fn congested_disk_slows_a_background_load_and_not_a_resume() {
         (idle[1] + Duration::from_secs(2)..Duration::from_secs(60)).contains(&congested[1]);
     assert!(is_slowed, "{idle:?} and {congested:?}");
 }
+
+/// Changes a page in the last frame of the pack `key`, and gives its frame a matching checksum.
+fn forge_last_frame(store: &TestStore, key: &str) {
+    const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
+    let mut data = store.objects.lock()[key].to_vec();
+    let starts: Vec<_> =
+        (0..data.len()).filter(|&it| data[it..].starts_with(&ZSTD_MAGIC)).collect();
+    let frame = starts[starts.len() - 1]..data.len() - 16;
+    let plain = zstd::decode_all(&data[frame.clone()]).unwrap();
+    let is_forged = |index: &usize| {
+        let mut forged = data[frame.clone()].to_vec();
+        forged[index - frame.start] ^= 1;
+        zstd::decode_all(&forged[..]).is_ok_and(|it| it.len() == plain.len() && it != plain)
+    };
+    let index = frame.clone().find(is_forged).unwrap();
+    data[index] ^= 1;
+    let mut checksum_key = [0; 32];
+    let id = key.rsplit_once('/').unwrap().1.trim_end_matches(".pack");
+    hex::decode_to_slice(id, &mut checksum_key[..16]).unwrap();
+    checksum_key[16] = starts.len() as u8 - 1;
+    let checksum = blake3::keyed_hash(&checksum_key, &data[frame.clone()]);
+    data[frame.end..].copy_from_slice(&checksum.as_bytes()[..16]);
+    store.objects.lock().insert(key.to_owned(), data.into());
+}
+
+#[test]
+fn changed_frame_with_a_matching_checksum_is_never_restored_and_fails_each_verification() {
+    for directory in ["/alice/", "/templates/"] {
+        run_lazy_test(async |lazy| {
+            let (Fixture { engine, store, .. }, session) = (&lazy.fixture, &lazy.session);
+            store.find_keys(directory, ".pack").iter().for_each(|key| forge_last_frame(store, key));
+            let saved = session.saved.as_ref().unwrap();
+            let owner = session.template.as_ref().filter(|_| directory == "/templates/");
+            let host_engine = lazy.start_engine(LARGE_CACHE_BYTES, 0).await;
+            let pager = Arc::new(ModelPager::default());
+            let open = host_engine.open_snapshot(saved, session.template.as_ref()).await.unwrap();
+            let (loader, install) = open.start_restore(pager.clone(), GEOMETRY).await.unwrap();
+            let device = if owner.is_some() { Device::Disk } else { Device::Memory };
+            let serve_faults = async {
+                for page in 16..256 {
+                    loader.serve_fault(PageFault { device, page }).await?;
+                }
+                Ok(())
+            };
+            let load = async {
+                install.await?;
+                loader.load_pages(LoadScope::All).await
+            };
+            for result in [
+                serve_faults.await,
+                load.await,
+                lazy.fixture.check_restore(saved, &session.vm).await,
+                engine.verify(saved).await,
+                engine.verify_objects(owner.unwrap_or(saved)).await.map(drop),
+            ] {
+                let Err(RestoreError::Corrupt(message)) = result else { panic!("{result:?}") };
+                assert!(message.contains("hash in the index"), "{message}");
+            }
+            pager.check_contents(session);
+        });
+    }
+}

@@ -109,6 +109,10 @@ impl Fleet<'_> {
     }
 
     fn add_host(&self, cpu: CpuConfig) -> TestHost {
+        self.add_host_with_buffer(cpu, 64 * PACK_BYTES)
+    }
+
+    fn add_host_with_buffer(&self, cpu: CpuConfig, prefetch_buffer_bytes: u32) -> TestHost {
         let machine = self.simulation.add_machine("host", MachineConfig { cpu, ..<_>::default() });
         let runtime = machine.start_process().runtime();
         let config = EngineConfig {
@@ -116,9 +120,11 @@ impl Fleet<'_> {
             urgent_batch_bytes: PACK_BYTES / 4,
             install_chunk_bytes: PACK_BYTES / 4,
             read_around_bytes: 4 * PAGE_BYTES as u32,
-            prefetch_buffer_bytes: 64 * PACK_BYTES,
+            prefetch_buffer_bytes,
             restore_buffer_bytes: 64 * PACK_BYTES,
             hedge_percent: 0,
+            // With these small pages an index would add a quarter to each read.
+            prefetches_indexes: false,
             ..create_config()
         };
         let (store, cluster) = (self.store.connect(&machine), "blue".parse().unwrap());
@@ -427,7 +433,8 @@ fn fault_waits_for_at_most_two_chunks_of_bulk_installs() {
 #[test]
 fn fault_on_a_downloaded_page_does_not_wait_for_the_store() {
     run_fleet_test(async |fleet| {
-        let host = fleet.add_host(CpuConfig::default());
+        // The buffer holds the stored form of all 64 packs, whichever is downloaded last.
+        let host = fleet.add_host_with_buffer(CpuConfig::default(), 80 * PACK_BYTES);
         let (pager, loader) = host.restore_vm(Duration::from_millis(2)).await;
         let load = fleet.runtime.spawn(load_session(loader.clone()));
         fleet.runtime.sleep(2 * SECOND).await;

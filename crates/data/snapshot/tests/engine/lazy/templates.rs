@@ -47,8 +47,9 @@ fn first_resume_on_a_cold_host_has_the_working_set_of_its_template() {
         let (pager, _) = host.restore_lazily(&engine).await;
         let [missing, _] = pager.check_contents(&host.session);
         assert_eq!(missing, (0..256).filter(|it| !working_set.contains(*it)).collect::<Vec<_>>());
-        // Two manifests, the session's page 32, and two ranges of the template's first pack.
-        assert_eq!(engine.stats().requests, 5);
+        // Two manifests, the session's page 32, and two ranges of the template's first pack,
+        // and the indexes of both packs.
+        assert_eq!(engine.stats().requests, 7);
     });
 }
 
