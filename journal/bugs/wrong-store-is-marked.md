@@ -11,7 +11,8 @@ it declared intact sessions dead and let deleted ids be created again, and a hos
 template and no saved snapshot, and `dev` always set `--accept-empty-store`.
 
 **Fix.** The cluster commits a store id, which is part of the marker's key; `../store-identity.md` has the
-options. `dev` accepts an empty store only if its directory has never used an external one. The same mistake was
+options. `dev` accepts an empty store only if its directory has never used an external one, and otherwise
+refuses to start on a store without the marker. The same mistake was
 in two more places: a tombstone was written without a marker check, and an upload read the marker beside its
 listing, so that after a retry the two could come from different volumes. The marker now precedes the listing.
 

@@ -86,8 +86,8 @@ impl Host {
     }
 }
 
-/// Checks the host periodically. It reads from the store only while the host is unhealthy, or after
-/// an interval in which requests were open or sent and none transferred data.
+/// Checks the host periodically. It reads from the store only until it has seen the marker, while the host is
+/// unhealthy, or after an interval in which requests were open or sent and none transferred data.
 pub(crate) async fn watch_health(host: Arc<Host>) {
     loop {
         let before = host.engine.stats();
@@ -97,7 +97,8 @@ pub(crate) async fn watch_health(host: Arc<Host>) {
             || after.uploaded_bytes > before.uploaded_bytes;
         let has_work = after.requests > before.requests
             || before.uploads_in_flight + before.restores_in_flight > 0;
-        let is_unhealthy = host.get_health() != HostHealth::Healthy;
+        let is_unhealthy =
+            host.get_health() != HostHealth::Healthy || host.engine.is_marker_unconfirmed();
         host.check_health(is_unhealthy || (has_work && !has_progress)).await;
     }
 }

@@ -51,6 +51,12 @@ impl SnapshotEngine {
         Operation::new(&self.shared).probe_marker().await
     }
 
+    /// Returns whether an id is set, and its marker was never read or was missing at the latest read.
+    pub fn is_marker_unconfirmed(&self) -> bool {
+        let binding = &self.shared.store_binding;
+        binding.id.lock().is_some() && !binding.is_marker_present.load(Ordering::Relaxed)
+    }
+
     /// Returns whether the store has a marker of any id, or that of a release without store ids.
     pub async fn has_any_marker(&self) -> Result<bool, StallError> {
         let (keys, operation) = (&self.shared.keys, Operation::new(&self.shared));
@@ -88,7 +94,13 @@ impl Operation<'_> {
     async fn probe_marker(&self) -> Result<bool, StoreError> {
         let Some(id) = *self.engine.store_binding.id.lock() else { return Ok(false) };
         let key = self.engine.keys.format_marker_key(id);
-        self.probe_contents(&key, key.as_bytes()).await
+        let is_present = self.probe_contents(&key, key.as_bytes()).await?;
+        let binding = &self.engine.store_binding;
+        // The answer says nothing about an id that was set meanwhile.
+        let current_id = binding.id.lock();
+        let is_present = is_present && *current_id == Some(id);
+        binding.is_marker_present.store(is_present, Ordering::Relaxed);
+        Ok(is_present)
     }
 
     /// Returns whether the object `key` exists. A listing decides unless it starts with `prefix`: a
@@ -116,7 +128,6 @@ impl Operation<'_> {
                 Err(error) => self.wait_for_retry(&mut backoff, &prefix, &error).await?,
             }
         };
-        self.engine.store_binding.is_marker_present.store(is_present, Ordering::Relaxed);
         if !is_present {
             record_coverage("snapshot_cluster_marker_missing");
             tracing::error!(prefix, "{MISSING_MARKER}");

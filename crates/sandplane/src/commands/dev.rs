@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use sandplane_local_cluster::{ClusterOptions, LocalCluster};
-use sandplane_runtime_tokio::create_runtime;
+use sandplane_local_cluster::{ClusterOptions, LocalCluster, has_used_external_store};
+use sandplane_runtime_tokio::{S3Store, create_runtime};
+use sandplane_snapshot::{EngineConfig, SnapshotEngine};
 use sandplane_throttle::{Latency, StoreProfile};
 use sandplane_vm_process::{find_vm_processes, terminate_all_vms};
 use tokio::signal::unix::{SignalKind, signal};
@@ -16,6 +18,7 @@ use crate::arguments::{
     DEFAULT_CLUSTER_DIRECTORY, S3Arguments, ThrottleArguments, TimeoutArguments, parse_duration,
 };
 use crate::commands::driver::DriverArguments;
+use crate::commands::template::wait_for_cluster_marker;
 use crate::logging::LogArguments;
 use crate::output::{format_table, print_diagnostic};
 use crate::signals::StopSignals;
@@ -51,6 +54,9 @@ pub(crate) struct DevArguments {
     /// Kill the VMs that are not saved at the end, instead of leaving them for the next start
     #[arg(long, env = "SANDPLANE_DISCARD_UNSAVED")]
     discard_unsaved: bool,
+    /// Use a store that lacks this cluster's objects; sessions whose snapshots it lacks become dead
+    #[arg(long, env = "SANDPLANE_ACCEPT_EMPTY_STORE")]
+    accept_empty_store: bool,
     #[command(flatten, next_help_heading = EXTERNAL_STORE_HEADING)]
     s3: S3Arguments,
     #[command(flatten, next_help_heading = "VM driver")]
@@ -86,6 +92,9 @@ pub(crate) async fn run_dev(arguments: DevArguments, log: &LogArguments) -> anyh
     options.host_count = arguments.hosts;
     options.port = arguments.port;
     options.keeps_vms = true;
+    if arguments.accept_empty_store {
+        options.coordinator_settings.insert("accept_empty_store".to_owned(), true.into());
+    }
     options.timeouts = arguments.timeouts.get_timeouts()?;
     options.store_profile = arguments.throttle.update_profile(options.store_profile);
     options
@@ -98,9 +107,7 @@ pub(crate) async fn run_dev(arguments: DevArguments, log: &LogArguments) -> anyh
 
     let mut signals = StopSignals::install()?;
     let mut child_exits = signal(SignalKind::child())?;
-    let Some(cluster) =
-        signals.run_until_signal(LocalCluster::start(&options)).await.transpose()?
-    else {
+    let Some(cluster) = signals.run_until_signal(start_cluster(&options)).await.transpose()? else {
         return Ok(());
     };
     print_nodes(&cluster, &arguments.data_dir);
@@ -117,6 +124,20 @@ pub(crate) async fn run_dev(arguments: DevArguments, log: &LogArguments) -> anyh
     // Only without nodes is it certain which VMs are left: a request can resume a session at any time.
     drop(cluster);
     handle_remaining_vms(&host_directories, arguments.discard_unsaved).await
+}
+
+/// Starts the nodes, and fails if their store is not the one that holds the cluster's objects.
+async fn start_cluster(options: &ClusterOptions) -> anyhow::Result<LocalCluster> {
+    let cluster = LocalCluster::start(options).await?;
+    if has_used_external_store(&options.data_dir)? {
+        let store = Arc::new(S3Store::new(cluster.get_description().read_s3_config()?)?);
+        let id = cluster.client().get_cluster().await?.id;
+        let engine = SnapshotEngine::new(create_runtime(), store, id, EngineConfig::default());
+        wait_for_cluster_marker(cluster.client(), &engine).await.context(
+            "cannot use the object store; if its contents are lost for good, add --accept-empty-store",
+        )?;
+    }
+    Ok(cluster)
 }
 
 fn print_nodes(cluster: &LocalCluster, data_dir: &Path) {

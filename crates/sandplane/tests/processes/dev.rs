@@ -243,3 +243,29 @@ fn port_in_use_is_named() {
     run_command(command.current_dir(&directory))
         .expect_failure(1, &[&address.to_string(), "in use"]);
 }
+
+#[tokio::test]
+async fn dev_refuses_every_store_but_the_external_one_that_has_its_sessions() {
+    let start_store = || crate::support::TestCluster::start_with(|options| options.host_count = 0);
+    let stores = [start_store().await, start_store().await];
+    let [right_flags, wrong_flags] = stores.each_ref().map(|cluster| {
+        let access = cluster.get_description().store_access;
+        let (endpoint, key_file) = (access.endpoint, access.secret_key_file.display());
+        format!("--s3-endpoint {endpoint} --s3-secret-key-file {key_file}")
+    });
+    let directory = tempfile::tempdir().unwrap();
+    let dev = Dev::start(directory.path(), &right_flags).await;
+    let sandbox = Sandbox::create(&dev.client, "saved").await;
+    sandbox.evict().await;
+    dev.send_signal(Signal::TERM);
+    dev.wait_for_exit().await;
+
+    for flags in [wrong_flags.as_str(), ""] {
+        let mut command = create_command(&format!("dev --port 0 --hosts 2 {flags}"));
+        run_command(command.args(["--data-dir", "a b"]).current_dir(directory.path()))
+            .expect_failure(1, &["does not hold this cluster's marker", "--accept-empty-store"]);
+    }
+    let dev = Dev::start(directory.path(), &format!("{wrong_flags} --accept-empty-store")).await;
+    wait_until("dev is ready", async || dev.read_log().contains("The cluster is ready")).await;
+    assert_eq!(stores[1].list_objects("/stores/1-").await.len(), 1);
+}

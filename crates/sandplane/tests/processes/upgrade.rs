@@ -66,10 +66,36 @@ fn extract_stage(release: &str, stage: &str) -> (TempDir, Expected) {
     (directory, serde_json::from_slice(&expected).unwrap())
 }
 
+/// Makes the coordinators adopt the store only for its contents.
+fn require_recorded_objects(options: &mut sandplane_local_cluster::ClusterOptions) {
+    options.coordinator_settings.insert("accept_empty_store".into(), false.into());
+}
+
+#[tokio::test]
+async fn store_that_has_only_the_marker_of_a_release_is_not_adopted() {
+    let (directory, _) = extract_stage("9804ebf", "image");
+    let entries =
+        WalkDir::new(directory.path().join("nodes/store")).into_iter().map(Result::unwrap);
+    for entry in entries.filter(|entry| entry.file_type().is_file()) {
+        let path = entry.path().to_str().unwrap();
+        if ["sessions", "templates", "tombstones"].iter().any(|part| path.contains(part)) {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    let cluster = TestCluster::start_in(directory, require_recorded_objects).await;
+    assert_eq!(cluster.list_objects("cluster-marker").await.len(), 1);
+    for id in REPLICA_IDS {
+        let is_refused = async || cluster.read_log(id).contains("cluster's recorded snapshots");
+        wait_until("the replica refuses the store", is_refused).await;
+    }
+    assert_eq!(cluster.client.get_cluster().await.unwrap().store_id, None);
+}
+
 /// Starts the present build on the files of `stage`. No timer changes its state.
 async fn open_stage(release: &str, stage: &str, host_count: u16) -> (TestCluster, Expected) {
     let (directory, expected) = extract_stage(release, stage);
     let cluster = TestCluster::start_in(directory, |options| {
+        require_recorded_objects(options);
         options.host_count = host_count;
         options.timeouts.suspect_timeout = DAY;
         options.timeouts.lease_duration = DAY;
@@ -216,6 +242,7 @@ async fn check_backup(release: &str) {
         options.host_count = HOST_COUNT;
         options.timeouts.suspect_timeout = 4 * SECOND;
         options.timeouts.lease_duration = 8 * SECOND;
+        require_recorded_objects(options);
         options.coordinator_settings.insert("restore".into(), backup.to_str().unwrap().into());
     })
     .await;

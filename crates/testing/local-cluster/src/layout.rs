@@ -70,6 +70,12 @@ pub(crate) fn reserve_ports(
     (0..port_count).map(reserve).collect()
 }
 
+/// Returns whether the cluster in `root` has ever been started with an external store. Otherwise
+/// its local store is known to be the right one, even if it is empty.
+pub fn has_used_external_store(root: &Path) -> Result<bool, ClusterError> {
+    Ok(root.join(EXTERNAL_SECRET_KEY_PATH).try_exists()?)
+}
+
 /// Writes all configuration below the absolute path `root`. Every `pid` of the result is 0.
 pub(crate) fn write_configuration(
     options: &ClusterOptions,
@@ -158,8 +164,7 @@ pub(crate) fn write_configuration(
         Ok::<_, ClusterError>(settings)
     };
     let timeouts = options.timeouts;
-    // Only a directory that has never had an external store is known to have no other contents.
-    let is_store_local = !root.join(EXTERNAL_SECRET_KEY_PATH).try_exists()?;
+    let is_store_local = !has_used_external_store(root)?;
     let coordinators = (1_i64..).zip(coordinator_ports).map(|(id, port)| {
         let mut settings = toml! {
             id = (id)

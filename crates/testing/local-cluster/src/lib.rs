@@ -18,6 +18,6 @@ pub use cluster::LocalCluster;
 pub use description::{ClusterDescription, NodeDescription, StoreAccess};
 pub use error::ClusterError;
 pub use files::{generate_secret, read_secret_file, read_text_file, read_token_file};
-pub use layout::PortReservation;
+pub use layout::{PortReservation, has_used_external_store};
 pub use options::{BUCKET, ClusterOptions, ProxyFactory, REGION, STORE_ACCESS_KEY_ID, STORE_ID};
 pub use processes::find_vm_pids;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sandplane_lifecycle::SessionState;
+use sandplane_lifecycle::{HostHealth, SessionState};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::CreateSession;
 use sandplane_sim::{ClusterSimulation, Node, RunOptions};
@@ -58,4 +58,18 @@ fn new_cluster_is_bound_to_the_store_of_most_replicas() {
         });
         assert!(report.violations.is_empty(), "seed {seed}: {:?}", report.violations);
     }
+}
+
+#[test]
+fn host_with_the_wrong_store_is_unhealthy_before_it_has_any_work() {
+    run_script(&create_config(), &[], async |script| {
+        let (cluster, id) = (&script.cluster, script.cluster.get_host_id(2));
+        let get_health = || cluster.read_committed_state(|it| it.get_host(&id).unwrap().health());
+        for (is_wrong, expected) in
+            [(true, HostHealth::StoreUnreachable), (false, HostHealth::Healthy)]
+        {
+            cluster.set_wrong_store(Node::Host(2), is_wrong);
+            script.wait_until("the host's health changes", || get_health() == expected).await;
+        }
+    });
 }
