@@ -104,6 +104,22 @@ impl Request {
         timeout: Duration,
         interruption: impl Future<Output = TransportError>,
     ) -> Result<Response, Cause> {
+        let exchange = async {
+            let response = pin!(self.receive_head(runtime, base_url, token));
+            let interruption = interruption.map(|error| Err(add_url(error, base_url).into()));
+            let response = future::select(response, pin!(interruption)).await.factor_first().0;
+            self.buffer_response(response?, base_url).await
+        };
+        runtime.timeout(timeout, exchange).await.unwrap_or(Err(Cause::Timeout(timeout)))
+    }
+
+    /// Sends the request once, and returns the response before its body is read.
+    pub(crate) async fn receive_head(
+        &self,
+        runtime: &Runtime,
+        base_url: &str,
+        token: &Token,
+    ) -> Result<http::Response<Body>, Cause> {
         let url = format!("{base_url}{}", self.path);
         let mut request = http::Request::builder()
             .method(&self.method)
@@ -115,19 +131,20 @@ impl Request {
             })?;
         *request.headers_mut() = self.headers.clone();
         request.headers_mut().insert(header::AUTHORIZATION, token.to_header_value());
+        Ok(runtime.send(request).await.map_err(|error| add_url(error, base_url))?)
+    }
 
-        let exchange = async {
-            let response = future::select(pin!(runtime.send(request)), pin!(interruption.map(Err)))
-                .await
-                .factor_first()
-                .0;
-            let (head, body) = response.map_err(|error| add_url(error, base_url))?.into_parts();
-            let body = read_body(body, self.max_response_bytes).await;
-            let body = body
-                .map_err(|error| add_url(TransportError::Interrupted(error.message), base_url))?;
-            Ok(Response::from_parts(head, body))
-        };
-        runtime.timeout(timeout, exchange).await.unwrap_or(Err(Cause::Timeout(timeout)))
+    /// Reads the body of a response from `base_url`.
+    pub(crate) async fn buffer_response(
+        &self,
+        response: http::Response<Body>,
+        base_url: &str,
+    ) -> Result<Response, Cause> {
+        let (head, body) = response.into_parts();
+        let body = read_body(body, self.max_response_bytes).await;
+        let body =
+            body.map_err(|error| add_url(TransportError::Interrupted(error.message), base_url))?;
+        Ok(Response::from_parts(head, body))
     }
 }
 

@@ -63,12 +63,12 @@ struct Replica {
     is_unreachable: bool,
 }
 
-struct Call<'a> {
+struct Call<'a, T> {
     client: &'a Client,
     method: &'a Method,
     /// Index of the coordinator that is target 0 of `attempts`.
     first_index: usize,
-    attempts: HedgedCall<'a, Response, AttemptError>,
+    attempts: HedgedCall<'a, T, AttemptError>,
     /// Indexed by target.
     replicas: Vec<Replica>,
     /// Outcome of the attempts that have ended.
@@ -84,20 +84,23 @@ impl Client {
         request: &Request,
         latency: Latency,
     ) -> Result<Response, ClientError> {
-        let send_attempt =
-            |url, timeout| request.send(&self.runtime, url, &self.config.api_token, timeout);
+        let send_attempt = |url, timeout| {
+            let attempt = request.send(&self.runtime, url, &self.config.api_token, timeout);
+            attempt.map(|result| Ok(require_success(result?)?))
+        };
         self.run_attempts(&request.method, latency, send_attempt).await
     }
 
-    /// Like [`Self::send_with_failover`]. `send_attempt` takes a coordinator's URL and a timeout.
-    pub(crate) async fn run_attempts<'a, F>(
+    /// Like [`Self::send_with_failover`]. `send_attempt` takes a coordinator's URL and a timeout,
+    /// and succeeds only with a 2xx response.
+    pub(crate) async fn run_attempts<'a, T, F>(
         &'a self,
         method: &'a Method,
         latency: Latency,
         send_attempt: impl Fn(&'a str, Duration) -> F,
-    ) -> Result<Response, ClientError>
+    ) -> Result<T, ClientError>
     where
-        F: Future<Output = Result<Response, AttemptError>> + Send + 'a,
+        F: Future<Output = Result<T, AttemptError>> + Send + 'a,
     {
         let Self { runtime, config, hedge_policies, preferred_index } = self;
         let (timeout, attempt_timeout) = match latency {
@@ -134,13 +137,13 @@ impl Client {
     }
 }
 
-impl<'a> Call<'a> {
+impl<'a, T> Call<'a, T> {
     async fn wait_for_final_answer<F>(
         &mut self,
         send_attempt: impl Fn(&'a str, Duration) -> F,
-    ) -> Result<Response, ClientError>
+    ) -> Result<T, ClientError>
     where
-        F: Future<Output = Result<Response, AttemptError>> + Send + 'a,
+        F: Future<Output = Result<T, AttemptError>> + Send + 'a,
     {
         let Client { runtime, config, .. } = self.client;
         let started_at = runtime.now();
@@ -152,8 +155,7 @@ impl<'a> Call<'a> {
                 }
                 let urls = &config.coordinator_urls;
                 let url = &urls[(self.first_index + target) % urls.len()];
-                let attempt = send_attempt(url, self.replicas[target].attempt_timeout);
-                attempt.map(|result| Ok(require_success(result?)?))
+                send_attempt(url, self.replicas[target].attempt_timeout)
             };
             let (target, result) = self.attempts.wait_for_result(start_attempt).await;
             let AttemptError { error, retry_after } = match result {
@@ -188,7 +190,7 @@ impl<'a> Call<'a> {
     }
 
     /// Waits for as long as only open attempts make the outcome unknown. Returns a 2xx response.
-    async fn finish_open_attempts(&mut self) -> Option<Response> {
+    async fn finish_open_attempts(&mut self) -> Option<T> {
         while !self.method.is_safe() && self.outcome == Outcome::NotApplied {
             match self.attempts.wait_for_open_attempt().await? {
                 (_, Ok(response)) => return Some(response),

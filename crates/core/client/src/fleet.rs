@@ -17,7 +17,7 @@ impl Client {
     pub async fn export_backup(&self) -> Result<Bytes, ClientError> {
         let mut request = Request::new(Method::GET, "/v1/backup");
         request.max_response_bytes = MAX_BACKUP_BYTES;
-        Ok(self.send_with_failover(&request, Latency::Consensus).await?.into_body())
+        self.download(&request).await
     }
 
     /// Makes a coordinator read a session's saved snapshot, and returns the session with the result.

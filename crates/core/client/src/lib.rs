@@ -27,6 +27,7 @@
 
 mod client;
 mod config;
+mod download;
 mod error;
 mod exchange;
 mod failover;

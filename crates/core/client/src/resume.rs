@@ -15,7 +15,9 @@ use sandplane_protocol::resume_fence::{
 };
 use sandplane_testpoint::{publish_event, record_coverage};
 
-use crate::exchange::{AttemptError, Request, Response, check_api_error, decode_json};
+use crate::exchange::{
+    AttemptError, Request, Response, check_api_error, decode_json, require_success,
+};
 use crate::failover::Latency;
 use crate::{Cause, Client, ClientError};
 
@@ -60,7 +62,7 @@ impl Client {
             let response =
                 request.exchange(runtime, url, token, timeout, std::future::pending()).await?;
             let Ok(Some(count)) = parse_eviction_count(response.headers()) else {
-                return check_api_error(response);
+                return Ok(require_success(check_api_error(response)?)?);
             };
             let highest_count = eviction_count.fetch_max(count.0, Ordering::Relaxed);
             if !response.status().is_success() {

@@ -2,18 +2,20 @@
 
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::response::IntoResponse;
 use axum::{Json, Router};
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use sandplane_client::{Cause, Client, ClientConfig, ClientError, Device, Guest, Outcome};
 use sandplane_lifecycle::{Epoch, SessionId};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{ResumeSession, Session};
 use sandplane_protocol::guest::GUEST_AGENT_HEADER;
-use sandplane_runtime::Request;
+use sandplane_runtime::{Body, Request};
 use sandplane_runtime_sim::{Process, Simulation};
 use serde_json::json;
 
@@ -30,6 +32,8 @@ enum Reply {
     SlowError(Duration, ErrorCode),
     /// An error of a server inside a Linux guest.
     GuestError(ErrorCode),
+    /// A body of 20 bytes, one each second, that stalls after this many.
+    SlowBody(usize),
     Silence,
 }
 
@@ -68,6 +72,14 @@ impl Fixture {
                     Reply::GuestError(code) => {
                         let error = code.with_message("scripted");
                         return ([(GUEST_AGENT_HEADER, "1")], error).into_response();
+                    }
+                    Reply::SlowBody(sent_count) => {
+                        let send_byte = move |index| {
+                            let delay = if index < sent_count { SECOND } else { 3600 * SECOND };
+                            world.sleep(delay).map(|()| Ok::<_, Infallible>("x"))
+                        };
+                        return Body::from_stream(stream::iter(0..20).then(send_byte))
+                            .into_response();
                     }
                     Reply::Silence => std::future::pending().await,
                 };
@@ -334,5 +346,18 @@ fn missing_quorum_is_named_before_the_surviving_replica_answers() {
         let result = fixture.simulation.block_on(fixture.client.get_session(&get_session_id()));
         let message = result.unwrap_err().to_string();
         assert_eq!(message.contains("no quorum: 2 of 3"), expected, "{message}");
+    }
+}
+
+#[test]
+fn backup_is_transferred_once_unless_it_stalls() {
+    for script in [&[Reply::SlowBody(20)][..], &[Reply::SlowBody(3), Reply::SlowBody(20)]] {
+        let fixture = Fixture::new(script);
+        let backup = fixture.simulation.block_on(fixture.client.export_backup());
+        assert_eq!(backup.unwrap().len(), 20);
+        let mut servers = fixture.list_servers_called();
+        assert_eq!(servers.len(), script.len());
+        servers.dedup();
+        assert_eq!(servers.len(), script.len());
     }
 }
