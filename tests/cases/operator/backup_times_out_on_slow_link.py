@@ -48,7 +48,10 @@ def check_backup():
     cluster = Cluster(0)
     token_path = cluster.get_token_path("node")
     spawn_cli(cluster, "hosts.log", "load", "hosts", "--hosts", HOST_COUNT, "--node-token-file", token_path)
-    count_hosts = lambda: len(cluster.call_api("GET", "hosts").json.get("hosts", []))
+
+    def count_hosts():
+        return len(cluster.call_api("GET", "hosts").json.get("hosts", []))
+
     assert wait_until(lambda: count_hosts() == HOST_COUNT, 30), "the synthetic hosts did not register"
 
     def create_sessions(first_index):

@@ -28,6 +28,7 @@ use super::verification::{verify_saved_snapshot, wait_for_verification};
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
 use crate::hosts::bindings::BindingWatch;
 use crate::node::{Node, ReturnedBinding};
+use crate::recovery::read_recovered_state;
 
 /// Number of times that one request resumes a session that others keep evicting.
 const MAX_RESUME_ROUNDS: usize = 8;
@@ -196,6 +197,15 @@ async fn make_active(
                 return Err(ResumeError::LaterEviction(count));
             }
             Ok(Err(Refusal::AwaitingDrain)) => {
+                if let Some(host) = request.options.host.as_ref().filter(|_| !was_applied) {
+                    let state = read_recovered_state(node).await?;
+                    state.require_host(host).map_err(to_api_error)?;
+                }
+                if let Some(count) = hasten_drain_eviction(node, id).await {
+                    // The eviction that this request began is not a later one.
+                    request.eviction_count = request.eviction_count.map(|it| it.max(count));
+                    was_applied = true;
+                }
                 wait_for_drain_eviction(node, id).await?;
                 continue;
             }
@@ -293,18 +303,24 @@ async fn wait_for_confirmed_corruption(
     })
 }
 
-/// Makes the session's eviction by a drain urgent, which also ends its pre-copy, and waits for it.
-async fn wait_for_drain_eviction(node: &Node, id: &SessionId) -> Result<(), ApiError> {
-    record_coverage("resume_waited_for_drain");
-    let drained_epoch = node.read(|state| {
+/// Makes the session's eviction by a drain urgent, which also ends its pre-copy. If that may have
+/// been applied, returns the eviction's new number, or 0 if it is unknown.
+async fn hasten_drain_eviction(node: &Node, id: &SessionId) -> Option<Attempt> {
+    let epoch = node.read(|state| {
         let session = state.get_session(id)?;
         let mut assignments = session.assignments();
         assignments.find_map(|(_, assignment)| assignment.is_drain.then_some(assignment.epoch))
-    });
-    if let Some(epoch) = drained_epoch {
-        // The eviction ends without this too, so a failure only delays it.
-        node.propose(Command::Evict(id.clone(), epoch)).await.ok();
+    })?;
+    // The eviction ends without this too, so a failure only delays it.
+    if let Ok(Err(_refusal)) = node.propose(Command::Evict(id.clone(), epoch)).await {
+        return None;
     }
+    let session = node.read(|state| state.get_session(id)).filter(|it| it.epoch() == epoch);
+    Some(session.map(|it| it.eviction_count()).unwrap_or_default())
+}
+
+async fn wait_for_drain_eviction(node: &Node, id: &SessionId) -> Result<(), ApiError> {
+    record_coverage("resume_waited_for_drain");
     wait_for_session(
         node,
         id,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::{self, join_all};
 use parking_lot::Mutex;
-use sandplane_lifecycle::{ClusterState, Epoch, Session, SessionId};
+use sandplane_lifecycle::{ClusterState, Epoch, Intent, Session, SessionId};
 use sandplane_protocol::rpc::Rpc;
 use sandplane_runtime::Backoff;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
@@ -55,10 +55,12 @@ impl<'a> BindingWatch<'a> {
         Self { node, id, relayed_epoch: Mutex::default() }
     }
 
-    /// Returns whether the host of `session` has applied its current epoch.
+    /// Returns whether the host of `session` has applied its current epoch, and the host's current
+    /// agent has the VM.
     pub(crate) fn is_applied(&self, state: &ClusterState, session: &Session) -> bool {
-        self.node.host_streams.is_binding_applied(state, session)
-            || *self.relayed_epoch.lock() == Some(session.epoch())
+        let is_applied = self.node.host_streams.is_binding_applied(state, session)
+            || *self.relayed_epoch.lock() == Some(session.epoch());
+        (is_applied && is_vm_with_current_agent(state, session))
             || is_bug_planted("r25_answers_before_host_applies")
     }
 
@@ -89,4 +91,12 @@ impl<'a> BindingWatch<'a> {
             }
         }
     }
+}
+
+/// A restarted agent serves a VM only after it has found it, which it never does with a new disk.
+fn is_vm_with_current_agent(state: &ClusterState, session: &Session) -> bool {
+    session.assignments().any(|(host, assignment)| {
+        matches!(assignment.intent, Intent::Serve { .. })
+            && state.get_host(host).is_some_and(|it| it.incarnation() == assignment.incarnation)
+    })
 }

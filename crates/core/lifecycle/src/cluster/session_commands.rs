@@ -7,7 +7,7 @@ use sandplane_testpoint::is_bug_planted;
 
 use super::session::{Contact, Eviction};
 use super::transaction::Transaction;
-use super::{NewSession, Refusal, Session, SessionSpec, Template};
+use super::{NewSession, Refusal, RulesVersion, Session, SessionSpec, Template};
 use crate::{Epoch, Generation, LogIndex, SessionId, SessionState, Timeouts, VmSize};
 
 impl Transaction<'_> {
@@ -44,7 +44,12 @@ impl Transaction<'_> {
                 self.accepted.is_new = false;
                 return Ok(());
             }
-            Some(failed) => Session { spec: Arc::new(spec), ..failed },
+            Some(mut failed) => {
+                if self.state.rules_version >= RulesVersion::Version4 {
+                    failed.reset_idle_timeout();
+                }
+                Session { spec: Arc::new(spec), ..failed }
+            }
             None => Session::new(
                 id,
                 spec,
@@ -155,6 +160,16 @@ impl Transaction<'_> {
             session.is_unverified = false;
             Ok(())
         })
+    }
+}
+
+impl Session {
+    /// Selects the cluster's idle timeout, and voids the duplicates of earlier updates.
+    fn reset_idle_timeout(&mut self) {
+        if self.idle_timeout.take().is_some() {
+            let generation = &mut self.extension_mut().idle_timeout_generation;
+            *generation = generation.next();
+        }
     }
 }
 

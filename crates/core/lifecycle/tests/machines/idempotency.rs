@@ -51,3 +51,21 @@ fn claimed_drain_belongs_to_one_request() {
     fixture.assert_no_effect(claim(0, 1)).unwrap_err();
     fixture.assert_no_effect(claim(1, 1)).unwrap_err();
 }
+
+#[test]
+fn session_does_not_inherit_the_idle_timeout_of_a_failed_create() {
+    let mut fixture = Fixture::new();
+    fixture.commit(Command::CreateSession(create_request("s")));
+    let update = Command::UpdateIdleTimeout {
+        session: get_session_id(),
+        generation: Generation(0),
+        timeout: Some(Duration::from_secs(2)),
+    };
+    fixture.commit(update.clone());
+    for host in ["a", "b"] {
+        fixture.report(host, create_restore_failure(RestoreFailureKind::Other));
+    }
+    fixture.commit(Command::CreateSession(create_request("s")));
+    assert_eq!(fixture.get_session().idle_timeout(), None);
+    fixture.assert_no_effect(update).unwrap_err();
+}

@@ -9,6 +9,7 @@ mod damage;
 mod duplicates;
 mod moves;
 mod node_loss;
+mod refusals;
 mod restarts;
 mod saving;
 mod script;

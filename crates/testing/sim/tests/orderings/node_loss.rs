@@ -9,7 +9,8 @@ use sandplane_lifecycle::{HostState, SessionState, VmEvent};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{ResumeSession, Session};
 use sandplane_runtime_sim::MessageAction;
-use sandplane_sim::Node;
+use sandplane_sim::{DiskFault, Fault, FaultKind, Node, inject_faults};
+use sandplane_vm_sim::DiskLoss;
 
 use crate::script::{FIRST_HOST, Script, create_config, run_script};
 
@@ -143,5 +144,29 @@ fn a_rollback_that_a_delete_overtakes_has_an_unknown_outcome() {
         let (rollback, ()) = future::join(script.session.roll_back(idle.epoch), delete).await;
         assert_eq!(rollback.unwrap_err().outcome, Outcome::Unknown);
         assert_eq!(script.get_session().await.rollback_count, 1);
+    });
+}
+
+/// The host returns with an empty disk, so its agent cannot serve the binding, whose lease is valid.
+#[test]
+fn a_resume_does_not_return_the_binding_of_an_absent_vm() {
+    run_script(&create_config(), &["Absent", "rollback required"], async |script| {
+        script.save_checkpoint().await;
+        // The log shows that the host has applied the binding.
+        script.sleep(Duration::from_secs(2)).await;
+        let disk = Some(DiskFault::Emptied);
+        let kind = FaultKind::Crash {
+            node: FIRST_HOST,
+            is_power_loss: true,
+            disk,
+            vm_loss: DiskLoss::Nothing,
+        };
+        let duration = Duration::from_millis(100);
+        let faults = [Fault { start: Duration::ZERO, trigger: None, duration, kind }];
+        inject_faults(&script.cluster, &faults, duration).await;
+        script.sleep(Duration::from_secs(3)).await;
+        let refusal = script.session.resume(&ResumeSession::default()).await.unwrap_err();
+        assert_eq!(refusal.code(), Some(ErrorCode::RollbackRequired));
+        script.wait_for_state(SessionState::Idle).await;
     });
 }
