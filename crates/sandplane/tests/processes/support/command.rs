@@ -31,7 +31,8 @@ impl From<Output> for CommandResult {
 impl CommandResult {
     #[track_caller]
     pub(crate) fn expect_bytes(self) -> Vec<u8> {
-        assert_eq!(self.code, Some(0), "{}", self.stderr);
+        let stdout = String::from_utf8_lossy(&self.stdout[..self.stdout.len().min(4096)]);
+        assert_eq!(self.code, Some(0), "{}{stdout}", self.stderr);
         self.stdout
     }
 
