@@ -27,7 +27,7 @@ groups:
           summary: "The Raft term rose by more than 5 in 15 minutes"
           runbook: docs/production.md#sandplanefrequentelections
       - alert: SandplaneEpochAlarm
-        expr: max(sandplane_epoch_alarms) > 0
+        expr: max(sandplane_epoch_alarms + sandplane_log_is_lost) > 0
         labels:
           severity: page
         annotations:

@@ -22,7 +22,9 @@ only good snapshots as garbage, and destroy VMs with unsaved writes as "forgotte
 rollback that failed, has the highest id and none of the writes. Drivers now report whether a VM has
 ever run. A VM runs only after its predecessors were retired, so among those that ran the highest id wins.
 
-Not solved: a session deleted after the backup comes back, since the store keeps no tombstone. A
+`recovery-facts.md` has the later changes, which solve both of the following.
+
+Not solved at first: a session deleted after the backup comes back, since the store keeps no tombstone. A
 complete but unrecorded snapshot can be chosen while a DELETE for it is delayed by more than a lease.
 
 ## The epoch alarm

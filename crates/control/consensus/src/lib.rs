@@ -40,3 +40,4 @@ pub use image::Backup;
 pub use machine::{Applied, OnApply, StateMachine};
 pub use proposals::MAX_COMMAND_BYTES;
 pub use replica::{Replica, ReplicaStatus};
+pub use snapshots::has_stored_state;

@@ -135,3 +135,8 @@ impl SnapshotStore {
         *self.disk.lock().await = None;
     }
 }
+
+/// Returns whether `disk` has the state of a cluster, so that no backup can initialize one.
+pub async fn has_stored_state(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(disk.list().await?.iter().any(|name| name == FILE_NAME))
+}

@@ -122,20 +122,12 @@ async fn collect_session(
             .inspect_err(|_| record_coverage("stale_collection_rejected"))?;
     }
     // The request that committed the delete may have failed before it wrote the tombstone.
-    let is_deleted = session.dead_reason() == Some(DeadReason::Deleted);
-    if is_deleted {
+    if session.dead_reason() == Some(DeadReason::Deleted) {
         write_tombstone(node, id).await?;
     }
-    let object_count = objects.len();
-    // A recovery would take an unrecorded manifest without its packs for a damaged saved snapshot.
-    let (unrecorded_manifests, others): (Vec<_>, Vec<_>) = objects
-        .into_iter()
-        .partition(|it| it.is_manifest && !is_deleted && Some(it.writer) > session.saved_id());
-    for group in [unrecorded_manifests, others] {
-        let keys: Vec<_> = group.into_iter().map(|object| object.key).collect();
-        engine.delete_objects(&keys).await?;
-    }
+    let keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
+    engine.delete_objects(&keys).await?;
     record_coverage("objects_collected");
-    tracing::debug!(session = %id, object_count, "objects collected");
+    tracing::debug!(session = %id, object_count = keys.len(), "objects collected");
     Ok(())
 }

@@ -13,7 +13,7 @@ use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
 use serde::{Deserialize, Serialize};
 
-use crate::hosts::{find_sender, get_host_timeouts};
+use crate::hosts::{check_log_loss, find_sender, get_host_timeouts};
 use crate::node::Node;
 
 const MAX_CONCURRENT_PROPOSALS: usize = 256;
@@ -71,12 +71,11 @@ pub(crate) async fn grant_lease(
             Some(term) if is_bug_planted("r10_grant_without_quorum") => term,
             _ => node.replica.confirm_leadership().await.map_err(ApiError::from)?,
         };
+        check_log_loss(node, &heartbeat.sender, heartbeat.applied_index).await?;
         let decide = |timers: &mut LeaseTimers, state: &ClusterState| {
             let host = find_sender(state, &heartbeat.sender)?;
             let update = host.get_assignment_update(heartbeat.applied_index);
             if heartbeat.applied_index > update.index {
-                // The next incarnation reports its VMs, which raises their sessions' alarms.
-                tracing::error!(host = %host.id(), "the host has applied entries that the log has lost");
                 return Err(Fenced::StateRestored);
             }
             let timeouts = get_host_timeouts(node, host);

@@ -55,6 +55,11 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
             cluster.epoch_alarm_count(),
         ),
         (
+            "log_is_lost",
+            "1 from when a host shows that committed commands are lost until a restore",
+            cluster.is_log_lost().into(),
+        ),
+        (
             "recovery_in_progress",
             "1 while the cluster recovers from a backup",
             cluster.recovery_phase().is_some().into(),

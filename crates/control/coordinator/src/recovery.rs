@@ -13,7 +13,9 @@ use sandplane_lifecycle::{
 };
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::{Backoff, StoreError};
-use sandplane_snapshot::{ListedSession, RestoreError, SnapshotEngine, StallError};
+use sandplane_snapshot::{
+    ListedSession, RestoreError, SnapshotEngine, StallError, check_listable_name,
+};
 use sandplane_testpoint::is_bug_planted;
 
 use crate::node::{Node, ReplicatedState};
@@ -49,6 +51,8 @@ pub fn decode_backup(bytes: &[u8]) -> Result<ClusterState, FormatError> {
 /// Returns a backup whose state refuses everything until it is recovered.
 pub(crate) fn mark_backup_restored(bytes: Bytes) -> Result<Bytes, FormatError> {
     let mut backup = Backup::<ReplicatedState>::decode(&bytes)?;
+    let describe = |cause| FormatError::Malformed(format!("its state is inconsistent: {cause}"));
+    backup.state.0.check_backup().map_err(describe)?;
     backup.state.0.mark_restored();
     Ok(backup.encode())
 }
@@ -157,9 +161,14 @@ async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), Recove
         let results = searches.buffered(MAX_CONCURRENT_SEARCHES).try_collect().await?;
         record_results(node, results).await?;
     }
+    let search_unlisted = async |id: SessionId| match check_listable_name(id.as_str()) {
+        Ok(()) => Ok((id, SearchResult::NoManifest)),
+        Err(_) => search_session(engine, engine.list_stored_session(id).await?).await,
+    };
+    let searches = stream::iter(unlisted_ids).map(search_unlisted);
+    let results = searches.buffered(MAX_CONCURRENT_SEARCHES).try_collect().await?;
     check_marker(engine).await?;
-    let results = unlisted_ids.into_iter().map(|id| (id, SearchResult::NoManifest));
-    record_results(node, results.collect()).await
+    record_results(node, results).await
 }
 
 async fn search_session(

@@ -1,5 +1,6 @@
 //! What the coordinator tells a host about its VMs.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,6 +61,8 @@ pub struct Assignment {
     pub platform: Option<VmPlatform>,
     /// See [`SessionLineage::first_epoch`].
     pub first_epoch: Epoch,
+    /// The client's labels. Empty for a retired VM.
+    pub metadata: BTreeMap<String, String>,
     /// Whether `saved` may be damaged, so that the next snapshot must write every page that the VM
     /// holds.
     pub is_rewrite_required: bool,
@@ -84,7 +87,12 @@ impl Assignment {
     /// Returns what the VM and its manifests keep about the session.
     pub fn to_lineage(&self) -> SessionLineage {
         let (template, platform) = (self.template.clone(), self.platform.clone());
-        SessionLineage { template, platform, first_epoch: self.first_epoch }
+        SessionLineage {
+            template,
+            platform,
+            first_epoch: self.first_epoch,
+            metadata: self.metadata.clone(),
+        }
     }
 
     /// Returns what a restore reads and what the next snapshot builds on.

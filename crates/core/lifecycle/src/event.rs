@@ -93,7 +93,7 @@ impl ExitReason {
 /// What a host knows about a VM that an earlier agent created.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum VmContents {
-    /// The VM has not answered, or is not frozen yet.
+    /// The VM was not found, or its host has no lease.
     Unknown,
     /// The VM has never run, or has exited. It holds no write that could be saved.
     Disposable,
@@ -101,13 +101,15 @@ pub enum VmContents {
     Written(VmSize),
     /// The VM has run, has this size and origin, and is frozen.
     Traced(VmSize, Box<VmOrigin>),
+    /// The VM's process may exist, and has not answered or is not frozen yet.
+    Unresponsive,
 }
 
 impl VmContents {
     /// Returns the VM's size if it may hold writes.
     pub(crate) fn get_written_size(&self) -> Option<VmSize> {
         match self {
-            Self::Unknown | Self::Disposable => None,
+            Self::Unknown | Self::Disposable | Self::Unresponsive => None,
             Self::Written(size) | Self::Traced(size, _) => Some(*size),
         }
     }

@@ -1,5 +1,7 @@
 //! What VMs and manifests carry about their session, so that a recovery can rebuild its record.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, SnapshotRef, VmPlatform};
@@ -13,6 +15,8 @@ pub struct SessionLineage {
     pub platform: Option<VmPlatform>,
     /// VMs and objects below this epoch belong to an earlier session with the same id.
     pub first_epoch: Epoch,
+    /// The client's labels.
+    pub metadata: BTreeMap<String, String>,
 }
 
 /// What a VM keeps about its creation.

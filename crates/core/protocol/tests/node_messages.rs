@@ -32,6 +32,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         template: Some(snapshot),
         platform: None,
         first_epoch: Epoch(1),
+        metadata: [("a".to_owned(), "b".to_owned())].into(),
         idle_timeout: None,
         is_drain: false,
         is_rewrite_required: false,

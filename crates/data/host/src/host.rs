@@ -39,8 +39,6 @@ pub(crate) struct Host {
     pub(crate) restore_metrics: RestoreMetrics,
     pub(crate) link: Arc<CoordinatorLink>,
     pub(crate) identity: HostIdentity,
-    /// When the incarnation was registered.
-    pub(crate) start_time: Instant,
     pub(crate) request_limit: RequestLimit,
     /// Lock order: this, then one [`VmSlot::machine`].
     pub(crate) state: Mutex<HostState>,
@@ -70,7 +68,7 @@ pub(crate) struct VmSlot {
     pub(crate) machine: Mutex<VmMachine>,
     /// The index of the latest update that had an assignment for the VM.
     pub(crate) assigned_index: Mutex<LogIndex>,
-    /// Whether its contents were reported and committed while it had no assignment.
+    /// Whether a report of it was committed under a lease while it had no assignment.
     pub(crate) is_reported: AtomicBool,
     /// Set before the machine observes that the VM is alive.
     pub(crate) vm: Mutex<Option<Arc<dyn Vm>>>,
@@ -107,7 +105,6 @@ impl Host {
         };
         Arc::new_cyclic(|host: &Weak<Self>| Self {
             engine,
-            start_time: runtime.now(),
             restore_metrics: RestoreMetrics::default(),
             request_limit: RequestLimit::new(config.max_requests, "guest requests on this host"),
             state: Mutex::new(state),

@@ -17,8 +17,6 @@ pub struct StoredObject {
     pub key: String,
     /// The capture whose upload wrote the object.
     pub writer: SnapshotId,
-    /// `false` for a pack.
-    pub is_manifest: bool,
 }
 
 impl SnapshotEngine {
@@ -31,8 +29,8 @@ impl SnapshotEngine {
         let prefix = keys.format_session_prefix(session);
         let lengths = Operation::new(&self.shared).list_objects(&prefix).await?;
         let parse_key = |key: String| {
-            let parts = keys.parse_session_key(&key)?;
-            Some(StoredObject { key, writer: parts.writer, is_manifest: parts.pack_id.is_none() })
+            let writer = keys.parse_session_key(&key)?.writer;
+            Some(StoredObject { key, writer })
         };
         Ok(lengths.into_keys().filter_map(parse_key).collect())
     }

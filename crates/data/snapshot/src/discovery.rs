@@ -68,6 +68,15 @@ impl SnapshotEngine {
         Ok(sessions.into_iter().map(to_session).collect())
     }
 
+    /// Lists one session by its own prefix, which shows an id that [`crate::check_listable_name`] refuses.
+    pub async fn list_stored_session(&self, id: SessionId) -> Result<ListedSession, StallError> {
+        let (operation, keys) = (Operation::new(&self.shared), &self.shared.keys);
+        let lengths = operation.list_objects(&keys.format_session_prefix(&id)).await?;
+        let key = keys.format_tombstone_key(&id);
+        let has_tombstone = operation.retry(&key, || self.has_tombstone(&id)).await?;
+        Ok(ListedSession { id, has_tombstone, lengths })
+    }
+
     /// Reads the manifest of the session's newest capture, and compares its packs with the listing.
     /// The packs' contents are verified when they are restored.
     pub async fn find_newest_snapshot(

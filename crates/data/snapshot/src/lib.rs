@@ -29,7 +29,7 @@ pub use config::{EngineConfig, UploadOrder};
 pub use discovery::ListedSession;
 pub use engine::SnapshotEngine;
 pub use error::{DeleteError, RestoreError, StallError, UploadError};
-pub use format::keys::format_session_prefix;
+pub use format::keys::{UnlistedName, check_listable_name, format_session_prefix};
 pub use format::pack::{count_pack_pages, measure_pack_range};
 pub use read_back::ReadBackProgress;
 pub use restore::{

@@ -106,13 +106,13 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
     );
     let s3_config = arguments.s3.read_config()?;
     let (api_tokens, node_tokens) = arguments.tokens.read_tokens()?;
-    let config = CoordinatorConfig {
+    let mut config = CoordinatorConfig {
         replica: ReplicaConfig {
             id,
             peers,
             node_tokens: node_tokens.clone(),
             lost_peers: arguments.lost_peers.into_iter().collect(),
-            backup: arguments.restore.as_deref().map(read_backup).transpose()?,
+            backup: None,
             tuning: Tuning::default(),
         },
         api_tokens: api_tokens.clone(),
@@ -124,6 +124,12 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
     };
     let store = Arc::new(S3Store::new(s3_config)?);
     let disk = Arc::new(DirectoryDisk::open(&arguments.data_dir)?);
+    match &arguments.restore {
+        Some(_) if sandplane_consensus::has_stored_state(&*disk).await? => {
+            tracing::warn!("ignoring --restore, because --data-dir holds data");
+        }
+        path => config.replica.backup = path.as_deref().map(read_backup).transpose()?,
+    }
     let process = NodeProcess::bind(
         arguments.listen,
         &arguments.network.server,

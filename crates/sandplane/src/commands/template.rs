@@ -133,6 +133,7 @@ fn print_build_step(step: BuildStep) {
 }
 
 async fn require_unused_name(client: &Client, name: &TemplateName) -> anyhow::Result<()> {
+    sandplane_snapshot::check_listable_name(name.as_str())?;
     let templates = client.list_templates().await?;
     ensure!(
         templates.iter().all(|it| it.name != *name),

@@ -175,7 +175,10 @@ async fn rollback_of_all_replicas_raises_epoch_alarms_that_a_restore_resolves() 
     })
     .await;
     assert!(cluster.read_log("1").contains("epoch alarm"));
+    assert_eq!(cluster.read_metric("1", "log_is_lost").await, 1);
     let result = cluster.client.resume_session(&resumed.id, &Default::default()).await;
+    assert_refused(result, ErrorCode::InvalidState);
+    let result = cluster.client.create_session(&CreateSession::new("new".parse().unwrap())).await;
     assert_refused(result, ErrorCode::InvalidState);
     let report = cluster.run_cli("fleet verify --json");
     assert!(String::from_utf8_lossy(&report.stdout).contains("epoch_alarm"));
@@ -210,4 +213,22 @@ async fn damaged_backup_is_refused_and_a_backup_never_replaces_data() {
     cluster.restart_and_wait("1").await;
     assert_eq!(cluster.call_api("GET /v1/sessions/later", "").await.status(), 200);
     assert_eq!(sandbox.fetch_session().await, sandbox.session);
+
+    // A replica that holds data does not read the file.
+    fs::remove_file(&file).unwrap();
+    cluster.kill_node("2").await.unwrap();
+    cluster.set_node_setting("2", "restore", file.to_str().unwrap());
+    cluster.restart_and_wait("2").await;
+}
+
+#[tokio::test]
+async fn name_that_some_stores_omit_from_listings_is_refused() {
+    let cluster = start_cluster().await;
+    fs::write(cluster.get_directory().join("image"), [1; 4096]).unwrap();
+    for name in ["a__XLDIR__", "a.versions"] {
+        let request = CreateSession::new(name.parse().unwrap());
+        assert_refused(cluster.client.create_session(&request).await, ErrorCode::InvalidRequest);
+        let command = format!("template build {name} --disk-image image --memory 1MiB --disk 1MiB");
+        cluster.run_cli(&command).expect_failure(1, &[name, "listings"]);
+    }
 }

@@ -51,7 +51,11 @@ impl Cluster {
                 ObjectClass::TemplateFrames => ObjectDamage::InvertedByte(offset),
                 _ => kinds[rng.random_range(0..kinds.len())],
             };
-            self.damage_object(key, damage);
+            // No search can tell a missing manifest from an upload that did not end.
+            let is_searched = key.ends_with(".manifest")
+                && self.read_committed_state(|state| state.recovery_phase().is_some());
+            let is_hidden = is_searched && damage == ObjectDamage::Missing;
+            self.damage_object(key, if is_hidden { ObjectDamage::Truncated(0) } else { damage });
             record_coverage(match class {
                 ObjectClass::Packs | ObjectClass::UnrepairedPacks => "pack_damaged",
                 ObjectClass::Manifests => "manifest_damaged",

@@ -38,7 +38,6 @@ const IO_TEST: &str = "data/snapshot/tests/engine/lazy/io_scheduler.rs";
 const PAGING_TEST: &str = "vm/vm-stand-in/src/tests/paging.rs";
 const RECOVERY_TEST: &str = "core/lifecycle/tests/machines/recovery.rs";
 const RESTORE_TEST: &str = "testing/sim/tests/restore.rs";
-const SEARCH_TEST: &str = "core/lifecycle/tests/machines/recovery/search.rs";
 
 const fn expect_swarm(
     name: &'static str,
@@ -110,11 +109,13 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("r13_votes_below_log_floor", CONSENSUS_TEST),
     expect_test("r14_accepts_foreign_replica", CONSENSUS_TEST),
     expect_swarm("r14_adopts_foreign_vms", P2, "foreign_vm_changed", 500),
-    expect_test("r1_restore_repeats_counters", RECOVERY_TEST),
-    expect_test("r12_drained_without_inventory", ADOPTION_TEST),
+    expect_test("r1_restore_repeats_counters", RESTORE_TEST),
+    expect_test("r12_drained_without_inventory", RESTORE_TEST),
     expect_test("r14_adoption_ends_by_timer", ADOPTION_TEST),
-    expect_test("r14_restore_ignores_lineage", SEARCH_TEST),
-    expect_test("r14_restore_ignores_tombstones", SEARCH_TEST),
+    expect_test("r14_lost_log_is_ignored", RECOVERY_TEST),
+    expect_test("r16_collects_newest_capture", RESTORE_TEST),
+    expect_test("r14_restore_ignores_lineage", RESTORE_TEST),
+    expect_test("r14_restore_ignores_tombstones", RESTORE_TEST),
     expect_test("r16_adoption_forgets_base", ADOPTION_TEST),
     expect_test("r14_restore_ignores_old_leases", RESTORE_TEST),
     expect_test("r14_restored_session_is_current", RESTORE_TEST),

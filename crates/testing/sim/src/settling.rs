@@ -7,7 +7,8 @@ use sandplane_lifecycle::{DeadReason, HostId, HostState, Session, SessionId, Ses
 
 use crate::foreign::is_foreign;
 use crate::monitor::{
-    Finding, MonitorState, SessionTruth, find_activated_vm, find_intent, parse_session_key, require,
+    Finding, MonitorState, SessionTruth, find_activated_vm, find_intent, parse_session_key,
+    parse_writer, require,
 };
 use crate::{Cluster, ClusterConfig, Node};
 
@@ -227,9 +228,15 @@ impl Cluster {
         let activated_id = committed.get_record(&id).as_deref().and_then(find_activated_vm);
         // An unretired VM keeps its base snapshot and the packs that it has not recorded.
         let roots = truth.saved.iter().chain(activated_id.and(truth.base.as_ref()));
+        // A recovery from a backup can choose a capture that is newer than the saved one.
+        let is_recoverable = committed.get_record(&id).is_some_and(|record| {
+            record.dead_reason() != Some(DeadReason::Deleted)
+                && parse_writer(key) > truth.get_saved_id()
+        });
         let check = || {
             require!(
                 activated_id == Some(writer)
+                    || is_recoverable
                     || roots.clone().any(|it| it.keys.contains(key))
                     || self.store().get_object(key).is_none(),
                 P4,

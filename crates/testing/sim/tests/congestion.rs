@@ -150,7 +150,7 @@ fn sweep_backlog_does_not_delay_the_collection_of_a_changed_session() {
         cluster.world().sleep(Duration::from_secs(60)).await;
 
         let find_object =
-            || cluster.store().list_keys().into_iter().find(|it| it.contains(id.as_str()));
+            || cluster.store().list_keys().into_iter().find(|it| it.contains("/sessions/removed/"));
         assert!(find_object().is_some());
         client.delete_session(&id, None).await.unwrap();
         // The delete and the VM's destruction each cause one listing.

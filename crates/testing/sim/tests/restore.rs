@@ -1,39 +1,63 @@
-//! Recovery from a stale backup, after a swarm run's load and faults.
+//! Repeated recoveries from stale backups, under a swarm run's load and faults.
+
+#![allow(clippy::unwrap_used, clippy::disallowed_methods)]
+
+use std::ops::{ControlFlow, Range};
+use std::thread;
 
 use sandplane_sim::swarm::Plan;
-use sandplane_sim::{Coverage, RunOptions};
+use sandplane_sim::{Coverage, RunOptions, RunReport, run_sweep};
 
-fn run_seeds(seeds: std::ops::Range<u64>) -> Coverage {
-    let mut coverage = Coverage::default();
-    for seed in seeds {
-        let report = Plan::generate(seed).run_with_restore(&RunOptions::default());
-        assert!(report.violations.is_empty(), "seed {seed}: {:?}", report.violations);
-        coverage.extend(report.coverage);
-    }
-    coverage
+fn sweep_seeds<T>(
+    seeds: Range<u64>,
+    planted_bug: Option<&str>,
+    examine: impl FnMut(RunReport) -> ControlFlow<T>,
+) -> Option<T> {
+    let options =
+        RunOptions { planted_bug: planted_bug.map(str::to_owned), ..RunOptions::default() };
+    let run_seed = |seed| Plan::generate(seed).run_with_restore(&options);
+    run_sweep(seeds, thread::available_parallelism().unwrap(), run_seed, examine).break_value()
 }
 
 #[test]
 fn restore_loses_no_saved_snapshot_and_no_vm() {
-    let coverage = run_seeds(0..12);
-    for name in
-        ["session_after_backup_recovered", "vm_after_backup_adopted", "recovered_session_resumed"]
-    {
+    let mut coverage = Coverage::default();
+    sweep_seeds(0..60, None, |report| {
+        assert!(report.violations.is_empty(), "seed {}: {:?}", report.seed, report.violations);
+        coverage.extend(report.coverage);
+        ControlFlow::<()>::Continue(())
+    });
+    for name in [
+        "delete_after_backup_recovered",
+        "recovered_session_resumed",
+        "recovery_under_faults",
+        "rollback_accepted_early",
+        "session_after_backup_recovered",
+        "vm_after_backup_adopted",
+    ] {
         assert!(coverage.contains_key(name), "no seed reached {name}");
     }
 }
 
 #[test]
 fn planted_recovery_bugs_are_found() {
-    for (name, rule) in [
-        ("r14_restored_session_is_current", "answered_writes_not_saved"),
-        ("r14_restore_ignores_old_leases", "unbound_vm_can_run"),
+    for (name, rule, seed_bound) in [
+        ("r1_restore_repeats_counters", "epoch_reissued", 400),
+        ("r12_drained_without_inventory", "drained_with_unsaved_vm", 700),
+        ("r14_restore_ignores_lineage", "session_parameters_lost", 50),
+        ("r14_restore_ignores_tombstones", "deleted_session_revived", 60),
+        ("r16_collects_newest_capture", "newest_capture_deleted", 400),
+        ("r14_restored_session_is_current", "answered_writes_not_saved", 50),
+        ("r14_restore_ignores_old_leases", "unbound_vm_can_run", 50),
     ] {
-        let options = RunOptions { planted_bug: Some(name.to_owned()), ..RunOptions::default() };
-        let is_found = |seed| {
-            let report = Plan::generate(seed).run_with_restore(&options);
-            report.violations.iter().any(|violation| violation.rule == rule)
-        };
-        assert!((0..50).any(is_found), "no seed finds {name}");
+        let find_catch =
+            |report: RunReport| match report.violations.iter().any(|it| it.rule == rule) {
+                true => ControlFlow::Break(()),
+                false => ControlFlow::Continue(()),
+            };
+        assert!(
+            sweep_seeds(0..seed_bound, Some(name), find_catch).is_some(),
+            "no seed finds {name}"
+        );
     }
 }

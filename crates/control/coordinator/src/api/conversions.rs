@@ -24,10 +24,13 @@ pub(super) fn to_api_error(refusal: Refusal) -> ApiError {
         Refusal::NothingSaved
         | Refusal::InvalidState(_)
         | Refusal::EpochAlarm
+        | Refusal::LogLost
         | Refusal::HostAlive(_) => ErrorCode::InvalidState,
         Refusal::Dead(_) => ErrorCode::SessionDead,
         Refusal::NoCapacity | Refusal::NoCompatibleHost(_) => ErrorCode::NoCapacity,
-        Refusal::AwaitingDrain | Refusal::Recovering => ErrorCode::Unavailable,
+        Refusal::AwaitingDrain | Refusal::AwaitingVm(_) | Refusal::Recovering => {
+            ErrorCode::Unavailable
+        }
     };
     code.with_message(refusal)
 }

@@ -6,9 +6,12 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query, RawQuery, State};
 use http::StatusCode;
-use sandplane_lifecycle::{Command, Integrity, NewSession, Refusal, SessionId, SessionState};
+use sandplane_lifecycle::{
+    Command, Integrity, NewSession, Refusal, SessionId, SessionSpec, SessionState,
+};
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::{ApiError, ErrorCode, api};
+use sandplane_snapshot::check_listable_name;
 
 use super::commit;
 use super::conversions::{read_session, to_api_error, to_api_session};
@@ -18,7 +21,7 @@ use crate::node::Node;
 use crate::recovery::read_recovered_state;
 use crate::tombstones::{propose_creation, write_tombstone};
 
-const MAX_METADATA_BYTES: usize = 4096;
+const MAX_METADATA_BYTES: usize = SessionSpec::MAX_METADATA_BYTES;
 const DEFAULT_PAGE_SIZE: u32 = 100;
 const MAX_PAGE_SIZE: u32 = 1000;
 
@@ -37,11 +40,16 @@ pub(super) async fn create_session(
 ) -> Result<(StatusCode, Json<api::Session>), ApiError> {
     let api::CreateSession { id, template, memory_bytes, disk_bytes, metadata } = request;
     let metadata = metadata.unwrap_or_default();
-    let metadata_bytes: usize = metadata.iter().map(|(key, value)| key.len() + value.len()).sum();
+    let metadata_bytes = SessionSpec::count_metadata_bytes(&metadata);
     if metadata_bytes > MAX_METADATA_BYTES {
         return Err(ErrorCode::TooLarge.with_message(format_args!(
             "metadata has {metadata_bytes} bytes, and the limit is {MAX_METADATA_BYTES}"
         )));
+    }
+    if let Err(error) = check_listable_name(id.as_str())
+        && read_recovered_state(&node).await?.get_session(&id).is_none()
+    {
+        return Err(ErrorCode::InvalidRequest.with_message(error));
     }
     let request = NewSession { id: id.clone(), template, memory_bytes, disk_bytes, metadata };
     let accepted = propose_creation(&node, request).await?.map_err(to_api_error)?;

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::middleware::from_fn_with_state;
 use axum::routing::post;
-use sandplane_lifecycle::{ClusterState, Command, Host, Timeouts};
+use sandplane_lifecycle::{ClusterState, Command, Host, LogIndex, Refusal, Timeouts};
 use sandplane_protocol::host_stream::HostStream;
 use sandplane_protocol::node::{Fenced, HostIdentity, Register};
 use sandplane_protocol::rpc::Rpc;
@@ -53,8 +53,27 @@ pub(crate) fn find_sender<'a>(
     if state.is_incarnation_before_restore(sender.incarnation) {
         return Err(Fenced::StateRestored);
     }
-    let host = state.get_host(&sender.host).filter(|host| host.incarnation() == sender.incarnation);
-    host.ok_or(Fenced::OtherIncarnation)
+    match state.get_host(&sender.host).filter(|host| host.incarnation() >= sender.incarnation) {
+        Some(host) if host.incarnation() > sender.incarnation => Err(Fenced::OtherIncarnation),
+        Some(host) if !state.is_registered_before_log_loss(host) => Ok(host),
+        _ => Err(Fenced::StateRestored),
+    }
+}
+
+/// Commits the loss of the log if `sender` shows one. The local state must be linearizable. The agent
+/// is fenced only afterwards, because its successor knows nothing of the lost commands.
+pub(crate) async fn check_log_loss(
+    node: &Node,
+    sender: &HostIdentity,
+    applied_index: LogIndex,
+) -> Result<(), ApiError> {
+    let command = node.read(|state| {
+        let command = state.detect_lost_log(&sender.host, sender.incarnation, applied_index);
+        command.filter(|_| state.id() == Some(&sender.cluster))
+    });
+    let Some(command) = command else { return Ok(()) };
+    tracing::error!(host = %sender.host, "the host has applied entries that the log has lost; {}", Refusal::LogLost);
+    node.propose(command).await.map(drop)
 }
 
 /// Returns the timeouts that apply to `host`'s current incarnation.

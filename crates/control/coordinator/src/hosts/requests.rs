@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::batches::Batch;
 use super::stream::OpenStream;
-use super::{find_sender, propose_host_command};
+use super::{check_log_loss, find_sender, propose_host_command};
 use crate::leases::{Heartbeat, grant_lease};
 use crate::node::Node;
 use crate::tombstones::record_lookups;
@@ -130,6 +130,7 @@ async fn commit_for_host(
     } else if node.read_linearizable(|state| state.id() == Some(&sender.cluster)).await? {
         return Err(ErrorCode::Unavailable.with_message("the replica was catching up").into());
     }
+    check_log_loss(node, sender, LogIndex::default()).await?;
     Ok(node.read(|state| find_sender(state, sender).map(drop))?)
 }
 

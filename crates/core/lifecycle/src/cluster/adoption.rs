@@ -36,6 +36,9 @@ impl Transaction<'_> {
             session.stop_awaiting_vm(&reporter);
             return session.retire(reporter, false);
         }
+        if *contents == VmContents::Unresponsive && !is_other_session {
+            return session.await_vm(reporter);
+        }
         let is_leased = self.state.hosts[&reporter.host].lease().state < LeaseState::Expired;
         if let Some(size) = contents.get_written_size()
             && !is_other_session
@@ -59,7 +62,7 @@ impl Transaction<'_> {
         // The VM of an earlier session with this id is not superseded, so it is saved first.
         match session.activated.as_deref().filter(|vm| vm.placement.vm.0 < first_epoch.0) {
             Some(vm) if vm.contact == Contact::Lost => session.activated = None,
-            Some(_) => return session.extension_mut().version4.awaited_vm = Some(placement),
+            Some(_) => return session.await_vm(placement),
             None => session.retire_activated_vm(),
         }
         record_coverage("vm_after_backup_adopted");
@@ -93,6 +96,13 @@ impl Session {
         self.activated.as_ref().is_some_and(|vm| Some(vm.placement.vm) == adopted_vm)
     }
 
+    fn await_vm(&mut self, placement: Placement) {
+        let awaited_vm = &mut self.extension_mut().version4.awaited_vm;
+        if awaited_vm.as_ref().is_none_or(|awaited| awaited.vm <= placement.vm) {
+            *awaited_vm = Some(placement);
+        }
+    }
+
     fn stop_awaiting_vm(&mut self, placement: &Placement) {
         if self.extension().version4.awaited_vm.as_ref().is_some_and(|it| it.is_same_vm(placement))
         {
@@ -108,14 +118,15 @@ impl ClusterState {
         if !session.is_unverified || self.rules_version < RulesVersion::Version4 {
             return Ok(());
         }
-        let awaited_vm = session.extension().version4.awaited_vm.as_ref();
-        let awaited_host = awaited_vm.map(|vm| (&self.hosts[&vm.host], vm.incarnation));
-        let is_vm_awaited = awaited_host.is_some_and(|(host, incarnation)| {
-            host.incarnation == incarnation && host.lease().state < LeaseState::Expired
+        let awaited_host = session.extension().version4.awaited_vm.as_ref().and_then(|vm| {
+            let host = self.get_host(&vm.host)?;
+            // A late report can name a VM that has been destroyed since.
+            let may_have_vm = host.incarnation == vm.incarnation && !host.has_only_assigned_vms();
+            (may_have_vm && host.lease().state < LeaseState::Expired).then_some(host)
         });
-        if is_vm_awaited || self.find_unreported_host().is_some() {
-            return Err(Refusal::Recovering);
+        match awaited_host.or_else(|| self.find_unreported_host()) {
+            Some(host) => Err(Refusal::AwaitingVm(host.id.clone())),
+            None => Ok(()),
         }
-        Ok(())
     }
 }

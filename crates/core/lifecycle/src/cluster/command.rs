@@ -155,6 +155,9 @@ pub enum Command {
     /// Drains a host at the given generation. Only a repeat with the same id is accepted, so that
     /// two clients never both believe that a drain is theirs.
     ClaimDrain(HostId, Generation, crate::CallId),
+    /// Records that a host knows of commands that the log lacks. The number is the state's
+    /// [`crate::ClusterState::get_counter_floor`], so that no duplicate applies after a restore.
+    RecordLostLog(u64),
 }
 
 impl Command {
@@ -165,6 +168,7 @@ impl Command {
             | Self::DegradeLease { .. }
             | Self::RenewLease(_)
             | Self::ReportInventory { .. }
+            | Self::RecordLostLog(_)
             | Self::RecordLookup { .. } => phase != RecoveryPhase::Restored,
             Self::Report { .. } => phase == RecoveryPhase::Adopting,
             Self::UpgradeRules(_) | Self::BindStore(_) => true,
@@ -320,6 +324,18 @@ pub enum Refusal {
     /// A resume would undo an eviction that its sender has not seen.
     #[error("the resume may have been sent before eviction {0} of the session began")]
     LaterEviction(Attempt),
+    /// A rollback after a restore could give up a VM that still exists.
+    #[error(
+        "host {0} may have a VM of the session that is newer than its saved state, and has not \
+         reported it as frozen yet; retry, or end the VM's process to give up its writes"
+    )]
+    AwaitingVm(HostId),
+    /// The state is older than what a host has applied.
+    #[error(
+        "the replicas have lost committed commands, so any session may be stale; take a backup and \
+         restore it"
+    )]
+    LogLost,
 }
 
 /// What a command changed, for the replica that applied it.

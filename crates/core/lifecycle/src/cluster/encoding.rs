@@ -154,7 +154,7 @@ impl ClusterState {
         }
     }
 
-    fn insert_decoded_session(&mut self, mut session: Session) {
+    pub(super) fn insert_decoded_session(&mut self, mut session: Session) {
         session.spec = self.shared_specs.share_spec(session.spec, &self.templates);
         self.update_indexes(None, &session);
         self.sessions.insert(session);

@@ -37,7 +37,8 @@ pub(super) struct Version4SessionFields {
     pub(super) platform: RecoveredPlatform,
     /// The latest VM that was adopted since the latest restore.
     pub(super) adopted_vm: Option<VmId>,
-    /// A VM that is adopted once that of an earlier session with the same id is saved.
+    /// The newest reported VM that cannot be adopted yet: it does not answer, or the VM of an earlier
+    /// session with the same id is being saved.
     pub(super) awaited_vm: Option<Placement>,
 }
 
@@ -54,6 +55,8 @@ pub(super) struct Version4HostFields {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Version4ClusterFields {
     pub(super) store_id: Option<super::StoreId>,
+    /// The log index at which a loss of committed commands was recorded, until the next restore.
+    pub(super) lost_log_index: Option<LogIndex>,
 }
 
 /// The encoding of a session's extension. Format version 3 has an `Option` in its place, which has

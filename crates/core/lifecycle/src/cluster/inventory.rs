@@ -17,7 +17,7 @@ pub struct VmInventory {
     pub sequence: u64,
     /// Number of those VMs whose process may exist.
     pub unassigned_count: u32,
-    /// Whether the report of each is committed, so that any that can be adopted has been.
+    /// Whether the report of each is committed, so that each is adopted, awaited or kept.
     pub is_reported: bool,
 }
 

@@ -1,7 +1,7 @@
 //! Limits on what a host can put into the log and the state.
 
 use super::session_commands::validate_size;
-use super::{Command, Refusal};
+use super::{Command, Refusal, SessionSpec};
 use crate::{
     MAX_MESSAGE_BYTES, ManifestDigest, RestoreFailure, SnapshotOrigin, VmContents, VmEvent,
     VmOrigin, VmReport,
@@ -50,6 +50,8 @@ fn validate_report(report: &VmReport) -> Result<(), Refusal> {
 fn validate_origin(report: &VmReport, origin: &VmOrigin) -> Result<(), Refusal> {
     let lineage = origin.lineage.as_ref();
     check_limit("first_epoch", lineage.map_or(0, |it| it.first_epoch.0), report.vm.0)?;
+    let metadata_bytes = lineage.map_or(0, |it| SessionSpec::count_metadata_bytes(&it.metadata));
+    check_limit("the size of metadata", metadata_bytes, SessionSpec::MAX_METADATA_BYTES)?;
     let template = lineage.and_then(|lineage| lineage.template.as_ref());
     for snapshot in origin.base.iter().chain(template) {
         let pack_count = snapshot.manifest.working_set.len();

@@ -1,6 +1,7 @@
 //! The coordinators' replicated state machine.
 
 mod adoption;
+mod backup_check;
 mod command;
 mod encoding;
 mod extension;
@@ -10,6 +11,7 @@ mod host_commands;
 mod integrity;
 mod inventory;
 mod limits;
+mod lost_log;
 mod placement;
 mod records;
 mod recovered_spec;
@@ -104,6 +106,8 @@ impl ClusterState {
             _ if !command.is_allowed_in(transaction.state.recovery_phase) => {
                 Err(Refusal::Recovering)
             }
+            _ if transaction.state.is_refused_after_log_loss(&command) => Err(Refusal::LogLost),
+            Command::RecordLostLog(counter_floor) => transaction.record_lost_log(counter_floor),
             Command::Initialize(id) => {
                 transaction.state.id.get_or_insert(id);
                 Ok(())

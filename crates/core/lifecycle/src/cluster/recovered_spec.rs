@@ -80,7 +80,11 @@ impl Transaction<'_> {
             }
             _ => {}
         }
-        let spec = SessionSpec { size, template, ..SessionSpec::clone(&session.spec) };
+        let metadata = match lineage {
+            Some(lineage) if session.spec.metadata.is_empty() => lineage.metadata.clone(),
+            _ => session.spec.metadata.clone(),
+        };
+        let spec = SessionSpec { size, template, metadata };
         session.spec = self.state.shared_specs.share_spec(Arc::new(spec), &self.state.templates);
     }
 

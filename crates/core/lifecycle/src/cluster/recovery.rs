@@ -118,7 +118,7 @@ impl ClusterState {
         (self.find_highest_counter() + COUNTER_GAP).max(min_floor.min(MAX_UNIX_MICROS))
     }
 
-    fn find_highest_counter(&self) -> u64 {
+    pub(super) fn find_highest_counter(&self) -> u64 {
         let epochs = self
             .sessions
             .list_after(None)
@@ -178,7 +178,7 @@ impl Transaction<'_> {
     /// Also forgets every VM. Hosts report the ones that still exist as unassigned.
     fn raise_counters(&mut self, unix_micros: u64) {
         let floor = self.state.compute_counter_floor(unix_micros);
-        self.state.counter_floor = floor;
+        (self.state.counter_floor, self.state.version4.lost_log_index) = (floor, None);
         let is_version4 = self.state.rules_version >= RulesVersion::Version4;
         if is_version4 {
             self.require_lookups();

@@ -32,6 +32,8 @@ impl Transaction<'_> {
             self.cause = report.event.get_cause();
             if report.epoch > session.epoch {
                 self.raise_epoch_alarm(&mut session, report.epoch);
+            } else if self.state.is_log_lost() {
+                continue;
             } else if let VmEvent::Unassigned(contents) = &report.event {
                 self.handle_unassigned_vm(&mut session, reporter, contents);
             } else {

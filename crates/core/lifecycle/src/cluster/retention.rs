@@ -16,6 +16,7 @@ pub struct Retention {
     first_epoch: Epoch,
     epoch: Epoch,
     saved: Option<SnapshotId>,
+    is_deleted: bool,
     unretired_vms: Vec<VmId>,
     roots: Vec<SnapshotRef>,
 }
@@ -27,13 +28,17 @@ impl Retention {
     }
 
     /// Returns whether an object of capture `writer` may be deleted if no root refers to it.
+    ///
+    /// A capture that is newer than the saved one is kept even if its VM is retired: a recovery from a
+    /// backup chooses the newest manifest, and no restore fences a delayed DELETE.
     pub fn is_collectable(&self, writer: SnapshotId) -> bool {
-        if self.unretired_vms.contains(&writer.vm)
-            && !is_bug_planted("r16_collects_unrecorded_packs")
-        {
-            return Some(writer) <= self.saved;
+        let is_unrecorded = Some(writer) > self.saved;
+        if self.unretired_vms.contains(&writer.vm) {
+            return !is_unrecorded || is_bug_planted("r16_collects_unrecorded_packs");
         }
-        (self.first_epoch.0..=self.epoch.0).contains(&writer.vm.0)
+        let is_kept =
+            is_unrecorded && !self.is_deleted && !is_bug_planted("r16_collects_newest_capture");
+        (!is_kept && (self.first_epoch.0..=self.epoch.0).contains(&writer.vm.0))
             || is_bug_planted("r16_collects_from_stale_state")
     }
 
@@ -65,6 +70,7 @@ impl Session {
             first_epoch: self.first_epoch,
             epoch: self.epoch,
             saved: self.saved_id(),
+            is_deleted: self.deleted_at_epoch.is_some(),
             unretired_vms: self.unretired_placements().map(|placement| placement.vm).collect(),
             roots,
         })

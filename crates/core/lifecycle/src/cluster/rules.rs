@@ -28,6 +28,7 @@ pub enum RulesVersion {
     /// - A session does not inherit the idle timeout of a failed create.
     /// - A restore raises every counter of a session, takes its parameters from the adopted VM, and
     ///   allows no rollback before the hosts have reported their VMs.
+    /// - Nothing starts, runs or is retired after a host has shown that committed commands are lost.
     Version4,
 }
 

@@ -49,6 +49,14 @@ pub struct SessionSpec {
 }
 
 impl SessionSpec {
+    /// Limit on [`Self::count_metadata_bytes`].
+    pub const MAX_METADATA_BYTES: usize = 4096;
+
+    /// Returns the total length of the keys and values of `metadata`.
+    pub fn count_metadata_bytes(metadata: &BTreeMap<String, String>) -> usize {
+        metadata.iter().map(|(key, value)| key.len() + value.len()).sum()
+    }
+
     /// Returns the platform that its template names.
     pub(super) fn get_platform(&self) -> Option<&VmPlatform> {
         match &self.template.as_ref()?.snapshot.origin {
@@ -370,6 +378,10 @@ impl Session {
                 template: self.spec.template.as_ref().map(|template| template.snapshot.clone()),
                 platform: self.get_platform().cloned(),
                 first_epoch: self.first_epoch,
+                metadata: match intent {
+                    Intent::Retire => BTreeMap::new(),
+                    _ => self.spec.metadata.clone(),
+                },
                 // A session that was recovered from its VM alone may have an unknown template.
                 is_rewrite_required: self.has_suspect_parent()
                     || (self.saved.is_none() && (self.is_unverified || self.has_adopted_vm())),

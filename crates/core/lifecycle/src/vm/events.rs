@@ -46,11 +46,12 @@ impl VmMachine {
     /// A coordinator adopts a VM only under a lease, so its contents are reported only under one.
     fn describe_contents(&self, host: &HostView) -> VmContents {
         match self.process {
-            Process::Alive(RunState::Frozen) if host.lease.valid_period(host.now).is_some() => {
-                self.found_contents.clone()
-            }
             Process::Exited => VmContents::Disposable,
-            _ => VmContents::Unknown,
+            _ if !self.is_unassigned() || host.lease.valid_period(host.now).is_none() => {
+                VmContents::Unknown
+            }
+            Process::Alive(RunState::Frozen) => self.found_contents.clone(),
+            _ => VmContents::Unresponsive,
         }
     }
 

@@ -42,3 +42,29 @@ fn parts_concatenate_to_the_whole_encoding() {
         assert_eq!(bytes, postcard::to_vec(&state).unwrap());
     }
 }
+
+#[test]
+fn backup_with_any_changed_byte_is_refused_or_recovers_without_a_panic() {
+    let mut state = create_state();
+    state.check_backup().unwrap();
+    assert_eq!(state, create_state());
+    let (original, mut refusal_count) = (postcard::to_vec(&state).unwrap(), 0);
+    for (offset, mask) in
+        (0..original.len()).flat_map(|it| [1, 2, 3, 64, 128].map(|mask| (it, mask)))
+    {
+        let mut bytes = original.clone();
+        bytes[offset] ^= mask;
+        let Ok(mut state) = postcard::from_bytes_exact::<ClusterState>(&bytes) else { continue };
+        if state.check_backup().is_err() {
+            refusal_count += 1;
+            continue;
+        }
+        state.mark_restored();
+        let mut fixture = Fixture { state, index: LogIndex(1 << 36) };
+        let lease_duration = Timeouts::default().lease_duration;
+        fixture.commit(Command::Recover(RecoveryStep::Begin { unix_micros: 0, lease_duration }));
+        assert!(fixture.state.hosts().all(|host| host.vm_count() == 0), "byte {offset}");
+        fixture.register_host("a");
+    }
+    assert!(refusal_count > 0);
+}

@@ -285,3 +285,37 @@ fn alarm_stops_a_resume_in_progress_and_a_delete_clears_it() {
     assert_eq!(fixture.report_unassigned("b", 9, WRITTEN), Some(Intent::Retire));
     assert_eq!(fixture.state.epoch_alarm_count(), 0);
 }
+
+#[test]
+fn lost_log_stops_every_start_retirement_and_collection_until_a_restore() {
+    let mut fixture = Fixture::with_active_session();
+    fixture.evict_completely("a");
+    fixture.resume().unwrap();
+    let (host, approval) =
+        (parse_name("a"), fixture.get_session().retention().unwrap().to_approval());
+    let (incarnation, index) = (Incarnation(1), fixture.get_host("a").assignment_index());
+    assert_eq!(fixture.state.detect_lost_log(&host, incarnation, index), None);
+    assert_eq!(fixture.state.detect_lost_log(&host, Incarnation(0), index.next()), None);
+    assert!(fixture.state.detect_lost_log(&host, incarnation.next(), LogIndex(0)).is_some());
+    assert!(fixture.state.detect_lost_log(&parse_name("c"), incarnation, LogIndex(0)).is_some());
+    let detect = || fixture.state.detect_lost_log(&host, incarnation, index.next());
+    assert_eq!(run_with_planted_bug("r14_lost_log_is_ignored", detect), None);
+    let detection = detect().unwrap();
+    fixture.commit(detection.clone());
+
+    assert!(fixture.state.is_registered_before_log_loss(fixture.get_host("b")));
+    fixture.register_host("a");
+    assert!(!fixture.state.is_registered_before_log_loss(fixture.get_host("a")));
+    fixture.report("a", VmEvent::Restored);
+    fixture.degrade_lease("a", LeaseState::Suspect);
+    assert_eq!(fixture.report_unassigned("b", 1, WRITTEN), None);
+    assert_eq!(fixture.get_intent("a", 2), Some(Intent::Restore));
+    for command in [approval, create_rollback(2), Command::CreateSession(create_request("t"))] {
+        assert_eq!(fixture.assert_no_effect(command), Err(Refusal::LogLost));
+    }
+
+    fixture.recover(Some(2));
+    assert_eq!(fixture.assert_no_effect(detection), Err(Refusal::StaleObservation));
+    assert!(matches!(fixture.report_unassigned("a", 2, WRITTEN), Some(Intent::Evict { .. })));
+    fixture.accept_rollback();
+}

@@ -5,7 +5,7 @@ use sandplane_lifecycle::*;
 use crate::fixture::*;
 
 #[test]
-fn unrecorded_objects_are_kept_until_their_vm_is_retired() {
+fn unrecorded_objects_are_kept_until_a_newer_snapshot_is_saved() {
     let mut fixture = Fixture::with_saved_session();
     let saved = fixture.get_session().saved_id().unwrap();
     let (older, newer) =
@@ -21,6 +21,8 @@ fn unrecorded_objects_are_kept_until_their_vm_is_retired() {
 
     fixture.commit(create_rollback(2));
     fixture.report("b", VmEvent::Restored);
+    assert!(!fixture.get_session().retention().unwrap().is_collectable(newer));
+    fixture.report("b", fixture.create_stored_event("b", SnapshotPurpose::Checkpoint));
     assert!(fixture.get_session().retention().unwrap().is_collectable(newer));
 }
 

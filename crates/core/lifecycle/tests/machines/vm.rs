@@ -296,3 +296,35 @@ fn a_located_vm_is_adopted_at_once_and_frozen_before_it_runs() {
     agent.perform(Action::Freeze, Observation::Frozen);
     assert_eq!(agent.next_action(), Action::Run(LeasePeriod(1)));
 }
+
+#[test]
+fn a_returning_host_reports_a_vm_that_it_cannot_freeze() {
+    let mut agent = Agent::with_running_vm();
+    agent.advance_time(2 * LEASE_DURATION);
+    assert_eq!(agent.next_action(), Action::Freeze);
+    agent.cluster.degrade_lease("a", LeaseState::Lost);
+    assert_eq!(agent.cluster.get_session().dead_reason(), Some(DeadReason::HostLost));
+    agent.commit(Command::RenewLease(agent.cluster.get_lease_id("a")));
+    agent.view.lease.extend(agent.view.now, agent.view.now, LEASE_DURATION);
+    agent.send_report();
+    assert_eq!(agent.cluster.get_session().state(), SessionState::Active);
+}
+
+#[test]
+fn an_unassigned_vm_is_reported_as_unresponsive_until_it_is_frozen() {
+    let Agent { mut view, machine, .. } = Agent::with_running_vm();
+    let mut machine = VmMachine::new(machine.key().clone(), true, view.now);
+    let contents = VmContents::Traced(VmSize::DEFAULT, Box::default());
+    let found = Observation::Found { is_frozen: false, contents: contents.clone() };
+    for (observation, expected) in [
+        (Observation::Located, VmContents::Unresponsive),
+        (found, VmContents::Unresponsive),
+        (Observation::Frozen, contents),
+    ] {
+        machine.observe(observation, view.now);
+        assert_eq!(machine.get_pending_report(&view).unwrap().event, VmEvent::Unassigned(expected));
+    }
+    view.lease = HostLease::default();
+    let event = machine.get_pending_report(&view).unwrap().event;
+    assert_eq!(event, VmEvent::Unassigned(VmContents::Unknown), "no VM is adopted without a lease");
+}

@@ -10,18 +10,13 @@ use crate::host::{Host, HostState};
 /// ever will.
 pub(crate) fn update_inventory(host: &Host) -> bool {
     let state = host.state.lock();
-    // A VM that does not answer must not delay the recovery of all other sessions without limit.
-    let is_overdue = host.runtime.now() >= host.start_time + state.timeouts.lease_duration;
-    let view = host.create_view(&state);
     let (mut unassigned_count, mut is_reported, mut may_change) = (0, true, false);
     for slot in state.vms.values() {
         let machine = slot.machine.lock();
         may_change |= machine.assignment().is_none();
         if machine.is_unassigned() {
             unassigned_count += 1;
-            let is_silent = view.lease.valid_period(view.now).is_some()
-                && machine.get_pending_report(&view).is_some_and(|it| !describes_contents(&it));
-            is_reported &= slot.is_reported.load(Ordering::Relaxed) || (is_silent && is_overdue);
+            is_reported &= slot.is_reported.load(Ordering::Relaxed);
         }
     }
     host.link.set_inventory(unassigned_count, is_reported);

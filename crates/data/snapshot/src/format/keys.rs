@@ -9,6 +9,27 @@ use super::{Hash, truncate_hash};
 /// Number of first segments over which keys are spread; S3 limits request rates per prefix.
 const PREFIX_COUNT: u8 = 32;
 
+/// MinIO omits a directory with the first suffix from listings, and SeaweedFS one with the second.
+const UNLISTED_SUFFIXES: [&str; 2] = ["__XLDIR__", ".versions"];
+
+/// A session id or template name would be missing from the listings of some object stores.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "{name:?} ends in {suffix:?}, which some object stores omit from listings; choose another name"
+)]
+pub struct UnlistedName {
+    name: String,
+    suffix: &'static str,
+}
+
+/// Checks the name of a new session or template. Earlier releases accepted every name.
+pub fn check_listable_name(name: &str) -> Result<(), UnlistedName> {
+    match UNLISTED_SUFFIXES.into_iter().find(|suffix| name.ends_with(suffix)) {
+        Some(suffix) => Err(UnlistedName { name: name.to_owned(), suffix }),
+        None => Ok(()),
+    }
+}
+
 /// The parts of the key of a session's object.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct SessionKey {

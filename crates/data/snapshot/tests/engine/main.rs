@@ -5,6 +5,7 @@
 
 mod cache;
 mod corruption;
+mod discovery;
 mod fixture;
 mod generations;
 mod images;

@@ -83,6 +83,10 @@ pub(super) async fn verify_fleet(
 
     let mut report = Report::default();
     report.verify_hosts(client, &state).await;
+    if state.is_log_lost() {
+        let message = sandplane_lifecycle::Refusal::LogLost;
+        report.add_finding(FindingKind::EpochAlarm, "cluster".to_owned(), message);
+    }
     for session in state.list_sessions(None, None, None).filter(|it| it.has_epoch_alarm()) {
         let message = "a host has a newer epoch than the coordinators";
         report.add_finding(FindingKind::EpochAlarm, format!("session {}", session.id()), message);

@@ -75,6 +75,7 @@ impl Monitor {
         if let Some(RecoveryPhase::Restored | RecoveryPhase::Reconciling { .. }) =
             previous_state.recovery_phase()
         {
+            self.report_result(None, host_result);
             let is_searched = committed.recovery_phase() == Some(RecoveryPhase::Adopting);
             let Some(cluster) = committed.id().filter(|_| is_searched) else { return };
             for (id, truth) in sessions {
@@ -97,9 +98,9 @@ impl Monitor {
             let change = Change { previous: previous.as_deref(), record };
             let load_truth = || self.load_initial_truth(preloaded, cluster, change.previous);
             let truth = sessions.entry(id.clone()).or_insert_with(load_truth);
-            let was_resuming =
-                change.previous.is_some_and(|it| it.state() == SessionState::Resuming);
-            truth.lost_record.take_if(|_| was_resuming && record.state() == SessionState::Active);
+            if let Some(previous) = change.previous {
+                self.report_result(Some(id), truth.observe_acceptance(committed, previous, record));
+            }
             if truth.lost_record.is_some() {
                 self.report_result(
                     Some(id),

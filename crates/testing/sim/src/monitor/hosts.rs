@@ -25,6 +25,7 @@ impl HostCommand {
         let id = match command {
             Command::RegisterHost(registration) => &registration.host,
             Command::Report { host, .. }
+            | Command::ReportInventory { host, .. }
             | Command::SetHostHealth { host, .. }
             | Command::ConfirmLost(host, _) => host,
             Command::DegradeLease { lease, .. } | Command::RenewLease(lease) => &lease.host,
@@ -62,7 +63,9 @@ impl Monitor {
             leases.observe_registration(number, host.incarnation(), now);
         }
         // A restored state lacks the drains and the grants since its backup.
-        let Some(before) = before.filter(|_| state.backup.is_none()) else { return Ok(()) };
+        let Some(before) = before.filter(|_| state.backup.is_none()) else {
+            return self.check_drained_host(state, previous, id);
+        };
         for (incarnation, lease) in host.leases() {
             if lease.state >= LeaseState::Expired
                 && before.get_lease(incarnation).is_some_and(|it| it.state < lease.state)
@@ -111,9 +114,7 @@ impl Monitor {
             state.get_host(id).is_some_and(|it| it.state() == HostState::Drained)
         };
         let has_become_drained = is_drained(&state.committed) && !is_drained(previous);
-        let Some(number) =
-            parse_host_number(id).filter(|_| has_become_drained && state.backup.is_none())
-        else {
+        let Some(number) = parse_host_number(id).filter(|_| has_become_drained) else {
             return Ok(());
         };
         record_coverage("host_drained");

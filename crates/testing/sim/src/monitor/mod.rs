@@ -36,8 +36,7 @@ use sandplane_vm_sim::{DiskImage, DiskLoss, MachineConfig, SimVm, VmEvent, VmMac
 pub(crate) use self::commands::find_activated_vm;
 use self::leases::LeaseMonitor;
 pub(crate) use self::leases::Obstacle;
-pub(crate) use self::objects::parse_session_key;
-pub(crate) use self::paging::has_missing_pages;
+pub(crate) use self::objects::{parse_session_key, parse_writer};
 pub(crate) use self::restore::create_inline_runtime;
 pub(crate) use self::truth::{Contents, SessionTruth, VmTruth};
 pub(crate) use self::vms::find_intent;

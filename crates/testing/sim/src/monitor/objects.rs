@@ -1,18 +1,25 @@
 //! Checks at each change of the object store.
 
-use sandplane_lifecycle::{SessionId, VmId};
+use sandplane_lifecycle::{DeadReason, Incarnation, Session, SessionId, SnapshotId, VmId};
 use sandplane_runtime_sim::{Machine, StoreEvent};
 use sandplane_testpoint::record_coverage;
 
 use super::paging::check_page_source;
 use super::truth::SessionTruth;
-use super::{Finding, Monitor, require};
+use super::{Finding, Monitor, find_activated_vm, require};
 use crate::Trigger;
 
 /// Returns the session and the writing VM of `PREFIX/CLUSTER/sessions/SESSION/VM-.../NAME`.
 pub(crate) fn parse_session_key(key: &str) -> Option<(SessionId, VmId)> {
-    let (session, rest) = key.split_once("/sessions/")?.1.split_once('/')?;
-    Some((session.parse().ok()?, VmId(rest.split_once('-')?.0.parse().ok()?)))
+    let (session, _) = key.split_once("/sessions/")?.1.split_once('/')?;
+    Some((session.parse().ok()?, parse_writer(key)?.vm))
+}
+
+/// Returns the capture that wrote a session's object.
+pub(crate) fn parse_writer(key: &str) -> Option<SnapshotId> {
+    let mut numbers = key.rsplit('/').nth(1)?.split('-').map(|number| number.parse().ok());
+    let (vm, incarnation) = (VmId(numbers.next()??), Incarnation(numbers.next()??));
+    Some(SnapshotId { vm, incarnation, sequence: numbers.next()?? })
 }
 
 impl Monitor {
@@ -44,13 +51,31 @@ impl Monitor {
         if let Some(id) = session
             && let Some(truth) = state.sessions.get(id)
             && matches!(event, StoreEvent::Deleted { .. })
-            && state.backup.is_none()
         {
             let record = state.committed.get_record(id);
             let record = record.as_deref();
             self.report_result(session, check_page_source(truth, record, key));
+            self.report_result(session, check_newest_capture(truth, record, key));
         }
     }
+}
+
+/// Checks that the deleted object `key` is not one that a recovery from a backup could choose.
+fn check_newest_capture(
+    truth: &SessionTruth,
+    record: Option<&Session>,
+    key: &str,
+) -> Result<(), Finding> {
+    let is_deleted = record.is_none_or(|it| it.dead_reason() == Some(DeadReason::Deleted));
+    let is_retired = parse_writer(key).map(|id| id.vm) != record.and_then(find_activated_vm);
+    require!(
+        is_deleted || !is_retired || parse_writer(key) <= truth.get_saved_id(),
+        P1,
+        "newest_capture_deleted",
+        "{key} was deleted, but is newer than the saved snapshot {:?}",
+        truth.get_saved_id()
+    );
+    Ok(())
 }
 
 /// `truth` is `None` for a template's object and for the cluster's marker.

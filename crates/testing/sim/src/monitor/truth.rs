@@ -95,6 +95,8 @@ pub(crate) struct SessionTruth {
     pub(crate) base: Option<VerifiedSnapshot>,
     /// Set from the restore of a backup until a client has accepted the rollback.
     pub(crate) lost_record: Option<LostRecord>,
+    /// Whether a delete has succeeded directly before a restore.
+    pub(crate) is_delete_acknowledged: bool,
     /// Number of pages in all captures of its VMs so far.
     pub(crate) captured_page_total: u64,
     /// The latest epoch that had an eviction, and the true time at which its first one began.

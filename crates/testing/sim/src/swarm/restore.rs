@@ -1,112 +1,233 @@
-//! A swarm run in which all replicas are lost, and continue from a backup of a random age.
+//! A swarm run in which all replicas are lost up to three times, and continue from any earlier backup.
 
 use std::time::Duration;
 
-use futures::future::{join_all, join3};
+use bytes::Bytes;
+use futures::future::{join, join_all, join3};
 use rand::RngExt;
-use sandplane_client::Client;
-use sandplane_lifecycle::{LeaseState, SessionState};
-use sandplane_protocol::api::ResumeSession;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use sandplane_client::{Client, ClientError};
+use sandplane_lifecycle::{DeadReason, LeaseState, SessionId, SessionState};
+use sandplane_protocol::api::{ResumeSession, Session};
+use sandplane_protocol::guest::Device;
 use sandplane_testpoint::record_coverage;
-use sandplane_workload::{RandomLoad, Recorder};
+use sandplane_workload::{RandomLoad, RandomLoadConfig, Recorder};
 
-use super::Plan;
-use crate::monitor::has_missing_pages;
+use super::faults::generate_faults;
+use super::{Plan, STARTUP_TIMEOUT};
 use crate::{Cluster, ClusterSimulation, Invariant, Node, RunOptions, RunReport, inject_faults};
 
+const MAX_RESTORE_COUNT: u64 = 3;
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
 impl Plan {
-    /// Runs the load and the faults, restores a backup, and resumes every recovered session.
+    /// Repeats a load and the restore of a backup, both under faults, and then resumes every session.
     ///
-    /// The monitor checks that the recovery loses no saved snapshot and no VM that still exists.
+    /// The monitor checks that no recovery loses a saved snapshot, a VM that still exists, a
+    /// parameter of a session or a delete.
     pub fn run_with_restore(&self, options: &RunOptions) -> RunReport {
         let mut config = self.cluster.clone();
-        // Recovery assumes that no DELETE of the lost cluster arrives after its leases expired.
+        // Recovery assumes that no request of the lost replicas arrives after their leases expired.
         config.network.max_late_delay =
             config.network.max_late_delay.min(config.timeouts.lease_duration);
         let simulation = ClusterSimulation::new(self.seed, config, options);
         simulation.expect("a generated store profile is valid").run(async |cluster| {
-            let (world, runtime) = (cluster.world(), cluster.operator_runtime());
+            let world = cluster.world();
             let mut rng = world.create_rng("restore");
-            let operator = cluster.create_client(runtime.clone());
+            let operator = cluster.create_client(cluster.operator_runtime());
+            cluster.wait_until_ready(STARTUP_TIMEOUT).await;
+            cluster.create_client_engine().await;
+            // This backup lacks the template too.
+            let mut backups = vec![operator.export_backup().await.expect("there is no fault yet")];
             self.prepare_cluster(cluster).await;
-            let first_backup = operator.export_backup().await.expect("there is no fault yet");
 
-            let load = RandomLoad::new(self.load.clone(), Recorder::new(runtime.clone(), None));
-            let backup_delay = self.duration.mul_f64(rng.random());
-            let export_backup = runtime.timeout(self.duration, async {
-                world.sleep(backup_delay).await;
-                operator.export_backup().await.ok()
-            });
-            let clients = join_all(self.spawn_clients(cluster, &load));
-            let faults = inject_faults(cluster, &self.faults, self.duration);
-            let (backup, ..) = join3(export_backup, clients, faults).await;
-
-            cluster.repair_objects();
-
-            // This host's VMs run until the end of a lease that the backup knows nothing about.
-            let silent_host = Node::Host(rng.random_range(1..=self.cluster.host_count));
-            cluster.kill_node(silent_host);
-            cluster.restore_backup(backup.ok().flatten().unwrap_or(first_backup));
             let expiry = self.cluster.timeouts.silence_before(LeaseState::Expired);
-            for node in [Node::Leader, silent_host] {
-                world.sleep((expiry + Duration::from_secs(2)).mul_f64(rng.random())).await;
-                let node = cluster.resolve_node(node);
-                cluster.kill_node(node);
-                cluster.start_node(node);
-            }
-            let deadline = world.now() + 2 * expiry + self.compute_settling_bound();
+            let bound = 2 * expiry + self.compute_settling_bound();
             let result = async {
-                cluster.wait_until(deadline, || check_recovery_finished(cluster, false)).await?;
+                for round in 0..rng.random_range(1..=MAX_RESTORE_COUNT) {
+                    backups.extend(self.run_load(cluster, &operator, round, &mut rng).await);
+                    cluster.repair_objects();
+                    self.delete_any_session(cluster, &operator, &mut rng).await;
+                    let backup = backups.choose(&mut rng).expect("there is a first backup");
+                    self.run_recovery(cluster, backup.clone(), &mut rng).await;
+                    cluster.wait_until(world.now() + bound, || check_admission(cluster)).await?;
+                }
+                save_all_vms(cluster, &operator, bound).await?;
                 resume_recovered_sessions(cluster, &operator).await;
-                let deadline = world.now() + self.compute_settling_bound();
-                cluster.wait_until(deadline, || check_recovery_finished(cluster, true)).await
+                save_all_vms(cluster, &operator, bound).await
             };
             if let Err(cause) = result.await {
                 cluster.report_violation(Invariant::P4, "not_recovered", None, cause);
             }
         })
     }
+
+    /// Runs the load on new sessions, and returns a backup of a random time. Only the first round has
+    /// faults; the later ones follow those of a recovery.
+    async fn run_load(
+        &self,
+        cluster: &Cluster,
+        operator: &Client,
+        round: u64,
+        rng: &mut ChaCha8Rng,
+    ) -> Option<Bytes> {
+        let runtime = cluster.operator_runtime();
+        let id_prefix = format!("r{round}").parse().expect("the prefix is a valid id");
+        let config = RandomLoadConfig { id_prefix, seed: rng.random(), ..self.load.clone() };
+        let load = RandomLoad::new(config, Recorder::new(runtime.clone(), None));
+        let plan = match round {
+            0 => self.clone(),
+            _ => Self { duration: self.duration / 4, faults: Vec::new(), ..self.clone() },
+        };
+        let backup_delay = plan.duration.mul_f64(rng.random());
+        let export_backup = runtime.timeout(plan.duration, async {
+            cluster.world().sleep(backup_delay).await;
+            operator.export_backup().await.ok()
+        });
+        let clients = join_all(plan.spawn_clients(cluster, &load));
+        let faults = inject_faults(cluster, &plan.faults, plan.duration);
+        join3(export_backup, clients, faults).await.0.ok().flatten()
+    }
+
+    /// In some runs, deletes a session directly before the replicas are lost.
+    async fn delete_any_session(&self, cluster: &Cluster, operator: &Client, rng: &mut ChaCha8Rng) {
+        let ids: Vec<_> = cluster.read_committed_state(|state| {
+            state.list_sessions(None, None, None).map(|session| session.id().clone()).collect()
+        });
+        let Some(id) = ids.choose(rng).filter(|_| rng.random_bool(0.3)) else { return };
+        let deletion = operator.delete_session(id, None);
+        if let Ok(Ok(())) = cluster.operator_runtime().timeout(self.client_timeout, deletion).await
+        {
+            cluster.monitor().observe_acknowledged_delete(id);
+        }
+    }
+
+    /// Restores `backup`, and disturbs the recovery while a client accepts rollbacks as early as it can.
+    async fn run_recovery(&self, cluster: &Cluster, backup: Bytes, rng: &mut ChaCha8Rng) {
+        // This host's VMs run until the end of a lease that the backup knows nothing about.
+        let silent_host = Node::Host(rng.random_range(1..=self.cluster.host_count));
+        cluster.kill_node(silent_host);
+        if rng.random_bool(0.2) {
+            cluster.cut_power(silent_host);
+        }
+        cluster.restore_backup(backup);
+        let (world, runtime) = (cluster.world(), cluster.client_runtime());
+        let expiry = self.cluster.timeouts.silence_before(LeaseState::Expired);
+        let faults = match rng.random() {
+            true => generate_faults(rng.random(), &self.cluster, self.duration),
+            false => Vec::new(),
+        };
+        let delays = [(); 2].map(|()| (expiry + Duration::from_secs(2)).mul_f64(rng.random()));
+        let disturb = async {
+            if !faults.is_empty() {
+                record_coverage("recovery_under_faults");
+                return inject_faults(cluster, &faults, self.duration).await;
+            }
+            for (node, delay) in [Node::Leader, silent_host].into_iter().zip(delays) {
+                world.sleep(delay).await;
+                let node = cluster.resolve_node(node);
+                cluster.kill_node(node);
+                cluster.start_node(node);
+            }
+        };
+        let (client, probability) = (cluster.create_client(runtime.clone()), rng.random());
+        let accept = accept_rollbacks(cluster, &client, probability, rng);
+        let _ = join(disturb, runtime.timeout(self.duration, accept)).await;
+        cluster.repair_objects();
+    }
 }
 
-/// Checks that clients are admitted, and that every VM which an agent can find was destroyed.
-fn check_recovery_finished(cluster: &Cluster, are_deletes_repeated: bool) -> Result<(), String> {
-    let state = cluster.monitor().state.lock();
-    if let Some(phase) = state.committed.recovery_phase() {
-        return Err(format!("the recovery is in phase {phase:?}"));
-    }
-    let mut vms = state.sessions.values().flat_map(|truth| {
-        // The missing pages of a deleted session were collected. Its VM waits for another delete.
-        truth.vms.values().filter(|vm| {
-            are_deletes_repeated
-                || !(truth.was_deleted_before_restore()
-                    && vm.process.as_deref().is_some_and(has_missing_pages))
-        })
+fn check_admission(cluster: &Cluster) -> Result<(), String> {
+    let phase = cluster.read_committed_state(|state| state.recovery_phase());
+    phase.map_or(Ok(()), |phase| Err(format!("the recovery is in phase {phase:?}")))
+}
+
+/// Returns whether the lost cluster committed a delete of `id` that no client saw succeed.
+fn has_unconfirmed_delete(cluster: &Cluster, id: &SessionId) -> bool {
+    cluster.monitor().state.lock().sessions[id].was_deleted_before_restore()
+}
+
+async fn accept_rollback(client: &Client, session: &Session) -> Result<Session, ClientError> {
+    let request =
+        ResumeSession { allow_rollback: true, epoch: Some(session.epoch), ..Default::default() };
+    client.resume_session(&session.id, &request).await
+}
+
+/// Resumes each session with `probability` as soon as clients are admitted, and writes to it.
+async fn accept_rollbacks(
+    cluster: &Cluster,
+    client: &Client,
+    probability: f64,
+    rng: &mut ChaCha8Rng,
+) {
+    let mut sessions = loop {
+        match client.list_all_sessions(&Default::default()).await {
+            Ok(sessions) => break sessions,
+            Err(_) => cluster.world().sleep(POLL_INTERVAL).await,
+        }
+    };
+    sessions.retain(|it| {
+        it.rollback_required
+            && !has_unconfirmed_delete(cluster, &it.id)
+            && rng.random_bool(probability)
     });
+    let use_session = async |session: &Session| {
+        let binding = accept_rollback(client, session).await.ok()?.binding?;
+        record_coverage("rollback_accepted_early");
+        client.open_bound_guest(&binding).write(Device::Disk, 0, vec![7; 10].into()).await.ok()
+    };
+    join_all(sessions.iter().map(use_session)).await;
+}
+
+/// Evicts sessions until none is bound, and every VM that an agent can find is destroyed.
+async fn save_all_vms(cluster: &Cluster, client: &Client, timeout: Duration) -> Result<(), String> {
+    let deadline = cluster.world().now() + timeout;
+    loop {
+        let Err(cause) = check_vms_destroyed(cluster) else { return Ok(()) };
+        if cluster.world().now() >= deadline {
+            return Err(cause);
+        }
+        let sessions = cluster.read_committed_state(|state| {
+            Vec::from_iter(state.list_sessions(Some(SessionState::Active), None, None))
+        });
+        join_all(sessions.iter().map(|it| client.evict_session(it.id(), it.epoch()))).await;
+        cluster.world().sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn check_vms_destroyed(cluster: &Cluster) -> Result<(), String> {
+    let state = cluster.monitor().state.lock();
+    let is_bound = |it| state.committed.count_sessions(it) > 0;
+    if [SessionState::Resuming, SessionState::Active, SessionState::Evicting]
+        .into_iter()
+        .any(is_bound)
+    {
+        return Err("a session is still bound to a VM".to_owned());
+    }
+    let mut vms = state.sessions.values().flat_map(|truth| truth.vms.values());
     let remaining = vms.find(|vm| vm.process.is_some() && !vm.is_hidden);
     remaining.map_or(Ok(()), |vm| Err(format!("VM {} was neither saved nor retired", vm.key)))
 }
 
-/// Accepts the rollback of one session at a time, and then deletes it, which frees its host.
-/// Repeats the deletes that the backup lacks.
+/// Resumes one session at a time, and then deletes it, which frees its host.
 async fn resume_recovered_sessions(cluster: &Cluster, client: &Client) {
     let result = async {
         for host in client.list_hosts().await? {
             client.undrain_host(&host.id, host.generation).await.ok();
         }
         for session in client.list_all_sessions(&Default::default()).await? {
-            let was_deleted =
-                cluster.monitor().state.lock().sessions[&session.id].was_deleted_before_restore();
-            if session.state != SessionState::Dead && !was_deleted {
-                let request =
-                    ResumeSession { allow_rollback: true, epoch: Some(session.epoch), host: None };
-                client.resume_session(&session.id, &request).await?;
-                client.delete_session(&session.id, None).await?;
-                record_coverage("recovered_session_resumed");
-            } else if was_deleted {
-                client.delete_session(&session.id, None).await?;
+            if session.dead_reason == Some(DeadReason::Deleted) {
+                continue;
             }
+            // A resume of a dead session verifies its snapshot again.
+            if session.saved_snapshot.is_some() && !has_unconfirmed_delete(cluster, &session.id) {
+                accept_rollback(client, &client.get_session(&session.id).await?).await?;
+                record_coverage("recovered_session_resumed");
+            }
+            client.delete_session(&session.id, None).await?;
         }
-        Ok::<_, sandplane_client::ClientError>(())
+        Ok::<_, ClientError>(())
     };
     if let Err(error) = result.await {
         cluster.report_violation(Invariant::P4, "not_resumable", None, error);

@@ -51,6 +51,7 @@ fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
         template: None,
         platform: None,
         first_epoch: Default::default(),
+        metadata: Default::default(),
         idle_timeout: None,
         is_drain: false,
         is_rewrite_required: false,

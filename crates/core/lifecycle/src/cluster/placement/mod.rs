@@ -70,6 +70,10 @@ impl Transaction<'_> {
         session: &mut Session,
         cause: &str,
     ) -> Option<Box<StartingVm>> {
+        // The commands that activated it may be among the lost ones.
+        if self.state.is_log_lost() {
+            return None;
+        }
         let vm = session.retire_starting_vm()?;
         let message = format!("host {}: {cause}", vm.placement.host);
         session.start_failure = Some(Box::new(StartFailure { index: self.index(), message }));

@@ -102,7 +102,8 @@ fn vms_of_two_sessions_with_one_id_are_not_destroyed_unsaved_in_either_order() {
     assert_eq!(fixture.report_unassigned("b", 51, later.clone()), None);
     fixture.commit(fixture.create_completion("a"));
     let rollback = create_rollback(fixture.get_session().epoch().0);
-    assert_eq!(fixture.assert_no_effect(rollback), Err(Refusal::Recovering));
+    fixture.report_inventory("b", create_inventory(2, 1, true));
+    assert_eq!(fixture.assert_no_effect(rollback), Err(Refusal::AwaitingVm(parse_name("b"))));
     assert!(matches!(fixture.report_unassigned("b", 51, later), Some(Intent::Evict { .. })));
     assert_eq!(fixture.get_session().saved(), None, "the snapshot is the earlier session's");
     fixture.accept_rollback();
@@ -133,9 +134,33 @@ fn rollback_waits_for_the_reports_of_a_host_that_has_just_returned() {
     let mut fixture = Fixture::with_saved_session();
     fixture.recover(Some(1));
     fixture.commit(fixture.create_registration("c"));
-    assert_eq!(fixture.assert_no_effect(create_rollback(UNIX_MICROS)), Err(Refusal::Recovering));
+    assert_eq!(
+        fixture.assert_no_effect(create_rollback(UNIX_MICROS)),
+        Err(Refusal::AwaitingVm(parse_name("c")))
+    );
     fixture.report_inventory("c", create_inventory(1, 0, true));
     fixture.accept_rollback();
+}
+
+#[test]
+fn rollback_waits_for_a_vm_that_does_not_answer_while_its_host_has_a_lease() {
+    let mut fixture = Fixture::with_saved_session();
+    fixture.recover(Some(1));
+    fixture.report_inventory("a", create_inventory(2, 1, true));
+    assert_eq!(fixture.report_unassigned("a", 1, VmContents::Unresponsive), None);
+    let refusal = fixture.assert_no_effect(create_rollback(UNIX_MICROS));
+    assert_eq!(refusal, Err(Refusal::AwaitingVm(parse_name("a"))));
+    let ends: [fn(&mut Fixture); 4] = [
+        |it| _ = it.report_unassigned("a", 1, WRITTEN),
+        |it| _ = it.report_unassigned("a", 1, VmContents::Disposable),
+        |it| it.report_inventory("a", create_inventory(3, 0, true)),
+        |it| it.degrade_lease("a", LeaseState::Expired),
+    ];
+    for end_wait in ends {
+        let mut fixture = Fixture { state: fixture.state.clone(), index: fixture.index };
+        end_wait(&mut fixture);
+        fixture.accept_rollback();
+    }
 }
 
 #[test]

@@ -33,6 +33,30 @@ fn rewritten_session_gets_its_template_and_platform_from_the_lineage() {
 }
 
 #[test]
+fn session_that_was_created_after_the_backup_keeps_its_metadata() {
+    let lineage = Fixture::with_template_session().get_assignment("a").to_lineage();
+    let manifest = FoundManifest { lineage: Some(lineage.clone()), ..create_manifest(1) };
+    for result in [find_manifest(manifest), None] {
+        let mut fixture = Fixture::new();
+        fixture.recover_with(result.clone());
+        if result.is_none() {
+            fixture.report_unassigned("a", 1, trace_vm(None, Some(lineage.clone())));
+        }
+        assert_eq!(fixture.get_session().spec().metadata["owner"], "first");
+    }
+}
+
+#[test]
+fn template_of_a_failed_create_is_not_that_of_the_recovered_session() {
+    let mut fixture = Fixture::new();
+    fixture.commit(Command::AddTemplate(create_template(None)));
+    let template = Some(parse_name("base"));
+    fixture.commit(Command::CreateSession(NewSession { template, ..create_request("s") }));
+    fixture.recover(Some(5));
+    assert_eq!(fixture.get_session().spec().template, None);
+}
+
+#[test]
 fn released_manifest_without_a_template_runs_on_the_host_that_can_restore_it() {
     let mut fixture = Fixture::new();
     fixture.recover(Some(5));

@@ -1,0 +1,71 @@
+//! What a recovery from a backup reads from the store.
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use sandplane_lifecycle::SearchResult;
+use sandplane_runtime::StoreError;
+use sandplane_vm::Device;
+
+use crate::fixture::{Fixture, Session, run_test};
+
+/// Returns the result of the search for the only session in the store.
+async fn search_store(fixture: &Fixture) -> SearchResult {
+    let sessions = fixture.engine.list_stored_sessions().try_concat().await.unwrap();
+    let [session] = sessions.try_into().unwrap();
+    let result = fixture.engine.find_newest_snapshot(&session).await.unwrap();
+    let listed_alone = fixture.engine.list_stored_session(session.id).await.unwrap();
+    assert_eq!(fixture.engine.find_newest_snapshot(&listed_alone).await.unwrap(), result);
+    result
+}
+
+#[test]
+fn search_reports_the_newest_manifest_although_an_older_one_is_usable() {
+    run_test(0, async |fixture| {
+        let mut session = Session::with_packs("alice", 1);
+        fixture.save_session(&mut session, true).await;
+        session.vm.write(Device::Disk, 0..1, 2);
+        let newest = fixture.save_session(&mut session, true).await;
+        let SearchResult::Manifest(intact) = search_store(&fixture).await else { panic!() };
+        assert_eq!((&intact.found.snapshot, intact.is_complete), (&newest, true));
+
+        let directory = format!("/{}/", session.last_id);
+        let [key] = fixture.store.find_keys(&directory, ".manifest").try_into().unwrap();
+        let data = fixture.store.objects.lock()[&key].clone();
+        fixture.store.objects.lock().insert(key.clone(), data.slice(..10));
+        let SearchResult::Unreadable(listed) = search_store(&fixture).await else { panic!() };
+        assert_eq!(listed.origin, newest.origin);
+        fixture.store.objects.lock().insert(key, data);
+        assert_eq!(fixture.engine.reread_manifest(&listed).await, Ok(*intact));
+
+        let [key] = fixture.store.find_keys(&directory, ".pack").try_into().unwrap();
+        fixture.store.objects.lock().remove(&key);
+        let SearchResult::Manifest(damaged) = search_store(&fixture).await else { panic!() };
+        assert_eq!((damaged.found.snapshot, damaged.is_complete), (newest, false));
+
+        fixture.engine.write_tombstone(&session.name).await.unwrap();
+        assert_eq!(search_store(&fixture).await, SearchResult::Deleted);
+    });
+}
+
+#[test]
+fn body_other_than_a_tombstone_is_a_failed_read() {
+    run_test(0, async |fixture| {
+        let id = Session::new("alice").name;
+        assert_eq!(fixture.engine.has_tombstone(&id).await, Ok(false));
+        fixture.engine.write_tombstone(&id).await.unwrap();
+        assert_eq!(fixture.engine.has_tombstone(&id).await, Ok(true));
+        let [key] = fixture.store.find_keys("/tombstones/", "").try_into().unwrap();
+        fixture.store.objects.lock().insert(key, Bytes::from_static(b"<html>"));
+        assert!(matches!(fixture.engine.has_tombstone(&id).await, Err(StoreError::Failed(_))));
+    });
+}
+
+#[test]
+fn counter_floor_is_the_highest_that_was_written() {
+    run_test(0, async |fixture| {
+        for (floor, expected) in [(9, 9), (10, 10), (5, 10)] {
+            fixture.engine.write_counter_floor(floor).await.unwrap();
+            assert_eq!(fixture.engine.read_counter_floor().await, Ok(expected));
+        }
+    });
+}
