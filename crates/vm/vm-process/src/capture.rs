@@ -101,7 +101,7 @@ impl CapturedFiles {
         let (file, captured) =
             (&self.files[device as usize], &self.readable_pages[device as usize]);
         let data = read_page_runs(captured, pages, PAGE_BYTES, |offset, buffer| {
-            file.read_at(offset, buffer).map_err(io::Error::other)
+            file.read_verified(offset, buffer).map_err(io::Error::other)
         });
         let is_unchanged = self.is_unchanged_by_vm()
             && self.stamps.is_none_or(|stamps| {

@@ -34,4 +34,5 @@ pub use child::{
 pub use directory::list_vm_directories;
 pub use driver::{ProcessDriver, ProcessDriverConfig};
 pub use inventory::{VmProcess, find_vm_processes, require_adoptable_vms, terminate_all_vms};
+pub use page_file::poll_writeback_error;
 pub use wire::FROZEN_HEADER;

@@ -6,6 +6,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
 
@@ -29,6 +30,10 @@ pub(crate) enum PageFileError {
     Mismatch { offset: u64 },
     #[error("another process has truncated the file")]
     Truncated,
+    #[error(
+        "a read has failed after a failed writeback, or on a file system that is shut down: {0}"
+    )]
+    Unreadable(io::Error),
     /// Pages were written, and cannot be verified any more.
     #[error("cannot update the checksums: {0}")]
     ChecksumUpdate(io::Error),
@@ -51,6 +56,16 @@ fn get_checksum_offset(data_offset: u64) -> u64 {
     data_offset / PAGE as u64 * CHECKSUM_BYTES as u64
 }
 
+/// Returns a writeback error of `file` that no earlier call has returned. The range is past the end
+/// of any disk, so this neither starts nor waits for I/O.
+pub fn poll_writeback_error(file: &File) -> io::Result<()> {
+    // SAFETY: the call takes no pointer, and `file` keeps the descriptor open.
+    let result = unsafe {
+        libc::sync_file_range(file.as_raw_fd(), 1 << 60, 1, libc::SYNC_FILE_RANGE_WAIT_BEFORE)
+    };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
 impl PageFile {
     /// Extends the empty file `data` to `length` zeros.
     pub(crate) fn create(data: File, length: u64) -> io::Result<Self> {
@@ -67,15 +82,38 @@ impl PageFile {
         Ok(Self { data, checksums: None })
     }
 
-    /// Fills `buffer` with the bytes that were last written at `offset`.
+    /// Like [`Self::read_verified`], and tells a lost page from a read that may succeed later. Only
+    /// the VM calls this, because the kernel reports a writeback error once.
     pub(crate) fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<(), PageFileError> {
+        let is_io_error = |error: &io::Error| error.raw_os_error() == Some(libc::EIO);
+        // An empty read needs no device. A file system that fails it must be mounted again, which
+        // first needs the VM's exit.
+        let has_lost_pages = || {
+            poll_writeback_error(&self.data)
+                .is_err_and(|it| it.kind() != io::ErrorKind::Unsupported)
+                || self.data.read_at(&mut [], 0).is_err_and(|error| is_io_error(&error))
+        };
+        self.read_verified(offset, buffer).map_err(|error| match error {
+            PageFileError::Io(error) if is_io_error(&error) && has_lost_pages() => {
+                PageFileError::Unreadable(error)
+            }
+            error => error,
+        })
+    }
+
+    /// Fills `buffer` with the bytes that were last written at `offset`.
+    pub(crate) fn read_verified(
+        &self,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> Result<(), PageFileError> {
         let Some(checksums) = &self.checksums else {
             return Ok(self.data.read_exact_at(buffer, offset)?);
         };
         let start = offset as usize % PAGE;
         if start != 0 || !buffer.len().is_multiple_of(PAGE) {
             let mut pages = vec![0; (start + buffer.len()).next_multiple_of(PAGE)];
-            self.read_at(offset - start as u64, &mut pages)?;
+            self.read_verified(offset - start as u64, &mut pages)?;
             buffer.copy_from_slice(&pages[start..][..buffer.len()]);
             return Ok(());
         }
@@ -156,6 +194,45 @@ mod tests {
     use super::*;
 
     const LENGTH: usize = 8 * PAGE;
+
+    /// Makes `syscall` fail with `EIO` on this thread if its third argument is at least `min_length`.
+    fn fail_syscall(syscall: libc::c_long, min_length: u32) {
+        use libc::{BPF_ABS, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_LD, BPF_RET};
+        const THIRD_ARGUMENT_OFFSET: u32 = 32;
+        let mut filter = [
+            (BPF_LD | BPF_ABS, 0, 0),
+            (BPF_JMP | BPF_JEQ, 3, syscall as u32),
+            (BPF_LD | BPF_ABS, 0, THIRD_ARGUMENT_OFFSET),
+            (BPF_JMP | BPF_JGE, 1, min_length),
+            (BPF_RET, 0, libc::SECCOMP_RET_ERRNO | libc::EIO as u32),
+            (BPF_RET, 0, libc::SECCOMP_RET_ALLOW),
+        ]
+        .map(|(code, jf, k)| libc::sock_filter { code: code as u16, jt: 0, jf, k });
+        let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
+        // SAFETY: the kernel copies `program` before the second call returns.
+        let result = unsafe {
+            libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+            libc::prctl(libc::PR_SET_SECCOMP, libc::SECCOMP_MODE_FILTER, &raw const program)
+        };
+        assert_eq!(result, 0);
+    }
+
+    #[test]
+    fn failed_read_is_a_loss_only_after_a_failed_writeback_or_a_shutdown() {
+        for evidence in [None, Some(libc::SYS_sync_file_range), Some(libc::SYS_pread64)] {
+            let file = PageFile::create(tempfile::tempfile().unwrap(), LENGTH as u64).unwrap();
+            let read = std::thread::spawn(move || {
+                fail_syscall(libc::SYS_pread64, 1);
+                evidence.into_iter().for_each(|syscall| fail_syscall(syscall, 0));
+                file.read_at(1, &mut [0])
+            });
+            match (read.join().unwrap(), evidence) {
+                (Err(PageFileError::Io(_)), None)
+                | (Err(PageFileError::Unreadable(_)), Some(_)) => {}
+                result => panic!("{result:?}"),
+            }
+        }
+    }
 
     #[test]
     fn reads_return_what_was_written_and_fail_only_for_a_changed_page() {

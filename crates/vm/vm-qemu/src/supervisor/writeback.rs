@@ -5,28 +5,17 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sandplane_runtime_tokio::run_blocking;
-use sandplane_vm_process::{LOST_PAGES_EXIT_CODE, exit_vm_process};
+use sandplane_vm_process::{LOST_PAGES_EXIT_CODE, exit_vm_process, poll_writeback_error};
 
 pub(super) struct WritebackWatcher {
     /// The kernel reports an error once, so the lock is held from a check until the exit.
     file: Mutex<File>,
     /// Whether only `fdatasync` reports errors. Overlayfs ignores `sync_file_range`.
     requires_sync: bool,
-}
-
-/// Returns a recorded writeback error. The range is past the end of any disk, so this neither starts
-/// nor waits for I/O.
-fn poll_writeback_error(file: &File) -> io::Result<()> {
-    // SAFETY: the call takes no pointer, and `file` keeps the descriptor open.
-    let result = unsafe {
-        libc::sync_file_range(file.as_raw_fd(), 1 << 60, 1, libc::SYNC_FILE_RANGE_WAIT_BEFORE)
-    };
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 impl WritebackWatcher {
