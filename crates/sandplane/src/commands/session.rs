@@ -8,7 +8,7 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Subcommand};
-use sandplane_client::{Client, Device};
+use sandplane_client::{Client, ClientError, Device, Outcome};
 use sandplane_lifecycle::{Epoch, HostId, SessionId, SessionState, TemplateName};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{CreateSession, ListSessions, ResumeSession, Session, SessionList};
@@ -18,7 +18,7 @@ use serde::de::{DeserializeOwned, IntoDeserializer};
 use super::history::show_history;
 use super::uploads::show_upload_progress;
 use crate::arguments::{ConnectionArguments, parse_size};
-use crate::output::{OutputFormat, format_optional, format_table, write_stdout};
+use crate::output::{OutputFormat, format_optional, format_table, print_diagnostic, write_stdout};
 
 #[derive(Args)]
 pub(crate) struct SessionArguments {
@@ -206,6 +206,7 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
                 let eviction = client.wait_for_eviction(&target.id, epoch);
                 session = show_upload_progress(&client, &session, eviction)
                     .await
+                    .map_err(mark_outcome_unknown)
                     .context("the eviction continues")?;
                 require_saved(&session, rollback_count)?;
             }
@@ -219,7 +220,15 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
         }
         SessionCommand::Delete(Target { id, epoch }) => {
             client.delete_session(&id, epoch).await?;
-            client.get_session(&id).await.context("the session is deleted, but cannot be shown")?
+            match client.get_session(&id).await {
+                Ok(session) => session,
+                Err(error) => {
+                    print_diagnostic(format_args!(
+                        "session {id} is deleted, but cannot be shown: {error}"
+                    ));
+                    return Ok(());
+                }
+            }
         }
         SessionCommand::Read { position, length } => {
             return read_guest(&client, position, length).await;
@@ -229,6 +238,12 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
         }
     };
     format.print_result(&session, format_sessions(std::slice::from_ref(&session)))
+}
+
+/// Marks the failure of a request that follows an applied one of the same command, so that the exit
+/// code does not say that the command was refused.
+pub(crate) fn mark_outcome_unknown(error: ClientError) -> ClientError {
+    ClientError { outcome: Outcome::Unknown, ..error }
 }
 
 /// Fails unless an eviction has left `session` idle with all of its writes saved. `rollback_count` is
@@ -294,6 +309,9 @@ async fn write_guest(
             guest.write(position.device, position.offset + written_bytes, data.into()).await;
         write_sequence = Some(
             result
+                .map_err(
+                    |error| if written_bytes > 0 { mark_outcome_unknown(error) } else { error },
+                )
                 .with_context(|| format!("the write failed after {written_bytes} bytes"))?
                 .write_sequence,
         );

@@ -150,3 +150,16 @@ async fn sessions_start_from_a_template_and_store_only_their_changes() {
     sandbox.verify().await;
     create_sandbox("unchanged").await.verify().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wait_that_times_out_does_not_exit_as_a_refusal() {
+    let cluster = TestCluster::start_without_checkpoints(|_| {}).await;
+    let sandbox = Sandbox::create(&cluster.client, "s").await;
+    cluster.pause_node("store").unwrap();
+    let drain = format!("fleet drain {}", sandbox.get_host());
+    for (command, cause) in
+        [("session evict s", "the eviction continues"), (&drain, "the drain continues")]
+    {
+        cluster.run_cli(&format!("{command} --wait --timeout 5s")).expect_failure(3, &[cause]);
+    }
+}

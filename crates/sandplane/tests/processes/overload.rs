@@ -190,3 +190,33 @@ async fn flood_causes_no_election_and_no_suspect_host() {
     println!("responses {counts:?}, terms {terms:?} to {new_terms:?}, silences {silence_count}");
     assert_eq!((new_terms, silence_count), (terms, 0));
 }
+
+#[tokio::test]
+async fn unread_guest_response_counts_against_the_limit_and_a_refusal_wakes_no_session() {
+    let cluster = TestCluster::start_with(|options| {
+        options.coordinator_settings.insert("max_requests".into(), 2.into());
+    })
+    .await;
+    let idle = Sandbox::create(&cluster.client, "idle").await;
+    idle.evict().await;
+    cluster.client.create_session(&CreateSession::new("large".parse().unwrap())).await.unwrap();
+    let description = cluster.get_description();
+    let (url, token) = (&description.coordinators[0].url, &description.api_token);
+    let uri = format!("{url}/v1/sessions/large/guest/disk?offset=0&length={}", 64 * MIB);
+    let mut download = None;
+    wait_until("the download is admitted", async || {
+        let request = http::Request::get(&uri).header("authorization", token.to_header_value());
+        download = create_runtime().send(request.body(Body::empty()).unwrap()).await.ok();
+        download.as_ref().is_some_and(|response| response.status() == 200)
+    })
+    .await;
+
+    let (request_line, token) = ("GET /v1/sessions/idle/guest/status", token.expose_secret());
+    assert_overloaded(url, request_line, token, "guest requests").await;
+    assert_eq!(idle.fetch_session().await.state, SessionState::Idle);
+    drop(download);
+    wait_until("the permit is released", async || {
+        send_request(url, request_line, Some(token), "").await.status() == 200
+    })
+    .await;
+}

@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::middleware::Next;
+use http_body_util::BodyExt;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use sandplane_protocol::{ApiError, RequestLimit};
-use sandplane_runtime::{Request, Response};
+use sandplane_runtime::{Body, Request, Response};
 use sandplane_testpoint::is_bug_planted;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -97,4 +98,12 @@ pub(super) fn release_permit() {
     if !is_bug_planted("waiting_request_keeps_permit") {
         drop(REQUEST_PERMIT.try_with(Cell::take));
     }
+}
+
+/// Keeps `permit` until `body` is dropped, because a response occupies its connections until then.
+pub(super) fn attach_permit(body: Body, permit: OwnedSemaphorePermit) -> Body {
+    Body::new(body.map_frame(move |frame| {
+        let _owned_by_body = &permit;
+        frame
+    }))
 }

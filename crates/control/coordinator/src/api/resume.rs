@@ -6,6 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::IntoResponse;
+use futures::FutureExt;
 use futures::future::{self, Either};
 use http::{HeaderMap, HeaderValue, header};
 use sandplane_lifecycle::{
@@ -22,7 +23,7 @@ use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_runtime::{Request, Response};
 use sandplane_testpoint::{is_bug_planted, publish_event, record_coverage};
 
-use super::admission::release_permit;
+use super::admission::{attach_permit, release_permit};
 use super::conversions::{describe_death, to_api_error, to_api_session};
 use super::verification::{verify_saved_snapshot, wait_for_verification};
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
@@ -101,9 +102,11 @@ pub(super) async fn proxy_guest_request(
     Checked(Path(path)): Checked<Path<GuestPath>>,
     request: Request,
 ) -> Result<Response, ApiError> {
+    // A refusal must not wake the session, but a resume can wait too long to hold this permit.
+    drop(node.admission.guest_requests.admit_request()?);
     let (session, _) = resume(&node, &path.id, ResumeRequest::default()).await?;
     release_permit();
-    let _permit = node.admission.guest_requests.admit_request()?;
+    let permit = node.admission.guest_requests.admit_request()?;
     let binding = session.binding.expect("an active session has a binding");
     let upgrade = UpgradeRequest::from_request(&request);
     let mut request = rewrite_request(request, GUEST_ROUTE_SEGMENT_COUNT, &binding.url)?;
@@ -116,9 +119,10 @@ pub(super) async fn proxy_guest_request(
     {
         Either::Left((Ok(mut response), _)) => {
             if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
-                node.runtime.spawn_detached(tunnel.relay(|| true));
+                node.runtime.spawn_detached(tunnel.relay(|| true).map(move |()| drop(permit)));
+                return Ok(rewrite_response(response));
             }
-            return Ok(rewrite_response(response));
+            return Ok(rewrite_response(response).map(|body| attach_permit(body, permit)));
         }
         Either::Left((Err(error), _)) => error.to_string(),
         Either::Right(((), _)) => "the VM stopped serving".to_owned(),

@@ -16,6 +16,7 @@ use sandplane_protocol::api::{Host, HostList};
 use sandplane_runtime_tokio::create_runtime;
 use sandplane_throttle::{Latency, StoreProfile};
 
+use super::session::mark_outcome_unknown;
 use super::uploads::show_uploads;
 use crate::arguments::{
     Bandwidth, ConnectionArguments, ThrottleArguments, format_duration, parse_bandwidth,
@@ -163,8 +164,11 @@ async fn wait_for_drain(client: &Client, draining: &Host) -> anyhow::Result<Host
         matches!(host.state, HostState::Drained | HostState::Lost)
             || host.generation != draining.generation
     };
-    let host =
-        client.wait_for_host(&draining.id, has_ended).await.context("the drain continues")?;
+    let host = client
+        .wait_for_host(&draining.id, has_ended)
+        .await
+        .map_err(mark_outcome_unknown)
+        .context("the drain continues")?;
     ensure!(
         host.state == HostState::Drained,
         "the drain did not finish: host {} is {} at generation {}",
