@@ -19,7 +19,11 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, SHORT_LEASE_FLAGS, Cluster, QemuCluster, check_that, run_case, send_signal, wait_until
 from harness.qemu_support import NO_CHECKPOINT_FLAGS
 
-OPTIONS = {"coordinator_flags": SHORT_LEASE_FLAGS, "host_flags": f"{NO_CHECKPOINT_FLAGS} --cache-size 0B", "proxy_nodes": True}
+OPTIONS = {
+    "coordinator_flags": SHORT_LEASE_FLAGS,
+    "host_flags": f"{NO_CHECKPOINT_FLAGS} --cache-size 0B",
+    "proxy_nodes": True,
+}
 
 
 def start_paused_vm():
@@ -54,7 +58,9 @@ def check_returned_host():
     for is_blocked, expected_state in ((True, "lost"), (False, "ready")):
         for proxy in host.proxies:
             proxy.is_blocked = is_blocked
-        assert wait_until(lambda: cluster.get_host(host.name)["state"] == expected_state, 40), f"the host is not {expected_state}"
+        assert wait_until(lambda: cluster.get_host(host.name)["state"] == expected_state, 40), (
+            f"the host is not {expected_state}"
+        )
     if "--control" in sys.argv:
         host.stop_process(signal.SIGTERM)
         host.start_process()
@@ -63,7 +69,9 @@ def check_returned_host():
     figure = f"host {cluster.get_host(host.name)['state']}, session {session['state']} ({session['dead_reason']})"
     check_that(session["state"] != "dead", "the session is not dead", figure)
     unblock_vm()
-    assert cluster.wait_for_state(session_id, ["active"], 30), "the session is not active 30 s after its VM was unblocked"
+    assert cluster.wait_for_state(session_id, ["active"], 30), (
+        "the session is not active 30 s after its VM was unblocked"
+    )
     return figure
 
 

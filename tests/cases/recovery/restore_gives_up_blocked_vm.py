@@ -17,8 +17,18 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from harness import MIB, SHORT_LEASE_FLAGS, Cluster, QemuCluster, check_equal, get_stdout, run_case, send_signal
-from harness import start_task, wait_until
+from harness import (
+    MIB,
+    SHORT_LEASE_FLAGS,
+    Cluster,
+    QemuCluster,
+    check_equal,
+    get_stdout,
+    run_case,
+    send_signal,
+    start_task,
+    wait_until,
+)
 from harness.qemu_support import NO_CHECKPOINT_FLAGS
 from harness.recovery_support import HostSupervisor, restore_backup, write_backup
 
@@ -58,7 +68,9 @@ def start_guest_on_full_disk():
 
 
 def check_blocked_vm():
-    cluster, session_id, end_fault, read_marker = start_guest_on_full_disk() if "--full-disk" in sys.argv else start_paused_vm()
+    cluster, session_id, end_fault, read_marker = (
+        start_guest_on_full_disk() if "--full-disk" in sys.argv else start_paused_vm()
+    )
     HostSupervisor(cluster)
     backup_path = write_backup(cluster)
     if "--control" in sys.argv:
