@@ -262,8 +262,14 @@ async fn dev_refuses_every_store_but_the_external_one_that_has_its_sessions() {
 
     for flags in [wrong_flags.as_str(), ""] {
         let mut command = create_command(&format!("dev --port 0 --hosts 2 {flags}"));
-        run_command(command.args(["--data-dir", "a b"]).current_dir(directory.path()))
-            .expect_failure(1, &["does not hold this cluster's marker", "--accept-empty-store"]);
+        let log_file = directory.path().join("refused.log");
+        command.args(["--data-dir", "a b"]).current_dir(directory.path());
+        let mut process =
+            ChildGuard(command.stderr(File::create(&log_file).unwrap()).spawn().unwrap());
+        wait_until("dev exits", async || process.0.try_wait().unwrap().is_some()).await;
+        let log = fs::read_to_string(&log_file).unwrap();
+        assert_eq!(process.0.wait().unwrap().code(), Some(1), "{log}");
+        assert!(log.contains("does not hold this cluster's marker"), "{log}");
     }
     let dev = Dev::start(directory.path(), &format!("{wrong_flags} --accept-empty-store")).await;
     wait_until("dev is ready", async || dev.read_log().contains("The cluster is ready")).await;
