@@ -80,22 +80,11 @@ impl Request {
         token: &Token,
         timeout: Duration,
     ) -> Result<Response, AttemptError> {
-        self.send_until(runtime, base_url, token, timeout, future::pending()).await
+        check_api_error(self.exchange(runtime, base_url, token, timeout, future::pending()).await?)
     }
 
-    /// Like [`Self::send`], but fails if `interruption` completes before the response begins.
-    pub(crate) async fn send_until(
-        &self,
-        runtime: &Runtime,
-        base_url: &str,
-        token: &Token,
-        timeout: Duration,
-        interruption: impl Future<Output = TransportError>,
-    ) -> Result<Response, AttemptError> {
-        check_api_error(self.exchange(runtime, base_url, token, timeout, interruption).await?)
-    }
-
-    /// Like [`Self::send_until`], but also returns a response with an [`ApiError`] body.
+    /// Like [`Self::send`], but also returns a response with an [`ApiError`] body, and fails if
+    /// `interruption` completes before the response begins.
     pub(crate) async fn exchange(
         &self,
         runtime: &Runtime,

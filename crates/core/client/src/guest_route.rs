@@ -11,7 +11,7 @@ use sandplane_protocol::api::{Binding, ResumeSession, Session};
 use sandplane_runtime::{Backoff, CONNECT_TIMEOUT, TransportError};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
-use crate::exchange::{AttemptError, Request, Response, create_backoff};
+use crate::exchange::{AttemptError, Request, Response, check_api_error, create_backoff};
 use crate::{Cause, Client, ClientError, Outcome};
 
 /// The time for a response to arrive that a host sent before the session left it.
@@ -94,7 +94,8 @@ async fn send_to_host(
         runtime.sleep(RESPONSE_GRACE_PERIOD).await;
         TransportError::Interrupted(format!("no response, and session {id} has left the host"))
     };
-    request.send_until(runtime, &binding.url, &binding.token, config.guest_timeout, departure).await
+    let (url, token) = (&binding.url, &binding.token);
+    check_api_error(request.exchange(runtime, url, token, config.guest_timeout, departure).await?)
 }
 
 /// Completes once `host` no longer holds the session's VM, so that it can answer no request.

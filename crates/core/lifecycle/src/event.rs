@@ -63,6 +63,8 @@ pub enum VmEvent {
     },
     /// Like [`Self::Exited`], with the cause that the driver reported.
     ExitedWithReason(ExitReason),
+    /// The VM's process has ended, and an upload that outlives it delays [`Self::Exited`].
+    Exiting,
 }
 
 /// Maximum length of an error message in the log.

@@ -251,7 +251,7 @@ fn examine_request(
     let is_epoch_current =
         |session: &Arc<Session>| request.options.epoch.is_none_or(|it| it == session.epoch());
     let refusal = session.filter(is_epoch_current).and_then(|session| {
-        let must_wait = is_evicted_by_drain(state, &session) && !session.is_rollback_required();
+        let must_wait = is_eviction_irrevocable(state, &session) && !session.is_rollback_required();
         let refusal = session.check_eviction_count(eviction_count).err();
         refusal.or(must_wait.then_some(Refusal::AwaitingDrain))
     });
@@ -328,13 +328,15 @@ async fn wait_for_drain_eviction(node: &Node, id: &SessionId) -> Result<(), ApiE
     wait_for_session(
         node,
         id,
-        (TRANSFER_TIMEOUT, "the upload from a draining host"),
-        |state, session| (!is_evicted_by_drain(state, session)).then_some(Ok(())),
+        (TRANSFER_TIMEOUT, "the upload from a draining host or of an exited VM"),
+        |state, session| (!is_eviction_irrevocable(state, session)).then_some(Ok(())),
     )
     .await
 }
 
-fn is_evicted_by_drain(state: &ClusterState, session: &Session) -> bool {
+/// Returns whether a resume must wait for the eviction: its host is draining, or its VM has exited.
+fn is_eviction_irrevocable(state: &ClusterState, session: &Session) -> bool {
     let host = session.host().and_then(|host| state.get_host(host));
-    session.state() == SessionState::Evicting && host.is_some_and(|host| host.is_draining())
+    session.state() == SessionState::Evicting
+        && (session.is_vm_exiting() || host.is_some_and(|host| host.is_draining()))
 }

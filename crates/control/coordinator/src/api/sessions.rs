@@ -68,6 +68,13 @@ pub(super) async fn create_session(
         Some(session) => session,
         None => wait_for_binding(&node, &id, accepted).await?.0,
     };
+    if accepted.is_new && session.state != SessionState::Active {
+        // A resume from here could undo an eviction that followed the answer to a hedge.
+        return Err(ErrorCode::Unavailable.with_message(format_args!(
+            "session {id} was created, but became {} before its binding was returned",
+            session.state
+        )));
+    }
     Ok((if accepted.is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(session)))
 }
 

@@ -82,7 +82,7 @@ impl VmEvent {
             Self::EvictionRefused(_) => EventCause::EvictionRefused,
             Self::SnapshotStored(_) => EventCause::SnapshotSaved,
             Self::Present | Self::Located | Self::Unassigned(_) => EventCause::VmFound,
-            Self::Exited | Self::ExitedWithReason(_) => EventCause::VmExited,
+            Self::Exiting | Self::Exited | Self::ExitedWithReason(_) => EventCause::VmExited,
             Self::DamageFound => EventCause::VerificationRequested,
             Self::Absent => EventCause::VmAbsent,
             Self::Rebooted { .. } => EventCause::GuestRebooted,

@@ -139,6 +139,8 @@ pub(super) enum Eviction {
     Idle,
     Drain,
     Forced,
+    /// The VM has exited during an upload, so nothing can cancel this.
+    Exit,
 }
 
 /// The VM that holds the session's latest acknowledged writes.
@@ -329,6 +331,11 @@ impl Session {
     pub fn is_binding_confirmed(&self) -> bool {
         self.state() == SessionState::Active
             && self.activated.as_ref().is_some_and(|vm| vm.confirmed_epoch == self.epoch)
+    }
+
+    /// Returns whether its VM has exited, and the host still uploads a snapshot of it.
+    pub fn is_vm_exiting(&self) -> bool {
+        self.activated.as_ref().is_some_and(|vm| vm.eviction == Some(Eviction::Exit))
     }
 
     /// Returns whether a deleted VM of the session may still answer guest requests.

@@ -111,6 +111,7 @@ impl VmMachine {
             Intent::Evict { attempt, .. } if self.eviction == Some(Eviction::Refused(attempt)) => {
                 Some(VmEvent::EvictionRefused(attempt))
             }
+            Intent::Serve { .. } if self.process == Process::Exited => Some(VmEvent::Exiting),
             Intent::Serve { .. } if is_running && self.is_idle(host) => {
                 Some(VmEvent::Idle { resume_index: assignment.resume_index })
             }
