@@ -37,7 +37,7 @@ fn with_timers<T>(
 ) -> Option<T> {
     let mut timers = node.lease_timers.lock();
     if timers.term() < term {
-        *timers = LeaseTimers::new(term);
+        timers.start_term(term);
     }
     timers.set_slowdown_factor(node.replica.get_slowdown_factor());
     (timers.term() == term).then(|| node.read(|state| access(&mut timers, state)))

@@ -1,6 +1,6 @@
 //! The leader's side of the hosts' leases. Heartbeats stay out of the log, so these timers exist
-//! only in the leader's memory, and each term starts them anew. They count only the time in which
-//! the leader could have granted a lease (rule R21).
+//! only in the leader's memory, and each term starts those of live leases anew. They count only the
+//! time in which the leader could have granted a lease (rule R21).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -50,6 +50,10 @@ struct Timer {
     is_expiry_proposed: bool,
     /// The first heartbeat since `started_at` that was answered without a grant.
     first_denied_at: Option<Instant>,
+    /// Whether the lease was seen not to be live, so that no later term grants this generation.
+    is_degraded: bool,
+    /// Whether the lease had expired at `started_at`, which proves that much earlier silence.
+    was_expired: bool,
 }
 
 impl Timer {
@@ -59,6 +63,8 @@ impl Timer {
             started_at: now,
             is_expiry_proposed: false,
             first_denied_at: None,
+            is_degraded: false,
+            was_expired: lease.state >= LeaseState::Expired,
         }
     }
 }
@@ -80,6 +86,8 @@ pub struct LeaseTimers {
     slowdown_factor: u32,
     /// No command is due before this, so that hosts have time to reach the leader after an outage.
     grace_period_end: Instant,
+    /// Whether the next confirmation ends an election, which is an outage however short it was.
+    is_term_starting: bool,
     hosts: BTreeMap<HostId, HostTimers>,
     /// The `check_at` of each host that has one. A grant leaves it unchanged.
     checks: BTreeSet<(Instant, HostId)>,
@@ -108,7 +116,27 @@ impl LeaseTimers {
     /// Creates the timers of `term`. Each starts when its lease is first examined.
     pub fn new(term: Term) -> Self {
         let (clock, grace_period_end, hosts, checks, examined_index) = Default::default();
-        Self { term, clock, slowdown_factor: 1, grace_period_end, hosts, checks, examined_index }
+        Self {
+            term,
+            clock,
+            slowdown_factor: 1,
+            is_term_starting: true,
+            grace_period_end,
+            hosts,
+            checks,
+            examined_index,
+        }
+    }
+
+    /// Moves on to a later `term` of the same replica. A lease that was not live keeps its timer.
+    pub fn start_term(&mut self, term: Term) {
+        let mut hosts = std::mem::take(&mut self.hosts);
+        for host in hosts.values_mut() {
+            host.timers.retain(|_, timer| timer.is_degraded);
+            host.check_at = None;
+        }
+        let clock = QuorumClock { confirmed_at: None, now: self.clock.now };
+        *self = Self { clock, hosts, ..Self::new(term) };
     }
 
     /// Returns the term of these timers.
@@ -127,7 +155,8 @@ impl LeaseTimers {
     /// leader had no quorum or did not run, hosts get the time that would make them suspect.
     pub fn record_quorum(&mut self, timeouts: &Timeouts, now: Instant) {
         let min_outage = MIN_OUTAGE_DURATION * self.slowdown_factor;
-        if self.clock.advance(now, timeouts.heartbeat_interval(), min_outage) {
+        let is_outage = self.clock.advance(now, timeouts.heartbeat_interval(), min_outage);
+        if std::mem::take(&mut self.is_term_starting) || is_outage {
             self.grace_period_end = self.clock.now + timeouts.silence_before(LeaseState::Suspect);
             if is_bug_planted("r21_forgets_proposed_expiry") {
                 let timers = self.hosts.values_mut().flat_map(|host| host.timers.values_mut());
@@ -208,12 +237,19 @@ impl LeaseTimers {
         for (incarnation, lease) in host.leases() {
             let timer = timers.get_timer(incarnation, lease, now);
             let timeouts = timeouts.with_lease_duration(lease.duration);
-            let Timer { started_at, first_denied_at, .. } = *timer;
+            timer.is_degraded = lease.state != LeaseState::Live;
+            let Timer { started_at, first_denied_at, was_expired, .. } = *timer;
+            let earlier_state = if was_expired { LeaseState::Expired } else { LeaseState::Live };
+            let earlier_silence = timeouts.silence_before(earlier_state);
             let get_due_time = |state| {
+                // An upgrade explains the silence, so no rollback is offered while the agent may start.
+                let is_deferred =
+                    state == LeaseState::Expired && host.is_before_upgrade(incarnation);
+                let state = if is_deferred { LeaseState::Lost } else { state };
                 let retry_deadline = first_denied_at
                     .filter(|_| state >= LeaseState::Expired)
                     .map(|time| time + timeouts.silence_before(LeaseState::Suspect));
-                (started_at + timeouts.silence_before(state))
+                (started_at + timeouts.silence_before(state).saturating_sub(earlier_silence))
                     .max(self.grace_period_end)
                     .max(retry_deadline.unwrap_or_default())
             };

@@ -54,6 +54,8 @@ pub struct Register {
     pub capacity: Capacity,
     /// The platform of its VMs, or `None` for stand-in VMs.
     pub platform: Option<VmPlatform>,
+    /// Number of coordinator URLs that the agent has.
+    pub coordinator_count: usize,
 }
 
 /// Reply to [`Register`].

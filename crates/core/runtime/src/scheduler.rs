@@ -29,7 +29,7 @@ pub enum CpuWork {
 pub trait Scheduler: Send + Sync {
     /// Reads `CLOCK_BOOTTIME`, which never steps and continues while the machine is suspended.
     fn now(&self) -> Instant;
-    /// Reads the wall clock, which can step. Only for display.
+    /// Reads the wall clock, which can step. No timeout depends on it.
     fn wall_time(&self) -> jiff::Timestamp;
     /// Completes once `now()` is at or after `deadline`.
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;

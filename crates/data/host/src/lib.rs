@@ -12,6 +12,7 @@ mod host;
 mod metrics;
 mod proxy;
 mod server;
+mod shutdown;
 mod vm;
 
 use std::sync::{Arc, OnceLock};
@@ -107,6 +108,9 @@ pub enum AgentError {
 pub struct Agent {
     router: Router,
     task: Shared<Task<AgentError>>,
+    runtime: Runtime,
+    driver: Arc<dyn VmDriver>,
+    registered: Arc<OnceLock<Arc<Host>>>,
 }
 
 impl Agent {
@@ -123,17 +127,23 @@ impl Agent {
         let task = runtime.spawn(run_agent(
             config,
             runtime.clone(),
-            driver,
+            driver.clone(),
             store,
             cache_disk,
-            registered,
+            registered.clone(),
         ));
-        Self { router, task: task.shared() }
+        Self { router, task: task.shared(), runtime, driver, registered }
     }
 
     /// Returns the agent's HTTP routes.
     pub fn router(&self) -> Router {
         self.router.clone()
+    }
+
+    /// Drains the host until the agent's next start, and completes when every VM is saved. It waits
+    /// for the coordinators and the store without a timeout.
+    pub async fn evict_all_vms(&self) {
+        shutdown::evict_all_vms(&self.runtime, &*self.driver, &self.registered).await;
     }
 
     /// Completes when the agent cannot continue. The process should then exit.

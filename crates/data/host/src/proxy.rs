@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use futures::future::{self, Either};
+use futures::FutureExt;
+use futures::future::{self, BoxFuture, Either, OptionFuture};
 use http_body::{Frame, SizeHint};
 use sandplane_lifecycle::{AdmissionError, RequestTicket, SessionId};
 use sandplane_protocol::node::GUEST_PATH_PREFIX;
@@ -41,14 +42,15 @@ impl OpenRequest {
     }
 
     fn check_may_respond(&self) -> Result<(), ApiError> {
-        if self
-            .host
-            .with_machine(&self.slot, |machine, view| machine.may_respond(&self.ticket, view))
-        {
+        // The wall deadline is read first: a grant moves it after its assignments are applied.
+        if !self.host.link.has_wall_deadline_passed() && self.is_ticket_valid() {
             return Ok(());
         }
-        Err(ErrorCode::Unavailable
-            .with_message("the VM stopped serving during the request; its outcome is unknown"))
+        Err(create_abort_error())
+    }
+
+    fn is_ticket_valid(&self) -> bool {
+        self.host.with_machine(&self.slot, |machine, view| machine.may_respond(&self.ticket, view))
     }
 
     /// Keeps the request open for as long as `tunnel` is, and closes `tunnel` on an abort.
@@ -60,12 +62,27 @@ impl OpenRequest {
     async fn wait_for_abort(&self) -> ApiError {
         loop {
             let signal = self.slot.request_signal.notified();
-            match self.check_may_respond() {
-                Ok(()) => signal.await,
-                Err(error) => return error,
+            if !self.is_ticket_valid() {
+                return create_abort_error();
             }
+            signal.await;
         }
     }
+}
+
+fn create_abort_error() -> ApiError {
+    ErrorCode::Unavailable
+        .with_message("the VM stopped serving during the request; its outcome is unknown")
+}
+
+/// Returns a wait for the next grant, if the lease has ended on the wall clock alone.
+fn start_grant_wait(host: &Arc<Host>) -> Option<BoxFuture<'static, ()>> {
+    let is_in_doubt = host.link.has_wall_deadline_passed()
+        && host.state.lock().lease.valid_period(host.runtime.now()).is_some();
+    is_in_doubt.then(|| {
+        let link = host.link.clone();
+        async move { link.wait_for_wall_deadline_renewal().await }.boxed()
+    })
 }
 
 impl Drop for OpenRequest {
@@ -90,6 +107,7 @@ pub(crate) async fn proxy_request(
     session: &SessionId,
     request: Request,
 ) -> Result<Response, ApiError> {
+    OptionFuture::from(start_grant_wait(&host)).await;
     let open_request = OpenRequest::admit(host, session, get_bearer_token(request.headers())?)?;
     let vm = open_request.slot.vm.lock().clone().expect("a running VM has a handle");
     let upgrade = UpgradeRequest::from_request(&request);
@@ -108,18 +126,22 @@ pub(crate) async fn proxy_request(
         }
         Either::Right((aborted, _)) => return Err(aborted),
     };
+    OptionFuture::from(start_grant_wait(&open_request.host)).await;
     open_request.check_may_respond()?;
     if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
         open_request.host.runtime.clone().spawn_detached(open_request.relay(tunnel));
         return Ok(rewrite_response(response));
     }
-    Ok(rewrite_response(response).map(|body| Body::new(GuardedBody { body, open_request })))
+    let guard_body = |body| Body::new(GuardedBody { body, open_request, grant_wait: None });
+    Ok(rewrite_response(response).map(guard_body))
 }
 
 /// A response body that fails once its VM may no longer answer.
 struct GuardedBody {
     body: Body,
     open_request: OpenRequest,
+    /// Holds back the next frame.
+    grant_wait: Option<BoxFuture<'static, ()>>,
 }
 
 impl http_body::Body for GuardedBody {
@@ -130,6 +152,12 @@ impl http_body::Body for GuardedBody {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        self.grant_wait =
+            self.grant_wait.take().or_else(|| start_grant_wait(&self.open_request.host));
+        if let Some(wait) = &mut self.grant_wait {
+            ready!(wait.poll_unpin(context));
+            self.grant_wait = None;
+        }
         let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
         Poll::Ready(frame.map(|frame| {
             self.open_request.check_may_respond().map_err(axum::Error::new).and(frame)

@@ -7,18 +7,20 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::builder::RangedU64ValueParser;
+use rustix::process::{Signal, getpid, kill_process};
 use sandplane_client::parse_base_url;
 use sandplane_host::{
     Agent, DEFAULT_CACHE_PURGE_INTERVAL, DEFAULT_EVICTION_GRACE_PERIOD, DEFAULT_MAX_REQUESTS,
     HostConfig, RestoreMode,
 };
-use sandplane_lifecycle::{Capacity, CheckpointPolicy, HostId, VmSize};
+use sandplane_lifecycle::{CheckpointPolicy, HostId};
 use sandplane_runtime::DEFAULT_SPARE_CONNECTIONS;
 use sandplane_runtime_tokio::{DirectoryDisk, S3Config, S3Store, get_connection_limit};
 use sandplane_snapshot::EngineConfig;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::arguments::{S3Arguments, format_duration, parse_duration, parse_size};
+use crate::commands::capacity::{CapacityArguments, MachineSize};
 use crate::commands::driver::DriverArguments;
 use crate::credentials::HostTokenArguments;
 use crate::network_arguments::NetworkArguments;
@@ -48,16 +50,8 @@ pub(crate) struct HostArguments {
     /// Directory of the VMs' memory and disk files
     #[arg(long, env = "SANDPLANE_DATA_DIR", value_name = "DIR")]
     data_dir: PathBuf,
-    /// Maximum number of VMs
-    #[arg(long, env = "SANDPLANE_MAX_VMS", value_name = "N", default_value_t = 64,
-        value_parser = clap::value_parser!(u32).range(1..))]
-    max_vms: u32,
-    /// Maximum sum of the VMs' memory sizes [default: 2GiB for each of --max-vms]
-    #[arg(long, env = "SANDPLANE_MAX_MEMORY", value_name = "SIZE", value_parser = parse_size)]
-    max_memory: Option<u64>,
-    /// Maximum sum of the VMs' disk sizes [default: 10GiB for each of --max-vms]
-    #[arg(long, env = "SANDPLANE_MAX_DISK", value_name = "SIZE", value_parser = parse_size)]
-    max_disk: Option<u64>,
+    #[command(flatten)]
+    capacity: CapacityArguments,
     /// How long a forced eviction waits for open guest requests
     #[arg(long, env = "SANDPLANE_EVICTION_GRACE_PERIOD", value_name = "DURATION", value_parser = parse_duration,
         default_value = format_duration(DEFAULT_EVICTION_GRACE_PERIOD))]
@@ -110,24 +104,6 @@ pub(crate) struct HostArguments {
     network: NetworkArguments,
 }
 
-impl HostArguments {
-    fn get_capacity(&self) -> anyhow::Result<Capacity> {
-        let get_limit = |flag, limit: Option<u64>, default_vm_bytes: u64| {
-            let bytes = limit.unwrap_or(default_vm_bytes.saturating_mul(self.max_vms.into()));
-            ensure!(
-                bytes >= VmSize::ALIGNMENT_BYTES,
-                "{flag} is {bytes} bytes, which admits no VM"
-            );
-            Ok(bytes)
-        };
-        Ok(Capacity {
-            max_vms: self.max_vms,
-            memory_bytes: get_limit("--max-memory", self.max_memory, VmSize::DEFAULT.memory_bytes)?,
-            disk_bytes: get_limit("--max-disk", self.max_disk, VmSize::DEFAULT.disk_bytes)?,
-        })
-    }
-}
-
 pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
     ensure!(
         arguments.advertise_url.is_some() || !arguments.listen.ip().is_unspecified(),
@@ -137,7 +113,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
     let transport = &arguments.network.transport;
     transport.check_urls("--coordinators", &arguments.coordinators)?;
     transport.check_urls("--advertise-url", &arguments.advertise_url)?;
-    let capacity = arguments.get_capacity()?;
+    arguments.capacity.validate()?;
     let (host_tokens, metrics_tokens) = arguments.tokens.read_tokens(&arguments.id)?;
     let store = Arc::new(S3Store::new(S3Config {
         spare_connections: arguments.store_spare_connections,
@@ -147,6 +123,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
     sandplane_vm_process::require_adoptable_vms(&arguments.data_dir).await?;
     // A cache write past the file size limit must fail without ending the agent.
     let _file_size_signal = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
+    let mut shutdown_signal = signal(SignalKind::user_defined1())?;
     let cache_disk = Arc::new(data_disk.open_subdirectory("cache")?);
     let process = NodeProcess::bind(
         arguments.listen,
@@ -154,6 +131,9 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         &arguments.network.transport,
     )?;
     let (driver, platform) = arguments.driver.open_driver(arguments.data_dir.clone()).await?;
+    let machine = MachineSize::read(&*cache_disk).await?;
+    let capacity = arguments.capacity.compute_capacity(machine, platform.is_some());
+    tracing::info!(capacity.max_vms, capacity.memory_bytes, capacity.disk_bytes, "host capacity");
     let (store_access, first_probe) = StoreAccess::watch(store.clone());
     // With VMs to keep running, the lease must not wait for a store that may be stalled.
     if driver.list_vms().await?.is_empty() {
@@ -190,7 +170,23 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         Ok(())
     });
     let agent = Agent::start(config, process.get_runtime(), driver, store, cache_disk);
-    let failure = async { agent.wait_for_failure().await.into() };
-    // The VMs keep running, and the next agent adopts them.
+    let run_until_saved = async {
+        shutdown_signal.recv().await;
+        tracing::info!("saving all VMs before the machine shuts down");
+        agent.evict_all_vms().await;
+        tracing::info!("all VMs are saved");
+    };
+    let failure = async {
+        tokio::select! {
+            error = agent.wait_for_failure() => return error.into(),
+            () = run_until_saved => {}
+        }
+        // The signal closes the server as at any other stop.
+        match kill_process(getpid(), Signal::TERM) {
+            Ok(()) => std::future::pending().await,
+            Err(error) => anyhow::Error::new(error).context("cannot stop the agent"),
+        }
+    };
+    // After SIGINT or SIGTERM the VMs keep running, and the next agent adopts them.
     process.serve_router(store_access.add_readiness_check(agent.router()), failure, async {}).await
 }

@@ -1,6 +1,7 @@
 //! One module per subcommand.
 
 pub(crate) mod bench;
+mod capacity;
 pub(crate) mod chaos;
 pub(crate) mod check;
 pub(crate) mod coordinator;

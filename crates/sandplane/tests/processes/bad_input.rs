@@ -137,7 +137,7 @@ async fn bad_guest_requests_name_their_cause_on_both_routes() {
 #[tokio::test]
 async fn damaged_snapshot_is_reported_and_its_objects_are_kept() {
     let cluster = TestCluster::start_with(|options| {
-        options.host_settings = toml::toml! { eager_restore = true cache_size = "0" };
+        options.host_settings.extend(toml::toml! { eager_restore = true cache_size = "0" });
     })
     .await;
     let intact = Sandbox::create(&cluster.client, "intact").await;

@@ -3,9 +3,13 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use sandplane_lifecycle::VmSize;
 use sandplane_local_cluster::read_secret_file;
+use sandplane_protocol::api::CreateSession;
 
-use crate::support::{TestCluster, create_command, run_command, send_request};
+use crate::support::{
+    REPLICA_IDS, Sandbox, TestCluster, create_command, run_command, send_request, wait_until,
+};
 
 fn get_example_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy").join(name)
@@ -43,4 +47,85 @@ async fn alert_rules_use_only_metrics_that_nodes_serve() {
     for name in used_names {
         assert!(served_names.contains(&name), "no node serves {name}");
     }
+}
+
+/// Runs the unit's `ExecStop` for `host`'s agent, while `systemctl` reports `system_state`.
+async fn run_stop_command(cluster: &TestCluster, host: &str, system_state: &str) {
+    let unit = fs::read_to_string(get_example_path("sandplane-host.service")).unwrap();
+    let line = unit.lines().find_map(|line| line.strip_prefix("ExecStop=+/bin/sh -c ")).unwrap();
+    let script = line.trim_matches('\'').replace("$$", "$");
+    let mut shell = std::process::Command::new("sh")
+        .args(["-c", &format!("systemctl() {{ echo {system_state}; }}; {script}")])
+        .env("MAINPID", cluster.get_node(host).unwrap().pid.to_string())
+        .spawn()
+        .unwrap();
+    wait_until("ExecStop ends", async || {
+        for (id, status) in cluster.reap_exited_nodes().unwrap() {
+            assert!(id == host && system_state == "stopping" && status.success(), "{id}: {status}");
+        }
+        shell.try_wait().unwrap().is_some()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn unit_saves_the_vms_at_a_shutdown_and_keeps_them_at_a_restart() {
+    // Only the shutdown may save the session.
+    let cluster = TestCluster::start_without_checkpoints(|_| {}).await;
+    let mut sandbox = Sandbox::create(&cluster.client, "saved").await;
+    let host = sandbox.get_host();
+    let vm_pids = cluster.list_vm_pids(&host);
+    run_stop_command(&cluster, host.as_str(), "running").await;
+    cluster.terminate_node(host.as_str()).await.unwrap();
+    assert_eq!(cluster.list_vm_pids(&host), vm_pids);
+
+    // The shutdown also waits for an agent that cannot register yet.
+    REPLICA_IDS.into_iter().for_each(|id| cluster.pause_node(id).unwrap());
+    let count_starts = || cluster.read_log(host.as_str()).matches("listening").count();
+    let start_count = count_starts();
+    cluster.restart_node(host.as_str()).unwrap();
+    wait_until("the agent listens", async || count_starts() > start_count).await;
+    let continue_replicas = async {
+        wait_until("the save begins", async || {
+            cluster.read_log(host.as_str()).contains("saving all")
+        })
+        .await;
+        REPLICA_IDS.into_iter().for_each(|id| cluster.continue_node(id).unwrap());
+    };
+    tokio::join!(run_stop_command(&cluster, host.as_str(), "stopping"), continue_replicas);
+    assert_eq!(cluster.list_vm_pids(&host), [0; 0]);
+    sandbox.resume(None).await;
+    assert_ne!(sandbox.get_host(), host);
+    sandbox.verify().await;
+
+    // The drain ends with the incarnation, and a serving host saves its VMs too.
+    cluster.restart_and_wait(host.as_str()).await;
+    run_stop_command(&cluster, sandbox.get_host().as_str(), "stopping").await;
+    sandbox.resume(Some(&host)).await;
+    sandbox.verify().await;
+}
+
+#[tokio::test]
+async fn host_without_limits_admits_no_vm_that_exceeds_the_machine() {
+    let cluster = TestCluster::start_with(|options| {
+        options.host_count = 1;
+        options.host_settings = toml::toml! { max_vms = 1_000_000 };
+    })
+    .await;
+    let mut system = sysinfo::System::new().unwrap();
+    system.refresh_memory();
+    let memory_bytes = (system.total_memory() / 4).next_multiple_of(1 << 20).min(VmSize::MAX_BYTES);
+    let mut admitted_bytes = 0;
+    let error = loop {
+        let request = Sandbox::create_request(&format!("s{admitted_bytes}"));
+        let request = CreateSession { memory_bytes: Some(memory_bytes), ..request };
+        let response =
+            cluster.call_api("POST /v1/sessions", serde_json::to_vec(&request).unwrap()).await;
+        if !response.status().is_success() {
+            break String::from_utf8_lossy(response.body()).into_owned();
+        }
+        admitted_bytes += memory_bytes;
+        assert!(admitted_bytes < system.total_memory(), "the VMs exceed the machine's memory");
+    };
+    assert!(error.contains("no_capacity"), "{error}");
 }

@@ -127,3 +127,32 @@ async fn leader_hands_over_before_it_exits_on_sigterm() {
     }
     assert!(views.contains(&true), "no replica led when replica {leader} exited");
 }
+
+#[tokio::test]
+async fn replica_that_forms_its_own_cluster_neither_stops_nor_takes_a_host() {
+    let cluster = TestCluster::start_with(|options| options.host_count = 1).await;
+    let mut sandbox = Sandbox::create(&cluster.client, "kept").await;
+    let replica = cluster.get_node("1").unwrap();
+    cluster.kill_node("1").await.unwrap();
+    fs::remove_dir_all(&replica.data_dir).unwrap();
+    cluster.set_node_setting("1", "coordinators", vec![replica.url]);
+    cluster.restart_and_wait("1").await;
+    wait_until("the agent has met the replica", async || {
+        cluster.assert_nodes_running();
+        cluster.read_log("host-1").contains("belongs to another cluster")
+    })
+    .await;
+
+    // Only the misconfigured replica answers the next agent at first.
+    ["2", "3"].into_iter().for_each(|id| cluster.pause_node(id).unwrap());
+    cluster.kill_node("host-1").await.unwrap();
+    cluster.restart_node("host-1").unwrap();
+    tokio::time::sleep(2 * crate::support::SECOND).await;
+    ["2", "3"].into_iter().for_each(|id| cluster.continue_node(id).unwrap());
+    cluster.wait_for_node("host-1").await.unwrap();
+    let hosts = cluster.call_api("GET /v1/hosts", "").await;
+    assert_eq!(hosts.body(), r#"{"hosts":[]}"#);
+    cluster.kill_node("1").await.unwrap();
+    sandbox.resume(None).await;
+    sandbox.verify().await;
+}

@@ -46,6 +46,7 @@ pub(crate) async fn run_host(runtime: Runtime, config: Arc<FleetConfig>, id: Hos
             disk_bytes: VmSize::DEFAULT.disk_bytes.saturating_mul(max_vms.into()),
         },
         platform: None,
+        coordinator_count: config.client.coordinator_urls.len(),
     };
     let (token, urls) = (config.node_token.derive_host_token(&id), &config.client.coordinator_urls);
     let registration = register_incarnation(&runtime, token.into(), urls.clone(), request).await;

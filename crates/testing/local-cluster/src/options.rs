@@ -74,7 +74,11 @@ impl ClusterOptions {
             external_store: None,
             store_profile: StoreProfile::default(),
             coordinator_settings: toml::Table::new(),
-            host_settings: toml::Table::new(),
+            // The hosts share one machine, and their VMs are sparse. Only `max_vms` limits them.
+            host_settings: ["max_memory", "max_disk"]
+                .map(|key| (key.to_owned(), i64::MAX.into()))
+                .into_iter()
+                .collect(),
             proxy_factory: None,
             keeps_vms: false,
         }

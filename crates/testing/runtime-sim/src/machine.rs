@@ -166,6 +166,12 @@ impl Machine {
         self.0.state.lock().wall_offset += step;
     }
 
+    /// Makes the boot clock omit the last `duration`, like a hypervisor that has paused the machine.
+    /// The machine's processes must have been paused for that long.
+    pub fn omit_boot_time(&self, duration: Duration) {
+        self.0.boot_nanos.fetch_add(duration.as_nanos() as u64, Relaxed);
+    }
+
     /// Reads the boot clock.
     pub fn now(&self) -> Instant {
         let elapsed = self.0.executor.now_nanos() - self.0.boot_nanos.load(Relaxed);

@@ -110,6 +110,8 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("r14_accepts_foreign_replica", CONSENSUS_TEST),
     expect_swarm("r14_adopts_foreign_vms", P2, "foreign_vm_changed", 500),
     expect_test("r1_restore_repeats_counters", RESTORE_TEST),
+    expect_test("r10_lease_ignores_wall_clock", "testing/sim/tests/host_pauses.rs"),
+    expect_test("r12_drained_without_grant", "testing/sim/tests/heartbeats.rs"),
     expect_test("r12_drained_without_inventory", RESTORE_TEST),
     expect_test("r14_adoption_ends_by_timer", ADOPTION_TEST),
     expect_test("r14_lost_log_is_ignored", RECOVERY_TEST),

@@ -51,6 +51,15 @@ impl ClusterSimulation {
 
     /// Runs the cluster until `script` completes or an event breaks an invariant.
     pub fn run(self, script: impl AsyncFnOnce(&Cluster)) -> RunReport {
+        self.run_script(script, true)
+    }
+
+    /// Runs the cluster until `script` completes, for a script that leaves the fault model.
+    pub fn run_past_violations(self, script: impl AsyncFnOnce(&Cluster)) -> RunReport {
+        self.run_script(script, false)
+    }
+
+    fn run_script(self, script: impl AsyncFnOnce(&Cluster), stops_at_violation: bool) -> RunReport {
         let Self { simulation, cluster, testpoints, .. } = &self;
         let monitor = cluster.monitor();
         let mut next_sample_time = Duration::ZERO;
@@ -59,7 +68,7 @@ impl ClusterSimulation {
                 next_sample_time = simulation.now() + MetricsRecorder::SAMPLE_INTERVAL;
                 monitor.take_sample();
             }
-            !monitor.has_violation()
+            !(stops_at_violation && monitor.has_violation())
         };
         match simulation.run(script(cluster), after_event) {
             Ok(()) | Err(Failure::Stopped) => {}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sandplane_lifecycle::{LeaseState, Timeouts};
+use sandplane_lifecycle::{HostState, LeaseState, Timeouts};
 use sandplane_protocol::host_stream::{HostMessage, HostStream};
 use sandplane_protocol::stream::StreamProtocol;
 use sandplane_runtime_sim::MessageAction;
@@ -142,4 +142,32 @@ fn first_heartbeat_after_a_partition_does_not_wait_behind_a_lost_request() {
         |planted_bug| (0..20).filter(|&seed| !is_lease_renewed(seed, planted_bug)).count();
     assert_eq!(count_late_renewals(None), 0);
     assert_ne!(count_late_renewals(Some("r21_heartbeat_waits_behind_lost_request")), 0);
+}
+
+/// Returns whether a drained host stays `draining` after a restart, until its heartbeats arrive.
+fn does_drain_await_grant(planted_bug: Option<&'static str>) -> bool {
+    run_test(0, planted_bug, async |cluster| {
+        let (world, id) = (cluster.world(), cluster.get_host_id(1));
+        let client = cluster.create_client(cluster.client_runtime());
+        let before = client.get_host(&id).await.unwrap();
+        client.drain_host(&id, before.generation).await.unwrap();
+        cluster.allow_lease_expiry();
+        world.network().set_filter(|message| {
+            (classify_message(message).0 == HEARTBEAT_PATH).then_some(MessageAction::Drop)
+        });
+        cluster.kill_node(Node::Host(1));
+        cluster.start_node(Node::Host(1));
+        world.sleep(5 * SECOND).await;
+        let restarted = client.get_host(&id).await.unwrap();
+        assert!(restarted.incarnation > before.incarnation);
+        world.network().set_filter(|_| None);
+        client.wait_for_host_state(&id, HostState::Drained).await.unwrap();
+        restarted.state == HostState::Draining
+    })
+}
+
+#[test]
+fn restarted_host_is_not_drained_before_its_first_grant() {
+    assert!(does_drain_await_grant(None));
+    assert!(!does_drain_await_grant(Some("r12_drained_without_grant")));
 }

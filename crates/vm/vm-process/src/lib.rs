@@ -17,6 +17,7 @@ mod child;
 mod connection;
 mod directory;
 mod driver;
+mod hardware;
 mod identity;
 mod inventory;
 mod key_lock;

@@ -16,6 +16,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use crate::directory::ERROR_LOG_FILE;
+use crate::hardware::HardwareAddresses;
 use crate::identity::{HostTag, VmName};
 
 /// A reference to one process, which a reuse of its pid cannot redirect.
@@ -173,6 +174,8 @@ pub(crate) struct PidScope {
     machine_id: String,
     boot_id: String,
     pid_namespace: String,
+    #[serde(default)]
+    hardware_addresses: HardwareAddresses,
 }
 
 impl PidScope {
@@ -181,6 +184,7 @@ impl PidScope {
             machine_id: fs::read_to_string("/etc/machine-id").unwrap_or_default().trim().into(),
             boot_id: fs::read_to_string("/proc/sys/kernel/random/boot_id")?.trim().into(),
             pid_namespace: fs::read_link("/proc/self/ns/pid")?.display().to_string(),
+            hardware_addresses: HardwareAddresses::read(),
         })
     }
 
@@ -189,6 +193,7 @@ impl PidScope {
         self.boot_id != current.boot_id
             && !self.machine_id.is_empty()
             && self.machine_id == current.machine_id
+            && !self.hardware_addresses.is_other_machine(&current.hardware_addresses)
     }
 }
 
@@ -251,6 +256,33 @@ mod tests {
     use std::process::{Command, Stdio};
 
     use super::*;
+
+    /// Returns whether a record with `recorded_addresses` of another boot proves an exit.
+    fn is_exit_verified(recorded_addresses: &[&str], current_addresses: &[&str]) -> bool {
+        let create_scope = |boot_id, addresses| {
+            let scope = serde_json::json!({
+                "machine_id": "m", "boot_id": boot_id, "pid_namespace": "n", "hardware_addresses": addresses,
+            });
+            serde_json::from_value(scope).unwrap()
+        };
+        let scope = create_scope("recorded", recorded_addresses);
+        let record = ProcessRecord::V1 { scope, pid: 1, start_time: 1 };
+        record.has_ended(&create_scope("current", current_addresses)).unwrap()
+    }
+
+    #[test]
+    fn clone_with_other_network_devices_verifies_no_exit() {
+        assert!(!is_exit_verified(&["a", "b"], &["c"]));
+        assert!(is_exit_verified(&["a", "b"], &["b", "c"]));
+        assert!(is_exit_verified(&[], &["c"]));
+    }
+
+    /// An expected failure: such a clone reads exactly what the machine reads after a reboot.
+    #[test]
+    #[should_panic(expected = "the clone verified an exit")]
+    fn clone_with_the_same_network_devices_verifies_no_exit() {
+        assert!(!is_exit_verified(&["a"], &["a"]), "the clone verified an exit");
+    }
 
     #[test]
     fn scan_reads_the_command_line_only_of_a_process_that_can_be_a_vm() {

@@ -8,7 +8,7 @@ use axum::extract::State;
 use sandplane_lifecycle::{Command, Host, LogIndex, Registration};
 use sandplane_protocol::node::{Register, RegisterReply};
 use sandplane_protocol::rpc::Message;
-use sandplane_protocol::{ApiError, AuthenticatedHost};
+use sandplane_protocol::{ApiError, AuthenticatedHost, ErrorCode};
 
 use super::{get_host_timeouts, get_identity, propose_host_command};
 use crate::node::{Node, get_cluster_id};
@@ -23,10 +23,18 @@ pub(super) async fn register_host(
     Message(request): Message<Register>,
 ) -> Result<Message<RegisterReply>, ApiError> {
     caller.check_host(&request.host)?;
+    let (url_count, replica_count) = (request.coordinator_count, node.config.replica.peers.len());
+    // Otherwise a replica that has formed a cluster by itself would take the hosts of another.
+    if replica_count * 2 <= url_count {
+        return Err(ErrorCode::InvalidRequest.with_message(format_args!(
+            "--coordinators has {url_count} URLs on the host, but {replica_count} on this replica"
+        )));
+    }
     node.read(|state| get_cluster_id(state).map(drop))?;
     // The first heartbeat of a new cluster's host then carries the id, and no upload waits for another.
     node.runtime.timeout(STORE_ID_TIMEOUT, wait_for_store_id(&node)).await.ok();
-    let Register { host: id, previous_incarnation, start_nonce, url, capacity, platform } = request;
+    let Register { host: id, previous_incarnation, start_nonce, url, capacity, platform, .. } =
+        request;
     let lease_duration = node.config.timeouts.lease_duration;
     let registration = Registration {
         host: id.clone(),

@@ -46,6 +46,10 @@ pub(super) async fn answer_request(
     applied_index: LogIndex,
     request: HostRequest,
 ) -> Result<HostReply, RequestFailure> {
+    // Also for a ping: the host must not compare this cluster's terms with those of its own.
+    if node.read(|state| state.id().is_some_and(|id| *id != stream.identity.cluster)) {
+        return Err(sandplane_protocol::node::Fenced::OtherCluster.into());
+    }
     Ok(match request {
         HostRequest::Ping => HostReply::Role {
             term: node.replica.get_status().term,

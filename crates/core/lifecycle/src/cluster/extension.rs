@@ -49,6 +49,8 @@ pub(super) struct Version4HostFields {
     pub(super) inventory: Option<VmInventory>,
     /// The generation that the latest claimed drain began, and the id of its request.
     pub(super) drain_claim: Option<(Generation, CallId)>,
+    /// The last incarnation that ran an earlier release.
+    pub(super) upgraded_incarnation: Option<Incarnation>,
 }
 
 /// The fields of the cluster that format version 4 adds.

@@ -117,9 +117,9 @@ impl Host {
         self.generation
     }
 
-    /// Returns whether it is set to drain.
+    /// Returns whether it is set to drain, or its machine is shutting down.
     pub fn is_draining(&self) -> bool {
-        self.is_draining
+        self.is_draining || self.get_inventory().is_some_and(|it| it.is_shutting_down)
     }
 
     /// Returns whether it can carry out restores, as last observed.
@@ -160,6 +160,11 @@ impl Host {
         self.leases.get(&incarnation)
     }
 
+    /// Returns whether `incarnation` ran an earlier release, whose agents were stopped for the upgrade.
+    pub fn is_before_upgrade(&self, incarnation: Incarnation) -> bool {
+        self.version4.upgraded_incarnation.is_some_and(|last| incarnation <= last)
+    }
+
     /// Returns all of its leases.
     pub fn leases(&self) -> impl Iterator<Item = (Incarnation, &Lease)> {
         self.leases.iter().map(|(incarnation, lease)| (*incarnation, lease))
@@ -168,7 +173,7 @@ impl Host {
     /// Returns its state.
     pub fn state(&self) -> HostState {
         match self.lease().state {
-            LeaseState::Live if !self.is_draining => HostState::Ready,
+            LeaseState::Live if !self.is_draining() => HostState::Ready,
             LeaseState::Live
                 if self.has_only_assigned_vms() && self.list_present_vms().next().is_none() =>
             {

@@ -66,6 +66,7 @@ impl Transaction<'_> {
         };
         host.leases.extend(&previous.leases);
         host.restore_count = previous.restore_count;
+        host.version4.upgraded_incarnation = previous.version4.upgraded_incarnation;
         let Host { generation, is_draining, used, assignments, change_order, .. } =
             previous.clone();
         self.update_host(&id, |stored| {
@@ -98,14 +99,19 @@ impl Transaction<'_> {
             host.is_draining = is_draining;
         });
         if is_draining {
-            self.update_sessions_on_host(id, |transaction, session| {
-                transaction.move_starting_vm(session, id, "the host is draining");
-                if session.activated.as_ref().is_some_and(|vm| vm.placement.host == *id) {
-                    session.start_eviction(Eviction::Drain);
-                }
-            });
+            self.evict_host_vms(id);
         }
         Ok(())
+    }
+
+    /// Begins the drain of a host that accepts no more VMs.
+    pub(super) fn evict_host_vms(&mut self, id: &HostId) {
+        self.update_sessions_on_host(id, |transaction, session| {
+            transaction.move_starting_vm(session, id, "the host is draining");
+            if session.activated.as_ref().is_some_and(|vm| vm.placement.host == *id) {
+                session.start_eviction(Eviction::Drain);
+            }
+        });
     }
 
     pub(super) fn claim_drain(
@@ -127,6 +133,16 @@ impl Transaction<'_> {
             host.version4.drain_claim = Some((host.generation, request_id))
         });
         Ok(())
+    }
+
+    /// Notes the agents of an earlier release, which send no inventory.
+    pub(super) fn mark_upgraded_hosts(&mut self) {
+        let hosts = self.state.hosts().filter(|host| host.get_inventory().is_none());
+        for id in hosts.map(|host| host.id.clone()).collect::<Vec<_>>() {
+            self.update_host(&id, |host| {
+                host.version4.upgraded_incarnation = Some(host.incarnation)
+            });
+        }
     }
 
     pub(super) fn confirm_lost(

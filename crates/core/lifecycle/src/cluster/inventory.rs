@@ -19,6 +19,8 @@ pub struct VmInventory {
     pub unassigned_count: u32,
     /// Whether the report of each is committed, so that each is adopted, awaited or kept.
     pub is_reported: bool,
+    /// Whether the machine is shutting down, which drains the host until its next incarnation.
+    pub is_shutting_down: bool,
 }
 
 impl Host {
@@ -55,7 +57,13 @@ impl Transaction<'_> {
         let host = self.state.require_host(id)?;
         host.check_incarnation(incarnation)?;
         if host.get_inventory().is_none_or(|recorded| recorded.sequence < inventory.sequence) {
-            self.update_host(id, |host| host.version4.inventory = Some(inventory));
+            self.update_host(id, |host| {
+                host.version4.inventory = Some(inventory);
+                host.version4.upgraded_incarnation.take_if(|it| *it == incarnation);
+            });
+            if inventory.is_shutting_down {
+                self.evict_host_vms(id);
+            }
         }
         Ok(())
     }

@@ -153,7 +153,7 @@ impl Transaction<'_> {
             return self.start_vm(session, options.host, None);
         };
         if vm.eviction.is_some() {
-            if self.state.hosts[&vm.placement.host].is_draining {
+            if self.state.hosts[&vm.placement.host].is_draining() {
                 return Err(Refusal::AwaitingDrain);
             }
             // The new epoch voids the eviction's completion, which may be in flight.

@@ -65,6 +65,9 @@ impl Transaction<'_> {
             return;
         }
         self.state.rules_version = version;
+        if version == RulesVersion::Version4 {
+            self.mark_upgraded_hosts();
+        }
         for session in self.state.sessions.clone().list_after(None) {
             if self.state.has_obsolete_metadata(&session) {
                 self.store_session(Arc::unwrap_or_clone(session));

@@ -251,6 +251,13 @@ impl VmMachine {
         self.process == Process::Destroyed
     }
 
+    /// Returns whether a drain has nothing left to wait for: the VM has no assignment, or neither a
+    /// process nor an upload.
+    pub fn has_nothing_to_save(&self) -> bool {
+        let is_gone = matches!(self.process, Process::Exited | Process::Absent);
+        self.assignment.is_none() || (is_gone && self.upload.is_none())
+    }
+
     fn intent(&self) -> Option<Intent> {
         self.assignment().map(|assignment| assignment.intent)
     }

@@ -199,3 +199,62 @@ fn lease_that_begins_without_a_grant_is_timed() {
         assert_eq!(leader.collect_commands(&fixture, second).len(), 1);
     }
 }
+
+#[test]
+fn lease_of_an_earlier_release_does_not_expire_before_the_host_is_lost() {
+    let create_upgraded_cluster = || {
+        let mut fixture = Fixture { state: ClusterState::default(), index: LogIndex(0) };
+        fixture.commit(Command::UpgradeRules(RulesVersion::Version3));
+        fixture.commit(fixture.create_registration("a"));
+        fixture.commit(Command::CreateSession(create_request("s")));
+        fixture.report("a", VmEvent::Restored);
+        fixture.commit(Command::UpgradeRules(RulesVersion::Version4));
+        (fixture, Leader::new(TERM))
+    };
+    let (mut fixture, mut leader) = create_upgraded_cluster();
+    leader.assert_states(&mut fixture, &[(0, Ready), (10, Suspect), (599, Suspect), (600, Lost)]);
+
+    // The agent starts late, and has not reported its VM yet. Its own lease is an ordinary one.
+    let (mut fixture, mut leader) = create_upgraded_cluster();
+    leader.assert_states(&mut fixture, &[(0, Ready), (300, Suspect)]);
+    fixture.register_host("a");
+    leader.assert_states(&mut fixture, &[(300, Ready), (423, Expired)]);
+    fixture.assert_state(SessionState::Active, 1);
+}
+
+#[test]
+fn silence_of_a_suspect_host_adds_up_over_the_terms_of_a_replica() {
+    let (mut fixture, mut leader) = (Fixture::with_saved_session(), Leader::new(TERM));
+    leader.assert_states(&mut fixture, &[(0, Ready), (10, Suspect), (11, Suspect)]);
+    for (second, expected) in [(100, Suspect), (200, Expired), (595, Expired), (604, Expired)] {
+        leader.timers.start_term(TERM);
+        leader.assert_states(&mut fixture, &[(second, expected)]);
+    }
+    // The last election began a grace period.
+    leader.assert_states(&mut fixture, &[(605, Lost)]);
+}
+
+#[test]
+fn new_term_restarts_the_timer_of_a_live_lease_and_credits_an_expiry() {
+    let (mut fixture, mut leader) = (Fixture::with_saved_session(), Leader::new(TERM));
+    leader.assert_states(&mut fixture, &[(0, Ready), (9, Ready)]);
+    leader.timers.start_term(TERM);
+    leader.assert_states(&mut fixture, &[(9, Ready), (18, Ready), (131, Suspect), (132, Expired)]);
+    Leader::new(TERM).assert_states(&mut fixture, &[(0, Expired), (477, Expired), (478, Lost)]);
+}
+
+/// An expected failure: the counted silence is not committed.
+#[test]
+#[should_panic(expected = "the host is never lost")]
+fn expired_host_is_lost_although_every_leader_restarts() {
+    let mut fixture = Fixture::with_saved_session();
+    for _ in 0..10 {
+        let mut leader = Leader::new(TERM);
+        for second in [0, 300] {
+            for command in leader.collect_commands(&fixture, second) {
+                fixture.commit(command);
+            }
+        }
+    }
+    assert_eq!(fixture.get_host("a").state(), Lost, "the host is never lost");
+}

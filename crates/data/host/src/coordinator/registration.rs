@@ -30,6 +30,7 @@ pub(crate) async fn register_host(
         url: config.url.clone(),
         capacity: config.capacity,
         platform: config.platform.clone(),
+        coordinator_count: config.coordinator_urls.len(),
     };
     let (tokens, urls) = (config.host_tokens.clone(), config.coordinator_urls.clone());
     let registration = register_incarnation(&runtime, tokens, urls, request).await?;

@@ -255,10 +255,6 @@ async fn start_cluster(
     options
         .host_settings
         .insert("cache_size".into(), format!("{}B", workload.host.cache_size.0).into());
-    // Only `max_vms` limits placement, whatever the sandboxes' sizes.
-    for key in ["max_memory", "max_disk"] {
-        options.host_settings.insert(key.into(), i64::MAX.into());
-    }
     Ok(LocalCluster::start(&options).await?)
 }
 

@@ -3,7 +3,7 @@
 use super::*;
 
 fn create_inventory(sequence: u64, unassigned_count: u32, is_reported: bool) -> VmInventory {
-    VmInventory { sequence, unassigned_count, is_reported }
+    VmInventory { sequence, unassigned_count, is_reported, is_shutting_down: false }
 }
 
 #[test]

@@ -39,7 +39,7 @@ pub(super) async fn send_heartbeats(link: Arc<CoordinatorLink>) -> Fenced {
         };
         let is_cancelled_early = is_bug_planted("r21_discards_late_grant");
         let timeout = if is_cancelled_early { retry_interval } else { timeouts.lease_duration };
-        let last_sent_at = runtime.now();
+        let (last_sent_at, wall_millis) = (runtime.now(), link.read_wall_millis());
         let silence = last_sent_at - last_reply_at;
         let index = *unanswered_index.insert(select_replica(link, unanswered_index));
         // An earlier request may have been lost in a partition that has since ended, and would hold
@@ -53,7 +53,7 @@ pub(super) async fn send_heartbeats(link: Arc<CoordinatorLink>) -> Fenced {
             match link.call_or_leave(index, HostRequest::Heartbeat { silence }, timeout).await? {
                 HostReply::Heartbeat(reply) => {
                     link.locate_leader(index);
-                    Ok(reply)
+                    Ok((reply, wall_millis))
                 }
                 reply => Err(reject_reply(&reply)),
             }
@@ -64,10 +64,13 @@ pub(super) async fn send_heartbeats(link: Arc<CoordinatorLink>) -> Fenced {
         loop {
             let wait = runtime.timeout(next_send_at - runtime.now(), calls.wait_for_result());
             match wait.await {
-                Ok((sent_at, Ok(reply))) => {
+                Ok((sent_at, Ok((reply, wall_millis)))) => {
                     (backoff, is_failing, last_reply_at) = (None, false, runtime.now());
                     unanswered_index.take_if(|_| sent_at == last_sent_at);
+                    let lease_duration = reply.timeouts.lease_duration;
                     if apply_reply(link, reply, sent_at) {
+                        link.set_wall_deadline(wall_millis, lease_duration);
+                        link.grant_signal.notify_one();
                         calls.cancel_before(sent_at);
                     } else if sent_at == last_sent_at {
                         break;
@@ -129,7 +132,8 @@ fn apply_reply(link: &CoordinatorLink, reply: HeartbeatReply, sent_at: Instant) 
     is_granted
 }
 
-type HeartbeatResult = Result<HeartbeatReply, RequestFailure>;
+/// A reply, with the wall time of its heartbeat in milliseconds.
+type HeartbeatResult = Result<(HeartbeatReply, i64), RequestFailure>;
 
 /// The heartbeats that still wait for their replies, oldest first, with the times of their sending.
 #[derive(Default)]

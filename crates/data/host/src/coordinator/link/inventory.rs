@@ -5,6 +5,7 @@ use std::sync::Arc;
 use sandplane_lifecycle::VmInventory;
 use sandplane_protocol::host_stream::HostRequest;
 use sandplane_protocol::node::Fenced;
+use sandplane_testpoint::is_bug_planted;
 
 use super::CoordinatorLink;
 use super::reports::{call_until_committed, create_report_policy};
@@ -13,18 +14,32 @@ impl CoordinatorLink {
     /// Sets the fields of [`VmInventory`]. The host is not `drained` before the first call.
     pub fn set_inventory(&self, unassigned_count: u32, is_reported: bool) {
         let current = &mut self.state.lock().inventory;
-        let sequence = current.sequence;
-        let inventory = VmInventory { sequence, unassigned_count, is_reported };
-        if sequence == 0 || *current != inventory {
-            *current = VmInventory { sequence: sequence + 1, ..inventory };
+        let inventory = VmInventory { unassigned_count, is_reported, ..*current };
+        if current.sequence == 0 || *current != inventory {
+            *current = VmInventory { sequence: current.sequence + 1, ..inventory };
+            self.inventory_signal.notify_one();
+        }
+    }
+
+    /// Asks the coordinators to drain this incarnation, with the next inventory.
+    pub(crate) fn announce_shutdown(&self) {
+        let inventory = &mut self.state.lock().inventory;
+        inventory.is_shutting_down = true;
+        if inventory.sequence > 0 {
+            inventory.sequence += 1;
             self.inventory_signal.notify_one();
         }
     }
 }
 
 /// Sends the inventory after each change, until the coordinators fence this incarnation.
+///
+/// The first one waits for a grant, so `drained` also shows that the incarnation's heartbeats work.
 pub(super) async fn send_inventories(link: Arc<CoordinatorLink>) -> Fenced {
     let (link, policy) = (&link, create_report_policy());
+    if !is_bug_planted("r12_drained_without_grant") {
+        link.grant_signal.notified().await;
+    }
     loop {
         link.inventory_signal.notified().await;
         let send_inventory = |index, timeout| {

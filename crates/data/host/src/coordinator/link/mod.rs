@@ -11,8 +11,10 @@ mod report_queue;
 mod reports;
 mod stream;
 mod stream_pair;
+mod wall_deadline;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicI64;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -74,6 +76,10 @@ pub struct CoordinatorLink {
     state: Mutex<LinkState>,
     reports: ReportQueue,
     inventory_signal: Notify,
+    /// Signals that a heartbeat was answered with a grant.
+    grant_signal: Notify,
+    /// The end of the latest grant on the wall clock, in milliseconds since the Unix epoch.
+    wall_deadline_millis: AtomicI64,
     /// For each replica, signals that the host needs to know at once whether it leads.
     ping_signals: Vec<Notify>,
 }
@@ -86,6 +92,8 @@ struct LinkState {
     current_index: usize,
     /// The highest term heard of, and its leader if that is known.
     leader: (Term, Option<usize>),
+    /// The replicas whose latest answer was that they belong to another cluster.
+    foreign_indexes: BTreeSet<usize>,
     timeouts: Timeouts,
     applied_index: LogIndex,
     health: HostHealth,
@@ -141,6 +149,7 @@ impl CoordinatorLink {
             stream_count: 0,
             current_index: registration.replica_index,
             leader: (Term::default(), None),
+            foreign_indexes: BTreeSet::new(),
             timeouts,
             applied_index: registration.update.index,
             health: HostHealth::default(),
@@ -158,6 +167,8 @@ impl CoordinatorLink {
             state,
             reports,
             inventory_signal: Notify::new(),
+            grant_signal: Notify::new(),
+            wall_deadline_millis: AtomicI64::new(i64::MAX),
             ping_signals,
         })
     }
@@ -270,9 +281,31 @@ impl CoordinatorLink {
         let calls =
             streams.list_streams().map(|it| it.call(applied_index, request.clone(), now).boxed());
         match self.runtime.timeout(timeout, select_ok(calls)).await {
-            Ok(result) => result?.0,
+            Ok(result) => self.check_cluster(index, result?.0),
             Err(elapsed) => Err(ErrorCode::Unavailable.with_message(elapsed).into()),
         }
+    }
+
+    /// Turns [`Fenced::OtherCluster`] into a failure of the replica at `index`, unless it is the
+    /// latest answer of a majority. The other replicas may still have a quorum.
+    fn check_cluster(
+        &self,
+        index: usize,
+        result: Result<HostReply, RequestFailure>,
+    ) -> Result<HostReply, RequestFailure> {
+        let foreign_indexes = &mut self.state.lock().foreign_indexes;
+        if !matches!(result, Err(RequestFailure::Fenced(Fenced::OtherCluster))) {
+            foreign_indexes.remove(&index);
+            return result;
+        }
+        let message = format!("the replica at {} belongs to another cluster", self.urls[index]);
+        if foreign_indexes.insert(index) {
+            tracing::error!("{message}; check its --coordinators and --data-dir");
+        }
+        if foreign_indexes.len() * 2 > self.urls.len() {
+            return result;
+        }
+        Err(ErrorCode::Unavailable.with_message(message).into())
     }
 
     /// Like [`Self::call_replica`], and leaves the replica if it fails.

@@ -1,0 +1,32 @@
+//! Saving the VMs before the machine shuts down.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use sandplane_runtime::Runtime;
+use sandplane_vm::VmDriver;
+
+use crate::host::Host;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Drains the host. A VM leaves `vms` once its snapshot and its destruction are committed.
+pub(crate) async fn evict_all_vms(
+    runtime: &Runtime,
+    driver: &dyn VmDriver,
+    registered: &OnceLock<Arc<Host>>,
+) {
+    let host = loop {
+        if let Some(host) = registered.get() {
+            break host;
+        }
+        if driver.list_vms().await.is_ok_and(|vms| vms.is_empty()) {
+            return;
+        }
+        runtime.sleep(POLL_INTERVAL).await;
+    };
+    host.link.announce_shutdown();
+    while !host.state.lock().vms.values().all(|slot| slot.machine.lock().has_nothing_to_save()) {
+        runtime.sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,42 @@
+# A paused or cloned host let a replaced VM answer
+
+Found by a model that wrote none of the code, reading the assumptions and QEMU's `kvmclock`. Partly fixed.
+
+## A pause
+
+**How it showed.** In the simulator a host is paused for 150 s, and its boot clock omits that time. A client accepts
+the rollback. The host continues, still cut off from the coordinators, and the old binding answers with stale data.
+
+**Cause.** The lease was measured on `CLOCK_BOOTTIME` alone.
+
+**Fix.** Each grant also has a deadline on the wall clock, from the sending of its heartbeat. Past that the proxy
+holds requests and response frames for the next grant, whose assignments retire a replaced VM first. It gives up
+after three heartbeat intervals. A step thus freezes nothing and changes no state; ending the lease would have.
+
+**Cost.** After a forward step of about the lease's duration, guest traffic waits for up to a heartbeat interval, and a
+tunnel with traffic is closed. If the host is also cut off, its requests fail until the partition ends.
+
+**What remains.** QEMU/KVM stops the wall clock too, until NTP or a guest agent sets it. Compare two runs of a host that
+is cut off: in one it is not paused, in the other it is paused for longer than the lease and no clock counts that.
+Its inputs are the same. It must answer in the first run, because a partition shorter than the lease stops no guest,
+and must not in the second. So no program on that host can keep both promises. A quorum's confirmation of each response
+would give up the first. An emulated RTC or `ptp_kvm` can count such a pause, and would be a third clock. Neither was
+tried: the test machine has no RTC, and each response would have to read the device.
+
+**Tests.** `replaced_vm_does_not_answer_after_a_pause_that_the_wall_clock_counts`, `wall_clock_steps_fail_no_guest_request`,
+and the expected failure `replaced_vm_does_not_answer_after_a_pause_that_no_clock_counts`.
+
+## A clone
+
+**Cause.** Another boot id under the same `/etc/machine-id` proved that a recorded process had ended. A clone of the
+disk thus reported the exit of VMs that still ran, and a rollback was allowed before their lease had ended.
+
+**Fix.** Records also hold the MAC addresses of the network devices. If none is shared, the VMs are only absent, and
+the old lease has to expire. That also delays a rollback by one lease after a reboot that replaces every device.
+
+**What remains.** A clone with the same addresses or without devices, and a record of 9804ebf, look exactly like a
+reboot. Waiting for the lease after every reboot would cover them, and delay each recovery from a power loss by up
+to two minutes. That was not done.
+
+**Tests.** `clone_with_other_network_devices_verifies_no_exit`, and the expected failure
+`clone_with_the_same_network_devices_verifies_no_exit`.
