@@ -10,11 +10,13 @@ use std::time::Duration;
 use axum::Router;
 use axum::serve::Listener;
 use futures::FutureExt;
-use http::{HeaderName, StatusCode, header};
+use http::{HeaderName, StatusCode, Version, header};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use rustix::net::sockopt;
+use sandplane_runtime::ConnectionFailure;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
@@ -28,6 +30,7 @@ use crate::connections::{
 use crate::request_body::TimedBody;
 use crate::socket::{SharedStream, SocketHandle};
 use crate::tls::{ServerCertificate, is_node_client_hello};
+use crate::transport::list_causes;
 
 /// A client sends this request header to say that it accepts any number of interim responses.
 pub(crate) const PROGRESS_HEADER: HeaderName = HeaderName::from_static("sandplane-progress");
@@ -45,6 +48,7 @@ const TLS_REQUIRED_BODY: &str =
     r#"{"code":"invalid_request","message":"this port requires TLS; use an https:// URL"}"#;
 /// How long requests in progress may continue after shutdown begins.
 const SHUTDOWN_GRACE_PERIOD: Duration = Duration::from_secs(2);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Listens on `address` with `SO_REUSEADDR`, so that a restarted node can bind it at once.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -149,6 +153,28 @@ fn is_node_connection(start: &[u8]) -> bool {
     }
 }
 
+fn get_probe_interval(client_timeout: Duration) -> Duration {
+    (client_timeout / 4).clamp(Duration::from_secs(1), MAX_PROBE_INTERVAL)
+}
+
+/// hyper does not read a socket, and so misses its error, while a handler leaves a body unread.
+async fn wait_for_socket_error(socket: &SocketHandle, interval: Duration) -> io::Error {
+    loop {
+        tokio::time::sleep(interval).await;
+        if let Some(error) = socket.take_error() {
+            return error;
+        }
+    }
+}
+
+/// Returns whether `error` is the timeout of a connection whose peer does not answer or read.
+fn is_connection_lost(error: &io::Error) -> bool {
+    use io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
+    list_causes(error)
+        .filter_map(|cause| cause.downcast_ref::<io::Error>())
+        .any(|cause| matches!(cause.kind(), TimedOut | HostUnreachable | NetworkUnreachable))
+}
+
 /// Answers each plaintext request on a TLS port with an error that names the cause.
 fn create_tls_required_router() -> Router {
     let headers = [(header::CONTENT_TYPE, "application/json"), (header::CONNECTION, "close")];
@@ -168,7 +194,11 @@ impl Connection {
         stream.set_nodelay(true)?;
         // The kernel closes the connection when sent data stays unread or unacknowledged.
         let timeout_millis = client_timeout.as_millis().clamp(1, i32::MAX as u128) as u32;
-        rustix::net::sockopt::set_tcp_user_timeout(&stream, timeout_millis)?;
+        sockopt::set_tcp_user_timeout(&stream, timeout_millis)?;
+        // The same timeout applies to probes, which detect a vanished peer of a silent connection.
+        sockopt::set_socket_keepalive(&stream, true)?;
+        sockopt::set_tcp_keepidle(&stream, get_probe_interval(client_timeout))?;
+        sockopt::set_tcp_keepintvl(&stream, get_probe_interval(client_timeout))?;
         let (is_node, is_tls) = {
             let mut buffer = vec![0; PEEK_BYTES];
             let length = tokio::select! {
@@ -190,14 +220,15 @@ impl Connection {
     }
 
     async fn serve_stream(mut self, stream: TcpStream, is_tls: bool) -> io::Result<()> {
+        let stream = SharedStream::new(stream);
+        let socket = stream.create_handle();
         let Some(certificate) = &self.options.certificate else {
-            let stream = SharedStream::new(stream);
-            let reporter = ProgressReporter(stream.create_handle());
-            return self.serve_requests(stream, Some(reporter)).await;
+            let reporter = ProgressReporter(socket.clone());
+            return self.serve_requests(stream, socket, Some(reporter)).await;
         };
         if !is_tls {
             self.router = create_tls_required_router();
-            return self.serve_requests(stream, None).await;
+            return self.serve_requests(stream, socket, None).await;
         }
         let handshake = certificate.create_acceptor().accept(stream);
         let stream = tokio::select! {
@@ -205,18 +236,28 @@ impl Connection {
             result = tokio::time::timeout(self.options.client_timeout, handshake) => result??,
             _ = &mut self.close_signal => return Ok(()),
         };
-        Box::pin(self.serve_requests(stream, None)).await
+        Box::pin(self.serve_requests(stream, socket, None)).await
     }
 
     async fn serve_requests(
         self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        socket: SocketHandle,
         reporter: Option<ProgressReporter>,
     ) -> io::Result<()> {
         let Self { router, options, last_use, close_signal } = self;
         let client_timeout = options.client_timeout;
+        let failure = ConnectionFailure::default();
+        let (service_socket, service_failure) = (socket.clone(), failure.clone());
         let service = service_fn(move |mut request: http::Request<Incoming>| {
             last_use.update();
+            // The close of the connection can delimit an HTTP/1.0 response, so a cut one would look complete.
+            if request.version() < Version::HTTP_11
+                && let Err(error) = service_socket.require_shutdown()
+            {
+                tracing::warn!(%error, "cannot set SO_LINGER");
+            }
+            request.extensions_mut().insert(service_failure.clone());
             if let Some(reporter) = &reporter
                 && request.headers().contains_key(PROGRESS_HEADER)
             {
@@ -230,12 +271,23 @@ impl Connection {
             .serve_connection(TokioIo::new(stream), service)
             .with_upgrades();
         let mut connection = pin!(connection);
-        tokio::select! {
+        let serve = async {
+            tokio::select! {
+                biased;
+                result = &mut connection => return result,
+                _ = close_signal => connection.as_mut().graceful_shutdown(),
+            }
+            connection.as_mut().await
+        };
+        let result = tokio::select! {
             biased;
-            result = &mut connection => return result.map_err(io::Error::other),
-            _ = close_signal => connection.as_mut().graceful_shutdown(),
+            result = serve => result.map_err(io::Error::other),
+            error = wait_for_socket_error(&socket, get_probe_interval(client_timeout)) => Err(error),
+        };
+        if result.as_ref().is_err_and(is_connection_lost) {
+            failure.record_failure();
         }
-        connection.await.map_err(io::Error::other)
+        result
     }
 }
 

@@ -15,6 +15,8 @@ struct Socket {
     stream: TcpStream,
     /// Bytes read plus bytes written.
     byte_count: u64,
+    /// See [`SocketHandle::require_shutdown`].
+    is_shutdown_required: bool,
 }
 
 /// The owner of a connection. Dropping it closes the socket.
@@ -33,7 +35,7 @@ pub(crate) struct SocketProgress {
 
 impl SharedStream {
     pub(crate) fn new(stream: TcpStream) -> Self {
-        Self(Arc::new(Mutex::new(Socket { stream, byte_count: 0 })))
+        Self(Arc::new(Mutex::new(Socket { stream, byte_count: 0, is_shutdown_required: false })))
     }
 
     pub(crate) fn create_handle(&self) -> SocketHandle {
@@ -61,6 +63,19 @@ impl SocketHandle {
         let stream = &socket.lock().stream;
         stream.set_zero_linger()?;
         Ok(rustix::net::shutdown(stream, rustix::net::Shutdown::Both)?)
+    }
+
+    /// Makes any close without a preceding shutdown reset the connection, also if the process is killed.
+    pub(crate) fn require_shutdown(&self) -> io::Result<()> {
+        let Some(socket) = self.0.upgrade() else { return Ok(()) };
+        let mut socket = socket.lock();
+        socket.is_shutdown_required = true;
+        socket.stream.set_zero_linger()
+    }
+
+    /// Returns the error of a connection that was reset or has timed out.
+    pub(crate) fn take_error(&self) -> Option<io::Error> {
+        self.0.upgrade()?.lock().stream.take_error().ok()?
     }
 
     /// Writes all of `data` without blocking. After an error any part may have been written.
@@ -120,6 +135,10 @@ impl AsyncWrite for SharedStream {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0.lock().stream).poll_shutdown(context)
+        let mut socket = self.0.lock();
+        if std::mem::take(&mut socket.is_shutdown_required) {
+            rustix::net::sockopt::set_socket_linger(&socket.stream, None)?;
+        }
+        Pin::new(&mut socket.stream).poll_shutdown(context)
     }
 }

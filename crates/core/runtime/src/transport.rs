@@ -1,5 +1,7 @@
 //! HTTP between processes. Servers are `axum::Router`s, which both implementations serve.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -17,6 +19,23 @@ pub type Response = http::Response<Body>;
 /// Marks a body that stays open and consists of messages, each after its length as a big-endian
 /// `u32`. The simulator applies its faults to each of them.
 pub const MESSAGE_STREAM_CONTENT_TYPE: &str = "application/vnd.sandplane.stream";
+
+/// Request extension that tells a dropped response body whether its connection was lost, as opposed
+/// to closed or reset by the client.
+#[derive(Clone, Default)]
+pub struct ConnectionFailure(Arc<AtomicBool>);
+
+impl ConnectionFailure {
+    /// Records the loss. A server calls it before it drops the response.
+    pub fn record_failure(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns whether the connection was lost.
+    pub fn has_occurred(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+}
 
 /// A request got no response.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
