@@ -7,6 +7,7 @@ use axum::body::{Body, BodyDataStream};
 use axum::extract::{FromRequest, Request};
 use axum::response::{IntoResponse, Response};
 use bytes::{Buf, Bytes, BytesMut};
+use futures::stream::Fuse;
 use futures::{Stream, StreamExt, stream};
 use http::{HeaderMap, header};
 use serde::de::DeserializeOwned;
@@ -38,13 +39,13 @@ fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, AgentError> {
 
 /// Decodes the request body of a streaming call.
 pub(crate) struct FrameReader {
-    chunks: BodyDataStream,
+    pub(crate) chunks: Fuse<BodyDataStream>,
     buffer: BytesMut,
 }
 
 impl FrameReader {
     pub(crate) fn new(body: Body) -> Self {
-        Self { chunks: body.into_data_stream(), buffer: BytesMut::new() }
+        Self { chunks: body.into_data_stream().fuse(), buffer: BytesMut::new() }
     }
 
     /// Returns the next message, or `None` at the end of the body.

@@ -12,6 +12,10 @@ use crate::error::{AgentError, IoContext, reject_argument};
 use crate::state_directory::StateDirectory;
 
 const FILE_NAME: &str = "environment.json";
+/// The kernel's limit for `NAME=VALUE` and its NUL byte.
+const MAX_VARIABLE_BYTES: usize = 128 << 10;
+/// Half of the kernel's default limit for the environment and the arguments together.
+const MAX_TOTAL_BYTES: usize = 1 << 20;
 
 pub(crate) type Variables = BTreeMap<String, String>;
 
@@ -43,10 +47,10 @@ impl Environment {
 
     /// Returns once `additions` are durable.
     pub(crate) fn add_variables(&self, additions: Variables) -> Result<(), AgentError> {
-        validate_variables(&additions)?;
         let mut variables = self.load_variables()?;
         let mut extended = variables.clone();
         extended.extend(additions);
+        validate_variables(&extended)?;
         self.save_variables(&extended)
             .with_path("save the sandbox's environment in", self.directory.get_path())?;
         *variables = extended;
@@ -68,12 +72,21 @@ impl Environment {
 }
 
 pub(crate) fn validate_variables(variables: &Variables) -> Result<(), AgentError> {
-    let is_invalid = |(name, value): &(&String, &String)| {
-        name.is_empty() || name.contains(['=', '\0']) || value.contains('\0')
-    };
-    variables.iter().find(is_invalid).map_or(Ok(()), |(name, _)| {
-        Err(reject_argument(format_args!(
-            "environment variable {name:?} has an empty name, `=` in its name, or a NUL byte"
-        )))
-    })
+    let mut total_bytes = 0;
+    for (name, value) in variables {
+        if name.is_empty() || name.contains(['=', '\0']) || value.contains('\0') {
+            return Err(reject_argument(format_args!(
+                "environment variable {name:?} has an empty name, `=` in its name, or a NUL byte"
+            )));
+        }
+        let byte_count = name.len() + value.len() + "=\0".len();
+        total_bytes += byte_count + size_of::<usize>();
+        if byte_count > MAX_VARIABLE_BYTES || total_bytes > MAX_TOTAL_BYTES {
+            return Err(reject_argument(format_args!(
+                "environment variable {name:?} exceeds the limit of {MAX_VARIABLE_BYTES} bytes \
+                 for one variable, or of {MAX_TOTAL_BYTES} for all"
+            )));
+        }
+    }
+    Ok(())
 }

@@ -8,6 +8,7 @@
 #![allow(
     clippy::disallowed_methods,
     clippy::disallowed_macros,
+    clippy::disallowed_types,
     reason = "this crate runs inside a guest, never under the simulator"
 )]
 
@@ -17,8 +18,10 @@ mod connection;
 mod environment;
 mod error;
 mod files;
+mod login_shell;
 mod ports;
 mod process;
+mod request_body;
 mod state_directory;
 
 use std::collections::BTreeMap;
@@ -54,6 +57,11 @@ pub const FORWARDED_AUTHORIZATION: HeaderName =
     HeaderName::from_static("x-forwarded-authorization");
 /// Carries `Host` past the proxies.
 pub const FORWARDED_HOST: HeaderName = HeaderName::from_static("x-forwarded-host");
+/// Carries the caller's own `X-Forwarded-Host`.
+pub const CALLER_FORWARDED_HOST: HeaderName = HeaderName::from_static("sandplane-forwarded-host");
+/// Set on a command's stream: the path to `POST` to, before closing the stream, if its client has
+/// received all of it. Otherwise the command's next stream repeats the output.
+pub const CONFIRMATION_HEADER: HeaderName = HeaderName::from_static("sandplane-confirmation-path");
 
 /// Body of `POST /init`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -61,6 +69,13 @@ pub const FORWARDED_HOST: HeaderName = HeaderName::from_static("x-forwarded-host
 pub struct InitRequest {
     /// Added to the environment of every later command.
     pub env_vars: BTreeMap<String, String>,
+}
+
+impl InitRequest {
+    /// Returns the reason why an agent refuses this request, if it does.
+    pub fn validate_variables(&self) -> Result<(), impl std::error::Error + use<>> {
+        environment::validate_variables(&self.env_vars)
+    }
 }
 
 struct Agent {
@@ -75,6 +90,7 @@ struct Agent {
 pub fn create_router(root: &Path, store: Option<CommandStore>) -> io::Result<Router> {
     let state_directory = StateDirectory::new(root);
     files::recover_uploads(&state_directory);
+    login_shell::install_profile_script(root);
     let agent = Agent {
         accounts_directory: root.join("etc"),
         environment: Environment::new(state_directory.clone()),
@@ -104,9 +120,11 @@ async fn refuse_route(uri: Uri, headers: HeaderMap) -> Response {
 
 async fn translate_headers(mut request: Request, next: Next) -> Response {
     let headers = request.headers_mut();
-    for (from, to) in
-        [(FORWARDED_AUTHORIZATION, header::AUTHORIZATION), (FORWARDED_HOST, header::HOST)]
-    {
+    for (from, to) in [
+        (FORWARDED_AUTHORIZATION, header::AUTHORIZATION),
+        (FORWARDED_HOST, header::HOST),
+        (CALLER_FORWARDED_HOST, FORWARDED_HOST),
+    ] {
         if let Some(value) = headers.remove(from) {
             headers.insert(to, value);
         }

@@ -1,7 +1,7 @@
 //! The socket over which the guest agent gives process 1 copies of each command's descriptors.
 //!
 //! The copies keep the command's pipes and terminal open when the agent exits. The socket is the
-//! agent's stdin. A new agent first receives one [`Message::Store`] for each running command, with
+//! agent's stdin. A new agent first receives one [`Message::Store`] for each stored command, with
 //! an additional last descriptor: a pipe that delivers the command's wait status.
 
 use std::io::{self, IoSlice, IoSliceMut};
@@ -23,7 +23,8 @@ const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(MAX_DESCRIPTOR_COUNT)
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message {
     Store { key: u64, pid: u32 },
-    CloseLastDescriptor { key: u64 },
+    TruncateDescriptors { key: u64, count: usize },
+    SetWaitStatus { key: u64, status: i32 },
     Remove { key: u64 },
 }
 
@@ -109,9 +110,14 @@ impl CommandStore {
         Message::Store { key, pid: std::process::id() }.send(&self.0, borrowed)
     }
 
-    /// Closes the last stored descriptor of command `key`.
-    pub fn close_last_descriptor(&self, key: u64) -> io::Result<()> {
-        Message::CloseLastDescriptor { key }.send(&self.0, &[])
+    /// Closes all but the first `count` stored descriptors of command `key`.
+    pub fn truncate_descriptors(&self, key: u64, count: usize) -> io::Result<()> {
+        Message::TruncateDescriptors { key, count }.send(&self.0, &[])
+    }
+
+    /// Stores the wait status of command `key`, which the caller has reaped.
+    pub fn set_wait_status(&self, key: u64, status: i32) -> io::Result<()> {
+        Message::SetWaitStatus { key, status }.send(&self.0, &[])
     }
 
     /// Removes command `key`, if it is stored, and closes its descriptors.

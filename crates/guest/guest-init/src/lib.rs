@@ -32,10 +32,11 @@ pub const DATA_PORT_NAME: &str = "sandplane.data";
 pub const AGENT_PATH: &str = "agent";
 /// Directory of the initramfs whose kernel modules are loaded in the order of their names.
 pub const MODULE_DIRECTORY: &str = "modules";
-/// Maximum number of open streams.
-pub const MAX_STREAM_COUNT: usize = 256;
-/// Bounds what either side buffers for all streams together.
-const RECEIVE_WINDOW_BYTES: usize = MAX_STREAM_COUNT * 2 * yamux::DEFAULT_CREDIT as usize;
+/// One more stream ends the whole connection, so a host admits far fewer. The guest also counts
+/// streams that the host has closed, until the agent has read them.
+const MAX_STREAM_COUNT: usize = 4096;
+/// Each stream has the default window, and all together can add 256 times that.
+const RECEIVE_WINDOW_BYTES: usize = (MAX_STREAM_COUNT + 256) * yamux::DEFAULT_CREDIT as usize;
 
 /// Marks the start of a connection on the data port.
 pub type Nonce = [u8; 16];
@@ -86,7 +87,7 @@ pub fn create_connection<T: AsyncRead + AsyncWrite + Unpin>(
     mode: yamux::Mode,
 ) -> yamux::Connection<Compat<T>> {
     let mut config = yamux::Config::default();
-    config.set_max_num_streams(MAX_STREAM_COUNT);
+    config.set_max_connection_receive_window(None).set_max_num_streams(MAX_STREAM_COUNT);
     config.set_max_connection_receive_window(Some(RECEIVE_WINDOW_BYTES));
     yamux::Connection::new(port.compat(), config, mode)
 }

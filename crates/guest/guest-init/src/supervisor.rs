@@ -17,10 +17,13 @@ use rustix::process::{
 
 use crate::command_store::Message;
 
+/// The hard limit on open files of the agent and its commands, as under systemd.
+const HARD_DESCRIPTOR_LIMIT: u64 = 524_288;
+
 struct Entry {
     pid: u32,
     descriptors: Vec<OwnedFd>,
-    /// Set once this process has reaped the command.
+    /// Set once this process or an agent has reaped the command.
     wait_status: Option<i32>,
     /// Set while an agent that is not the command's parent waits for `wait_status`.
     status_pipe: Option<PipeWriter>,
@@ -36,7 +39,7 @@ impl Entry {
         }
     }
 
-    /// Returns `false` if an agent reaped the command, and exited before it removed the entry.
+    /// Returns `false` if an agent reaped the command, and exited before it sent the status.
     fn is_status_obtainable(&self) -> bool {
         let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         self.wait_status.is_some()
@@ -53,8 +56,12 @@ pub struct Supervisor {
 }
 
 impl Supervisor {
-    /// Raises this process's descriptor limit, which must exceed the agent's.
+    /// Raises this process's descriptor limit, which must not be below the agent's.
     pub fn new() -> io::Result<Self> {
+        let limit = getrlimit(Resource::Nofile);
+        let maximum = limit.maximum.map(|count| count.max(HARD_DESCRIPTOR_LIMIT));
+        // Only root may raise the hard limit.
+        setrlimit(Resource::Nofile, Rlimit { maximum, ..limit }).ok();
         let limit = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
         Ok(Self { entries: Mutex::default(), agent_descriptor_limit: limit })
@@ -109,10 +116,11 @@ impl Supervisor {
                     let entry = Entry { pid, descriptors, wait_status: None, status_pipe: None };
                     entries.insert(key, entry);
                 }
-                Message::CloseLastDescriptor { key } => {
-                    if let Some(entry) = entries.get_mut(&key) {
-                        entry.descriptors.pop();
-                    }
+                Message::TruncateDescriptors { key, count } => {
+                    entries.entry(key).and_modify(|entry| entry.descriptors.truncate(count));
+                }
+                Message::SetWaitStatus { key, status } => {
+                    entries.entry(key).and_modify(|entry| entry.wait_status = Some(status));
                 }
                 Message::Remove { key } => drop(entries.remove(&key)),
             }

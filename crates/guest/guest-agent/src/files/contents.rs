@@ -10,6 +10,7 @@ use axum::extract::{Query, State};
 use axum::response::{IntoResponse, Response};
 use http::header;
 use serde::Deserialize;
+use tokio::io::AsyncReadExt;
 use tokio_util::io::ReaderStream;
 
 use super::run_blocking;
@@ -18,6 +19,7 @@ use crate::account::{Account, Accounts};
 use crate::error::{AgentError, IoContext, reject_argument};
 
 const READ_CHUNK_BYTES: usize = 128 << 10;
+const PAGE_BYTES: u64 = 4096;
 
 #[derive(Deserialize)]
 pub(super) struct FileQuery {
@@ -40,21 +42,27 @@ pub(super) async fn read_file(
     Query(query): Query<FileQuery>,
 ) -> Result<Response, AgentError> {
     let path = query.find_account(&agent)?.resolve_path(query.require_path()?);
-    let file = run_blocking(move || open_regular_file(&path)).await?;
-    let chunks = ReaderStream::with_capacity(tokio::fs::File::from_std(file), READ_CHUNK_BYTES);
-    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], Body::from_stream(chunks))
-        .into_response())
+    let (file, size) = run_blocking(move || open_regular_file(&path)).await?;
+    // A file in `/proc` or `/sys` reports 0 or one page, whatever its contents.
+    let length = (size > PAGE_BYTES).then_some(size);
+    let reader = tokio::fs::File::from_std(file).take(length.unwrap_or(u64::MAX));
+    let body = Body::from_stream(ReaderStream::with_capacity(reader, READ_CHUNK_BYTES));
+    // With the length, a client detects a cut download behind any proxy.
+    let length_header = length.map(|length| [(header::CONTENT_LENGTH, length)]);
+    Ok((length_header, [(header::CONTENT_TYPE, "application/octet-stream")], body).into_response())
 }
 
+/// Returns the file and its size.
 /// Refuses a FIFO or a device, which could block a thread or never end.
-fn open_regular_file(path: &Path) -> Result<File, AgentError> {
+fn open_regular_file(path: &Path) -> Result<(File, u64), AgentError> {
     let file = File::options()
         .read(true)
         .custom_flags(libc::O_NONBLOCK | libc::O_NOCTTY)
         .open(path)
         .with_path("open", path)?;
-    if !file.metadata().with_path("open", path)?.is_file() {
+    let metadata = file.metadata().with_path("open", path)?;
+    if !metadata.is_file() {
         return Err(reject_argument(format_args!("{} is not a regular file", path.display())));
     }
-    Ok(file)
+    Ok((file, metadata.len()))
 }

@@ -12,7 +12,9 @@ use crate::account::Accounts;
 /// Describes `path` itself. The type of a symbolic link is that of its target, if it has one.
 pub(super) fn describe_entry(accounts: &Accounts, path: &Path) -> io::Result<Value> {
     let metadata = path.symlink_metadata()?;
-    let link_target = metadata.is_symlink().then(|| path.read_link()).transpose()?;
+    // As in E2B, the target is absolute, unless the link is broken.
+    let resolve_link = || path.canonicalize().or_else(|_| path.read_link());
+    let link_target = metadata.is_symlink().then(resolve_link).transpose()?;
     let file_type = match path.metadata() {
         Ok(target) if target.is_dir() => "FILE_TYPE_DIRECTORY",
         Err(_) if metadata.is_symlink() => "FILE_TYPE_SYMLINK",

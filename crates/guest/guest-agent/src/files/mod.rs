@@ -4,7 +4,9 @@
 //! home directory, and owns what the request creates.
 
 mod contents;
+mod durability;
 mod entry;
+mod multipart;
 mod staging;
 mod upload;
 
@@ -23,6 +25,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 use walkdir::WalkDir;
 
+use self::durability::sync_parent;
 use self::entry::describe_entry;
 pub(crate) use self::staging::recover_uploads;
 use crate::Agent;
@@ -154,6 +157,8 @@ fn move_entry(
     source.symlink_metadata().with_path("move", &source)?;
     create_parent_directories(account, &destination)?;
     fs::rename(&source, &destination)
+        .and_then(|()| sync_parent(&destination))
+        .and_then(|()| sync_parent(&source))
         .with_path(&format!("move {} to", source.display()), &destination)?;
     create_entry_response(accounts, &destination)
 }
@@ -173,7 +178,14 @@ fn remove_entry(
     });
     match result {
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error).with_path("remove", &path),
-        _ => Ok(json!({})),
+        Err(_) if request.path.contains(char::REPLACEMENT_CHARACTER) => {
+            Err(reject_argument(format_args!(
+                "{} does not exist; a listing shows bytes that are not UTF-8 as U+FFFD, and only \
+                 a command can remove such a name",
+                path.display()
+            )))
+        }
+        _ => sync_parent(&path).with_path("remove", &path).map(|()| json!({})),
     }
 }
 
@@ -196,6 +208,7 @@ fn create_directories(account: &Account, path: &Path) -> Result<(), AgentError> 
             }
             result => result
                 .and_then(|()| chown(directory, Some(account.user_id), Some(account.group_id)))
+                .and_then(|()| sync_parent(directory))
                 .with_path("create", directory)?,
         }
     }

@@ -20,6 +20,7 @@ use rustix::fs::{
 };
 use rustix::io::Errno;
 
+use super::durability::{get_parent, sync_directory, sync_file};
 use crate::account::Account;
 use crate::state_directory::StateDirectory;
 
@@ -64,8 +65,12 @@ impl StagedFile {
         Ok(Self { file, target, is_beside_target, state_directory })
     }
 
+    pub(super) fn get_directory(&self) -> &Path {
+        get_parent(&self.target)
+    }
+
     /// Gives the target the staged contents. An existing one keeps its owner, mode, extended
-    /// attributes and hard links.
+    /// attributes and hard links. The change is durable after a sync of [`Self::get_directory`].
     pub(super) fn commit_contents(self) -> io::Result<()> {
         if !self.is_beside_target {
             return self.copy_without_record();
@@ -101,7 +106,7 @@ impl StagedFile {
             result => fchown(result?, Some(metadata.uid()), Some(metadata.gid()))?,
         }
         let _guard = COPY_LOCK.lock();
-        overwrite_contents(&self.file, &self.target).map(drop)
+        sync_file(&overwrite_contents(&self.file, &self.target)?)
     }
 
     fn run_with_temporary_name(
@@ -146,14 +151,6 @@ fn recover_upload(record_name: &str, record_path: &Path, target: &Path) -> io::R
 
 fn get_temporary_path(target: &Path, record_name: &str) -> PathBuf {
     target.with_file_name(format!(".sandplane-{record_name}"))
-}
-
-fn get_parent(path: &Path) -> &Path {
-    path.parent().unwrap_or(path)
-}
-
-fn sync_directory(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
 }
 
 fn remove_files(paths: [&Path; 2]) -> io::Result<()> {

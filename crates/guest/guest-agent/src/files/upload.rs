@@ -1,29 +1,32 @@
 //! `POST /files`: raw and multipart uploads.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
+use std::future::poll_fn;
+use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Query, State};
 use bytes::Bytes;
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, stream};
 use http::{HeaderMap, Uri, header};
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
 
 use super::contents::FileQuery;
+use super::durability::sync_directory;
 use super::entry::get_file_name;
+use super::multipart::ParserDemand;
 use super::staging::StagedFile;
 use super::{create_parent_directories, run_blocking};
 use crate::Agent;
 use crate::account::Account;
 use crate::error::{AgentError, Code, IoContext, reject_argument};
+use crate::request_body::discard_body;
 
-/// How long a refusal waits for the rest of its request. The SDKs wait for twice as long.
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
 const FILE_NAME_ADVICE: &str = "write this file in a call of its own, or pass `use_octet_stream` \
                                 (`useOctetStream` in JavaScript)";
 
@@ -35,18 +38,22 @@ pub(super) async fn write_files(
     body: Body,
 ) -> Result<Json<Vec<Value>>, AgentError> {
     let mut chunks = body.into_data_stream().fuse();
-    let result = write_body(&agent, &uri, &headers, &mut chunks).await;
-    // Closing a connection with unread data resets it, and the proxies then lose the response.
-    let discard = tokio::spawn(async move { while let Some(Ok(_)) = chunks.next().await {} });
-    tokio::time::timeout(DISCARD_TIMEOUT, discard).await.ok();
-    result.map(Json)
+    let mut directories = BTreeSet::new();
+    let result = write_body(&agent, &uri, &headers, &mut chunks, &mut directories).await;
+    // The files before a failure stay written, so they are made durable too.
+    let sync =
+        move || directories.iter().try_for_each(|it| sync_directory(it).with_path("sync", it));
+    let sync_result = run_blocking(sync).await;
+    discard_body(chunks).await;
+    result.and_then(|entries| sync_result.map(|()| Json(entries)))
 }
 
 async fn write_body(
     agent: &Agent,
     uri: &Uri,
     headers: &HeaderMap,
-    chunks: impl Stream<Item = Result<Bytes, axum::Error>> + Send,
+    chunks: impl Stream<Item = Result<Bytes, axum::Error>> + Send + Unpin,
+    directories: &mut BTreeSet<PathBuf>,
 ) -> Result<Vec<Value>, AgentError> {
     let Query(query) = Query::<FileQuery>::try_from_uri(uri).map_err(reject_argument)?;
     let account = query.find_account(agent)?;
@@ -57,12 +64,19 @@ async fn write_body(
     }
     let content_type = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok());
     let Some(content_type) = content_type.filter(|it| it.starts_with("multipart/")) else {
-        return Ok(vec![write_file(agent, &account, query.require_path()?, chunks).await?]);
+        return Ok(vec![
+            write_file(agent, &account, query.require_path()?, chunks, directories).await?,
+        ]);
     };
     let boundary = multer::parse_boundary(content_type).map_err(reject_argument)?;
-    let mut parts = multer::Multipart::new(chunks, boundary);
+    let demand = ParserDemand::default();
+    let mut parts = multer::Multipart::new(demand.limit_chunks(chunks), boundary);
     let mut entries = Vec::new();
-    while let Some(part) = parts.next_field().await.map_err(reject_part)? {
+    while let Some(mut part) =
+        poll_fn(|context| demand.poll_parser(|| parts.poll_next_field(context)))
+            .await
+            .map_err(reject_part)?
+    {
         let path = match &query.path {
             Some(path) if entries.is_empty() => path.clone(),
             Some(path) => {
@@ -72,7 +86,8 @@ async fn write_body(
             }
             None => parse_file_name(&part)?,
         };
-        entries.push(write_file(agent, &account, &path, part).await?);
+        let data = stream::poll_fn(|context| demand.poll_parser(|| part.poll_next_unpin(context)));
+        entries.push(write_file(agent, &account, &path, data, directories).await?);
     }
     Ok(entries)
 }
@@ -83,6 +98,7 @@ fn reject_part(error: multer::Error) -> AgentError {
             "a part has invalid headers ({cause}); if its file name has a control character, \
              {FILE_NAME_ADVICE}"
         )),
+        multer::Error::StreamReadFailed(cause) => reject_argument(cause),
         _ => reject_argument(error),
     }
 }
@@ -107,12 +123,14 @@ fn is_ambiguous(name: &str) -> bool {
     name.contains(r"\\") || name.as_bytes().windows(3).any(is_escape)
 }
 
-/// Changes the file at `path` only once all `chunks` have arrived.
+/// Changes the file at `path` only once all `chunks` have arrived, and adds its directory to the
+/// `directories` that need a sync.
 async fn write_file(
     agent: &Agent,
     account: &Account,
     path: &str,
     chunks: impl Stream<Item = Result<Bytes, impl Display>>,
+    directories: &mut BTreeSet<PathBuf>,
 ) -> Result<Value, AgentError> {
     let path = account.resolve_path(path);
     let (owner, target, directory) = (account.clone(), path.clone(), agent.state_directory.clone());
@@ -130,6 +148,7 @@ async fn write_file(
     // The commit cannot be cancelled, so its long step comes first. A request that a freeze cuts
     // during that step then cannot replace a later upload.
     file.sync_data().await.with_path("write", &path)?;
+    directories.insert(staged.get_directory().to_owned());
     run_blocking(move || {
         staged.commit_contents().with_path("write", &path)?;
         Ok(json!({ "name": get_file_name(&path), "type": "file", "path": path.to_string_lossy() }))

@@ -1,20 +1,28 @@
 //! The descriptors that are a command's whole state in the agent. Process 1 keeps copies, from
 //! which a restarted agent adopts the command.
 //!
-//! The first is a memory file with the [`Record`]. It is followed by the terminal, or by stdout,
-//! stderr and, while it is open, stdin.
+//! The first two are the [`Files`]. While the command runs, they are followed by the terminal, or by
+//! stdout, stderr and, while it is open, stdin.
 
 use std::fs::File;
 use std::io::{self, BufReader, Seek, Write};
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
+use std::vec::IntoIter;
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tokio::net::unix::pipe::{Receiver, Sender};
 
-use super::messages::StartRequest;
+use super::log_file::{LogFile, Source};
+use super::messages::{Outcome, StartRequest};
+
+pub(super) const COUNT_AFTER_END: usize = 2;
+pub(super) const COUNT_WITHOUT_INPUT: usize = 4;
+/// Includes the source of the exit status, and two connections.
+pub(super) const MAX_COUNT_PER_COMMAND: u64 = 8;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Record {
@@ -38,42 +46,70 @@ impl Record {
         file.write_all(&serde_json::to_vec(self)?)?;
         Ok(file.into())
     }
+}
 
-    pub(super) fn from_descriptors(descriptors: &[OwnedFd]) -> io::Result<Self> {
-        let descriptor = descriptors.first().ok_or(io::ErrorKind::InvalidData)?;
-        let mut file = File::from(descriptor.try_clone()?);
+/// The JSON of a [`Record`], followed by that of an [`Outcome`] once the command has ended.
+pub(super) struct RecordFile(File);
+
+impl RecordFile {
+    pub(super) fn read_contents(&self) -> io::Result<(Record, Option<Outcome>)> {
+        let mut file = &self.0;
         file.rewind()?;
-        Ok(serde_json::from_reader(BufReader::new(file))?)
+        let mut deserializer = serde_json::Deserializer::from_reader(BufReader::new(file));
+        let record = Record::deserialize(&mut deserializer)?;
+        Ok((record, deserializer.into_iter().next().transpose()?))
+    }
+
+    pub(super) fn append_outcome(&self, outcome: &Outcome) -> io::Result<()> {
+        self.0.write_all_at(&serde_json::to_vec(outcome)?, self.0.metadata()?.len())
     }
 }
 
-fn read_clock() -> Duration {
+/// The descriptors that outlive a command.
+pub(super) struct Files {
+    pub(super) record: RecordFile,
+    pub(super) log: LogFile,
+}
+
+impl Files {
+    pub(super) fn from_descriptors(descriptors: &mut IntoIter<OwnedFd>) -> io::Result<Self> {
+        let (record, log) =
+            descriptors.next().zip(descriptors.next()).ok_or(io::ErrorKind::InvalidData)?;
+        Ok(Self { record: RecordFile(record.into()), log: LogFile::from_descriptor(log)? })
+    }
+}
+
+pub(super) fn read_clock() -> Duration {
     clock_gettime(ClockId::Monotonic).try_into().expect("monotonic time is not negative")
 }
 
 /// The agent's ends of a command's standard streams.
 pub(super) struct Streams {
     pub(super) input: Option<Sender>,
-    /// Each with its field name in a data event.
-    pub(super) outputs: Vec<(&'static str, Receiver)>,
+    pub(super) outputs: Vec<(Source, Receiver)>,
     pub(super) terminal: Option<OwnedFd>,
 }
 
 impl Streams {
-    pub(super) fn from_descriptors(record: &Record, descriptors: Vec<OwnedFd>) -> io::Result<Self> {
-        let mut descriptors = descriptors.into_iter().skip(1);
+    pub(super) fn from_descriptors(
+        record: &Record,
+        mut descriptors: IntoIter<OwnedFd>,
+    ) -> io::Result<Self> {
         let mut take_descriptor = || descriptors.next().ok_or(io::ErrorKind::InvalidData);
         if record.request.pty.is_some() {
             let terminal = take_descriptor()?;
             return Ok(Self {
                 input: Some(Sender::from_owned_fd_unchecked(terminal.try_clone()?)?),
-                outputs: vec![("pty", Receiver::from_owned_fd_unchecked(terminal.try_clone()?)?)],
+                outputs: vec![(
+                    Source::Terminal,
+                    Receiver::from_owned_fd_unchecked(terminal.try_clone()?)?,
+                )],
                 terminal: Some(terminal),
             });
         }
         let outputs = vec![
-            ("stdout", Receiver::from_owned_fd(take_descriptor()?)?),
-            ("stderr", Receiver::from_owned_fd(take_descriptor()?)?),
+            (Source::Stdout, Receiver::from_owned_fd(take_descriptor()?)?),
+            (Source::Stderr, Receiver::from_owned_fd(take_descriptor()?)?),
         ];
         let input = descriptors.next().map(Sender::from_owned_fd).transpose()?;
         Ok(Self { input, outputs, terminal: None })

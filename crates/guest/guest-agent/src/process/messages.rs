@@ -8,6 +8,12 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use super::log_file::Source;
+use crate::error::AgentError;
+
+/// A command's wait status, or why it has none.
+pub(super) type Outcome = Result<i32, AgentError>;
+
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(super) struct ProcessConfig {
@@ -101,16 +107,18 @@ pub(super) fn create_keepalive_event() -> Value {
     json!({ "event": { "keepalive": {} } })
 }
 
-/// `source` is `stdout`, `stderr` or `pty`.
-pub(super) fn create_data_event(source: &str, data: &[u8]) -> Value {
-    json!({ "event": { "data": { source: BASE64_STANDARD.encode(data) } } })
+pub(super) fn create_data_event(source: Source, data: &[u8]) -> Value {
+    json!({ "event": { "data": { source.get_field_name(): BASE64_STANDARD.encode(data) } } })
 }
 
-pub(super) fn create_end_event(status: ExitStatus) -> Value {
+pub(super) fn create_end_event(wait_status: i32, warning: Option<&str>) -> Value {
+    let status = ExitStatus::from_raw(wait_status);
+    let failure = (!status.success()).then(|| status.to_string());
+    let errors = Vec::from_iter(failure.as_deref().into_iter().chain(warning));
     json!({ "event": { "end": {
         "exitCode": status.code().unwrap_or(-1),
         "exited": status.signal().is_none(),
         "status": status.to_string(),
-        "error": (!status.success()).then(|| status.to_string()),
+        "error": (!errors.is_empty()).then(|| errors.join("; ")),
     } } })
 }

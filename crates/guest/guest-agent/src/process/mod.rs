@@ -1,8 +1,11 @@
 //! The service `process.Process`.
 
 mod descriptors;
+mod log_file;
 mod messages;
+mod output;
 mod running;
+mod signals;
 mod spawn;
 mod table;
 
@@ -10,12 +13,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::State;
-use axum::response::Response;
+use axum::extract::{Path, State};
+use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
-use futures::stream;
-use http::HeaderMap;
+use futures::{Stream, stream};
+use http::{HeaderMap, StatusCode};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -23,11 +26,13 @@ use self::descriptors::Record;
 use self::messages::{
     InputEvent, InputRequest, ProcessRequest, SignalName, SignalRequest, UpdateRequest,
 };
+use self::output::Event;
 pub(crate) use self::table::ProcessTable;
-use crate::Agent;
 use crate::account::Account;
 use crate::connect::{FrameReader, Message, encode_stream};
-use crate::error::{AgentError, reject_argument};
+use crate::error::{AgentError, Code, reject_argument};
+use crate::request_body::discard_body;
+use crate::{Agent, CONFIRMATION_HEADER};
 
 pub(crate) fn create_router() -> Router<Arc<Agent>> {
     Router::new()
@@ -39,6 +44,7 @@ pub(crate) fn create_router() -> Router<Arc<Agent>> {
         .route("/process.Process/CloseStdin", post(close_input))
         .route("/process.Process/SendSignal", post(send_signal))
         .route("/process.Process/Update", post(resize_terminal))
+        .route("/streams/{id}/confirm", post(confirm_stream))
 }
 
 async fn start_process(
@@ -52,7 +58,23 @@ async fn start_process(
         let record = Record::new(request, parse_timeout(&headers)?);
         agent.processes.start_process(record, account?, &*agent.environment.load_variables()?)
     };
-    encode_stream(start.await)
+    encode_output(start.await)
+}
+
+fn encode_output(
+    stream: Result<(u64, impl Stream<Item = Event> + Send + 'static), AgentError>,
+) -> Response {
+    let path = stream.as_ref().ok().map(|(id, _)| format!("/streams/{id}/confirm"));
+    let response = encode_stream(stream.map(|(_, events)| events));
+    (path.map(|path| [(CONFIRMATION_HEADER, path)]), response).into_response()
+}
+
+async fn confirm_stream(
+    State(agent): State<Arc<Agent>>,
+    Path(id): Path<u64>,
+) -> Result<StatusCode, AgentError> {
+    agent.processes.confirm_stream(id).map_err(|error| Code::Internal.with_message(error))?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 fn parse_timeout(headers: &HeaderMap) -> Result<Option<Duration>, AgentError> {
@@ -66,7 +88,7 @@ fn parse_timeout(headers: &HeaderMap) -> Result<Option<Duration>, AgentError> {
 
 async fn connect_process(State(agent): State<Arc<Agent>>, body: Body) -> Response {
     let request = FrameReader::new(body).require_message::<ProcessRequest>().await;
-    encode_stream(request.and_then(|it| Ok(agent.processes.find_process(&it.process)?.subscribe())))
+    encode_output(request.and_then(|it| agent.processes.connect_process(&it.process)))
 }
 
 async fn list_processes(State(agent): State<Arc<Agent>>, _: Message<Value>) -> Json<Value> {
@@ -82,8 +104,8 @@ async fn send_input(
 }
 
 async fn stream_input(State(agent): State<Arc<Agent>>, body: Body) -> Response {
+    let mut reader = FrameReader::new(body);
     let copy = async {
-        let mut reader = FrameReader::new(body);
         let mut selected = Err(reject_argument("the input stream has data before its start event"));
         while let Some(event) = reader.read_message().await? {
             match event {
@@ -96,7 +118,9 @@ async fn stream_input(State(agent): State<Arc<Agent>>, body: Body) -> Response {
         }
         Ok(stream::iter([Ok(json!({}))]))
     };
-    encode_stream(copy.await)
+    let result = copy.await;
+    discard_body(reader.chunks).await;
+    encode_stream(result)
 }
 
 async fn close_input(

@@ -5,18 +5,23 @@ use std::os::fd::OwnedFd;
 use std::process::Stdio;
 use std::sync::Arc;
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::pty::{self, OpenptFlags};
 use rustix::termios::{Winsize, tcsetwinsize};
 use sandplane_guest_init::CommandStore;
 use tokio::process::{Child, Command};
 
-use super::descriptors::{Record, Streams};
+use super::descriptors::{Files, Record, Streams};
+use super::log_file::LogFile;
 use super::messages::{ProcessConfig, TerminalSize};
 use crate::account::Account;
 use crate::environment::{Variables, validate_variables};
 use crate::error::{AgentError, reject_argument};
+use crate::login_shell::PATH_VARIABLE;
 
 const DEFAULT_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
+/// A higher soft limit breaks programs that use `select`. Others can raise it to the hard limit.
+const SOFT_DESCRIPTOR_LIMIT: u64 = 1024;
 
 pub(super) fn create_command(
     config: &ProcessConfig,
@@ -40,6 +45,9 @@ pub(super) fn create_command(
         .envs([("PATH", DEFAULT_PATH), ("USER", &account.name), ("LOGNAME", &account.name)])
         .envs(environment)
         .envs(&config.envs);
+    if let Some(path) = config.envs.get("PATH").or(environment.get("PATH")) {
+        command.env(PATH_VARIABLE, path);
+    }
     Ok(command)
 }
 
@@ -50,14 +58,18 @@ pub(super) fn spawn_command(
     account: Account,
     store: Option<Arc<CommandStore>>,
     key: u64,
-) -> io::Result<(Child, Streams)> {
+) -> io::Result<(Child, Files, Streams)> {
     let request = &record.request;
-    let mut descriptors = vec![record.write_file()?];
+    let mut descriptors = vec![record.write_file()?, LogFile::create_descriptor()?];
     match request.pty {
         Some(terminal) => descriptors.push(attach_terminal(&mut command, terminal.size, &account)?),
-        None => descriptors.extend(attach_pipes(&mut command, request.stdin.unwrap_or(true))?),
+        None => {
+            descriptors.extend(attach_pipes(&mut command, request.stdin.unwrap_or(true), &account)?)
+        }
     }
-    let copies = descriptors.iter().map(OwnedFd::try_clone).collect::<io::Result<_>>()?;
+    let copies = descriptors.iter().map(OwnedFd::try_clone).collect::<io::Result<Vec<_>>>()?;
+    let mut copies = copies.into_iter();
+    let files = Files::from_descriptors(&mut copies)?;
     let streams = Streams::from_descriptors(record, copies)?;
     let has_terminal = request.pty.is_some();
     let prepare_child = move || {
@@ -68,11 +80,15 @@ pub(super) fn spawn_command(
     };
     // SAFETY: the closure only makes system calls, and neither allocates nor takes a lock.
     unsafe { command.pre_exec(prepare_child) };
-    Ok((command.spawn()?, streams))
+    Ok((command.spawn()?, files, streams))
 }
 
 /// Returns the agent's ends of stdout, stderr and, if `has_input`, stdin.
-fn attach_pipes(command: &mut Command, has_input: bool) -> io::Result<Vec<OwnedFd>> {
+fn attach_pipes(
+    command: &mut Command,
+    has_input: bool,
+    account: &Account,
+) -> io::Result<Vec<OwnedFd>> {
     let (stdout, stdout_writer) = io::pipe()?;
     let (stderr, stderr_writer) = io::pipe()?;
     command.stdin(Stdio::null()).stdout(stdout_writer).stderr(stderr_writer);
@@ -81,6 +97,10 @@ fn attach_pipes(command: &mut Command, has_input: bool) -> io::Result<Vec<OwnedF
         let (reader, writer) = io::pipe()?;
         command.stdin(reader);
         descriptors.push(writer.into());
+    }
+    // Opening `/dev/stdout` checks the permissions of the pipe.
+    for pipe in &descriptors {
+        std::os::unix::fs::fchown(pipe, Some(account.user_id), None)?;
     }
     Ok(descriptors)
 }
@@ -108,6 +128,9 @@ pub(super) fn resize_terminal(terminal: &OwnedFd, size: TerminalSize) -> io::Res
 
 /// Runs in the child between `fork` and `exec`.
 fn enter_session(account: &Account, has_terminal: bool) -> io::Result<()> {
+    let limit = getrlimit(Resource::Nofile);
+    let current = limit.current.map(|count| count.min(SOFT_DESCRIPTOR_LIMIT));
+    setrlimit(Resource::Nofile, Rlimit { current, ..limit })?;
     rustix::process::setsid()?;
     if has_terminal {
         rustix::process::ioctl_tiocsctty(rustix::stdio::stdin())?;

@@ -1,28 +1,62 @@
-//! The running commands: those that this agent started, and those that it adopted.
+//! The commands that this agent started or adopted, and the latest ones that have ended.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use futures::Stream;
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use sandplane_guest_init::{CommandStore, StoredCommand};
 use serde_json::{Value, json};
+use tokio::net::unix::pipe::Receiver;
 
-use super::descriptors::{Record, Streams};
-use super::messages::Selector;
-use super::running::{Event, Process, StatusSource};
+use super::descriptors::{
+    COUNT_AFTER_END, COUNT_WITHOUT_INPUT, Files, MAX_COUNT_PER_COMMAND, Record, RecordFile,
+    Streams, read_clock,
+};
+use super::log_file::{LogFile, Source};
+use super::messages::{Outcome, Selector};
+use super::output::{Event, Output};
+use super::running::{Process, StatusSource};
 use super::spawn::{create_command, spawn_command};
 use crate::account::Account;
 use crate::environment::Variables;
 use crate::error::{AgentError, Code, IoContext};
 
+/// The number of ended commands whose output and exit code are kept.
+const MAX_ENDED_COUNT: usize = 256;
+/// Bounds the retained output of all ended commands together.
+const MAX_ENDED_BYTES: u64 = 16 << 20;
+
+struct Entry {
+    pid: u32,
+    tag: Option<String>,
+    output: Output,
+    /// `None` once the command has ended.
+    process: Option<Arc<Process>>,
+    /// On the monotonic clock, or zero for a command that ended under an earlier agent.
+    end_time: Duration,
+}
+
+impl Entry {
+    fn is_selected(&self, selector: &Selector) -> bool {
+        match selector {
+            Selector::Pid(pid) => self.pid == *pid,
+            Selector::Tag(tag) => self.tag.as_ref() == Some(tag),
+        }
+    }
+}
+
 pub(crate) struct ProcessTable {
     /// Indexed by the key in `store`, which rises with each command.
-    processes: Mutex<BTreeMap<u64, Arc<Process>>>,
+    entries: Mutex<BTreeMap<u64, Entry>>,
     next_key: AtomicU64,
+    /// Starts at the clock's nanoseconds, so that it repeats no id of an earlier agent.
+    next_stream_id: AtomicU64,
     store: Option<Arc<CommandStore>>,
 }
 
@@ -30,88 +64,167 @@ impl ProcessTable {
     /// Adopts the commands in `store`.
     pub(crate) fn new(store: Option<CommandStore>) -> io::Result<Arc<Self>> {
         let commands = store.as_ref().map_or(Ok(Vec::new()), CommandStore::receive_commands)?;
-        let next_key = commands.iter().map(|command| command.key + 1).max().unwrap_or(0).into();
-        let table =
-            Arc::new(Self { processes: Mutex::default(), next_key, store: store.map(Arc::new) });
+        let table = Arc::new(Self {
+            entries: Mutex::default(),
+            next_key: commands.iter().map(|command| command.key + 1).max().unwrap_or(0).into(),
+            next_stream_id: (read_clock().as_nanos() as u64).into(),
+            store: store.map(Arc::new),
+        });
         for command in commands {
             let (key, pid) = (command.key, command.pid);
             if let Err(error) = table.adopt_process(command) {
                 eprintln!("cannot adopt process {pid}: {error}");
-                table.remove_process(key);
+                table.update_store(|store| store.remove_command(key));
             }
         }
         Ok(table)
     }
 
-    /// Starts a command, and returns all of its events.
+    /// Starts a command, and returns the id and the events of a stream with all of its output.
     pub(super) fn start_process(
         self: &Arc<Self>,
         record: Record,
         account: Account,
         environment: &Variables,
-    ) -> Result<impl Stream<Item = Event> + use<>, AgentError> {
+    ) -> Result<(u64, impl Stream<Item = Event> + use<>), AgentError> {
+        // The next agent must be able to receive the descriptors of all commands at once.
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / MAX_COUNT_PER_COMMAND;
+        if self.entries.lock().len() as u64 >= limit {
+            return Err(Code::FailedPrecondition.with_message(format_args!(
+                "the guest agent's limit on open files allows only {limit} commands"
+            )));
+        }
         let command = create_command(&record.request.process, &account, environment)?;
         let key = self.next_key.fetch_add(1, Ordering::Relaxed);
-        let (child, streams) = spawn_command(command, &record, account, self.store.clone(), key)
-            .inspect_err(|_| self.remove_process(key))
-            .with_path("start", Path::new(&record.request.process.cmd))?;
+        let (child, files, streams) =
+            spawn_command(command, &record, account, self.store.clone(), key)
+                .inspect_err(|_| self.update_store(|store| store.remove_command(key)))
+                .with_path("start", Path::new(&record.request.process.cmd))?;
         let pid = child.id().expect("the child has not been awaited");
-        Ok(self.add_process(key, pid, record, streams, StatusSource::Child(child)))
+        let output = self.add_entry(key, pid, &record, files.log);
+        let stream = self.open_stream(&output, pid);
+        let process = Process::new(key, pid, record, output, streams.input, streams.terminal);
+        self.track_process(process, files.record, streams.outputs, StatusSource::Child(child));
+        Ok(stream)
     }
 
     fn adopt_process(self: &Arc<Self>, command: StoredCommand) -> io::Result<()> {
-        let record = Record::from_descriptors(&command.descriptors)?;
-        let streams = Streams::from_descriptors(&record, command.descriptors)?;
-        let status_source = StatusSource::from_pipe(command.status_pipe)?;
-        drop(self.add_process(command.key, command.pid, record, streams, status_source));
+        let StoredCommand { key, pid, descriptors, status_pipe } = command;
+        let mut descriptors = descriptors.into_iter();
+        let files = Files::from_descriptors(&mut descriptors)?;
+        let (record, outcome) = files.record.read_contents()?;
+        if let Some(outcome) = outcome {
+            self.add_entry(key, pid, &record, files.log).set_outcome(outcome);
+            self.update_store(|store| store.truncate_descriptors(key, COUNT_AFTER_END));
+            return Ok(());
+        }
+        let streams = Streams::from_descriptors(&record, descriptors)?;
+        let status_source = StatusSource::from_pipe(status_pipe)?;
+        let output = self.add_entry(key, pid, &record, files.log);
+        let process = Process::new(key, pid, record, output, streams.input, streams.terminal);
+        self.track_process(process, files.record, streams.outputs, status_source);
         Ok(())
     }
 
-    /// Tracks a command until it ends. Returns its events.
-    fn add_process(
-        self: &Arc<Self>,
-        key: u64,
-        pid: u32,
-        record: Record,
-        streams: Streams,
-        status_source: StatusSource,
-    ) -> impl Stream<Item = Event> + use<> {
-        let process = Arc::new(Process::new(key, pid, record, streams.input, streams.terminal));
-        self.processes.lock().insert(key, process.clone());
-        let events = process.clone().subscribe();
-        let table = self.clone();
-        tokio::spawn(async move {
-            let last_event = process.wait_for_end(status_source, streams.outputs).await;
-            table.remove_process(key);
-            process.publish_last_event(last_event);
-        });
-        events
+    fn add_entry(&self, key: u64, pid: u32, record: &Record, log: LogFile) -> Output {
+        let output = Output::new(log, record.request.pty.is_some());
+        let tag = record.request.tag.clone();
+        let entry =
+            Entry { pid, tag, output: output.clone(), process: None, end_time: Duration::ZERO };
+        self.entries.lock().insert(key, entry);
+        output
     }
 
-    fn remove_process(&self, key: u64) {
-        self.processes.lock().remove(&key);
-        if let Some(Err(error)) = self.store.as_ref().map(|store| store.remove_command(key)) {
-            eprintln!("cannot remove command {key} from process 1: {error}");
+    /// Lists `process` as running until it ends.
+    fn track_process(
+        self: &Arc<Self>,
+        process: Process,
+        record_file: RecordFile,
+        pipes: Vec<(Source, Receiver)>,
+        status_source: StatusSource,
+    ) {
+        let (table, key, process) = (self.clone(), process.key, Arc::new(process));
+        self.entries.lock().entry(key).and_modify(|entry| entry.process = Some(process.clone()));
+        tokio::spawn(async move {
+            let store_status = |status| table.update_store(|it| it.set_wait_status(key, status));
+            let outcome = process.wait_for_end(status_source, &pipes, store_status).await;
+            table.update_store(|store| {
+                record_file.append_outcome(&outcome)?;
+                store.truncate_descriptors(key, COUNT_AFTER_END)
+            });
+            table.end_process(key, outcome);
+        });
+    }
+
+    /// Ends command `key`, and removes the ended commands that exceed the bounds: first those whose
+    /// exit code was sent to a client, and among them the oldest.
+    fn end_process(&self, key: u64, outcome: Outcome) {
+        let mut entries = self.entries.lock();
+        let mut ended = Vec::from_iter(entries.iter().filter(|(_, it)| it.process.is_none()).map(
+            |(&key, Entry { output, end_time, .. })| {
+                (!output.is_outcome_sent(), *end_time, key, output.count_retained_bytes())
+            },
+        ));
+        ended.sort_unstable();
+        let Some(entry) = entries.get_mut(&key) else { return };
+        (entry.process, entry.end_time) = (None, read_clock());
+        entry.output.set_outcome(outcome);
+        let mut total_bytes = entry.output.count_retained_bytes();
+        for (index, (_, _, key, byte_count)) in ended.into_iter().rev().enumerate() {
+            total_bytes += byte_count;
+            if index + 1 >= MAX_ENDED_COUNT || (total_bytes > MAX_ENDED_BYTES && byte_count > 0) {
+                total_bytes -= byte_count;
+                entries.remove(&key);
+                self.update_store(|store| store.remove_command(key));
+            }
         }
+    }
+
+    /// A failure matters only to the next agent, so it is logged.
+    fn update_store(&self, operation: impl FnOnce(&CommandStore) -> io::Result<()>) {
+        if let Some(Err(error)) = self.store.as_deref().map(operation) {
+            eprintln!("cannot update a command in process 1: {error}");
+        }
+    }
+
+    fn open_stream(&self, output: &Output, pid: u32) -> (u64, impl Stream<Item = Event> + use<>) {
+        let id = self.next_stream_id.fetch_add(1, Ordering::Relaxed);
+        (id, output.open_stream(id, pid))
+    }
+
+    /// Opens a stream of the newest command that matches, and prefers a running one.
+    pub(super) fn connect_process(
+        &self,
+        selector: &Selector,
+    ) -> Result<(u64, impl Stream<Item = Event> + use<>), AgentError> {
+        let entries = self.entries.lock();
+        let matches = entries.values().filter(|entry| entry.is_selected(selector));
+        let entry = matches.max_by_key(|entry| entry.process.is_some()).ok_or_else(|| {
+            Code::NotFound
+                .with_message(format_args!("no running or recently ended command has {selector:?}"))
+        })?;
+        Ok(self.open_stream(&entry.output, entry.pid))
+    }
+
+    pub(super) fn confirm_stream(&self, id: u64) -> io::Result<()> {
+        self.entries.lock().values().try_for_each(|entry| entry.output.confirm_stream(id))
     }
 
     pub(super) async fn close_input(&self, selector: &Selector) -> Result<(), AgentError> {
         let process = self.find_process(selector)?;
         if let (Some(_input), Some(store)) = (process.take_input().await?, &self.store) {
             store
-                .close_last_descriptor(process.key)
+                .truncate_descriptors(process.key, COUNT_WITHOUT_INPUT)
                 .map_err(|error| process.describe_failure("close stdin of", error))?;
         }
         Ok(())
     }
 
-    /// Returns the newest command that matches.
+    /// Returns the newest running command that matches.
     pub(super) fn find_process(&self, selector: &Selector) -> Result<Arc<Process>, AgentError> {
-        let is_match = |process: &&Arc<Process>| match selector {
-            Selector::Pid(pid) => process.pid == *pid,
-            Selector::Tag(tag) => process.record.request.tag.as_ref() == Some(tag),
-        };
-        self.processes.lock().values().rfind(is_match).cloned().ok_or_else(|| {
+        let entries = self.entries.lock();
+        let mut matches = entries.values().rev().filter(|entry| entry.is_selected(selector));
+        matches.find_map(|entry| entry.process.clone()).ok_or_else(|| {
             Code::NotFound.with_message(format_args!("no running command has {selector:?}"))
         })
     }
@@ -121,6 +234,6 @@ impl ProcessTable {
             let request = &process.record.request;
             json!({ "pid": process.pid, "tag": request.tag, "config": request.process })
         };
-        self.processes.lock().values().map(describe).collect()
+        self.entries.lock().values().flat_map(|entry| &entry.process).map(describe).collect()
     }
 }

@@ -1,3 +1,6 @@
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+
 use http::{Request, StatusCode};
 use serde_json::{Value, json};
 
@@ -45,7 +48,7 @@ async fn multipart_upload_is_listed_to_the_requested_depth_without_following_lin
         entries.iter().map(|entry| &entry["name"]).collect::<Vec<_>>(),
         ["a", "b", "link", "top"]
     );
-    assert_eq!(entries[2]["symlinkTarget"], "a");
+    assert_eq!(entries[2]["symlinkTarget"], json!(agent.home.join("a")));
     call_with_path(&agent, "Remove", "link/").await;
     assert!(agent.home.join("a/b/deep").exists() && !agent.home.join("link").exists());
 }
@@ -73,4 +76,24 @@ async fn wrong_file_types_and_missing_paths_are_refused() {
         assert_eq!(agent.send_request(request, ()).await.0, expected);
     }
     assert_eq!(std::fs::read_to_string(agent.home.join("directory/file")).unwrap(), "text");
+}
+
+#[tokio::test]
+async fn download_declares_its_length_unless_the_file_reports_none() {
+    let agent = TestAgent::new();
+    std::fs::write(agent.home.join("large"), vec![0; 300_000]).unwrap();
+    let response = agent.open_response(Request::get("/files?path=large"), "").await;
+    assert_eq!(response.headers()["content-length"], "300000");
+    let (_, contents) = agent.send_request(Request::get("/files?path=/proc/version"), "").await;
+    assert_eq!(contents, std::fs::read("/proc/version").unwrap());
+}
+
+#[tokio::test]
+async fn removal_of_a_listed_name_that_is_not_utf8_is_refused() {
+    let agent = TestAgent::new();
+    std::fs::write(agent.home.join(OsStr::from_bytes(b"caf\xe9")), "").unwrap();
+    let listing = agent.call_method("filesystem.Filesystem/ListDir", json!({ "path": "." })).await;
+    let request = json!({ "path": listing["entries"][0]["path"] });
+    let error = agent.call_method("filesystem.Filesystem/Remove", request).await;
+    assert_eq!(error["code"], "invalid_argument");
 }

@@ -1,4 +1,5 @@
 use std::path::PathBuf;
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, BodyDataStream, to_bytes};
@@ -6,11 +7,24 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Buf, Bytes, BytesMut};
 use futures::StreamExt;
 use http::request::Builder;
-use http::{Request, StatusCode};
+use http::{HeaderMap, Request, Response, StatusCode};
 use sandplane_guest_agent::create_router;
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use tokio::time::Instant;
 use tower::ServiceExt;
+
+/// It only ends a test that hangs.
+pub(crate) const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub(crate) async fn wait_until(condition: impl AsyncFn() -> bool) {
+    let poll = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(WAIT_TIMEOUT, poll).await.unwrap();
+}
 
 pub(crate) struct TestAgent {
     pub(crate) router: Router,
@@ -40,10 +54,12 @@ impl TestAgent {
         self.root.path().join("var/lib/sandplane")
     }
 
-    async fn open_response(&self, request: Builder, body: impl Into<Body>) -> (StatusCode, Body) {
-        let response =
-            self.router.clone().oneshot(request.body(body.into()).unwrap()).await.unwrap();
-        (response.status(), response.into_body())
+    pub(crate) async fn open_response(
+        &self,
+        request: Builder,
+        body: impl Into<Body>,
+    ) -> Response<Body> {
+        self.router.clone().oneshot(request.body(body.into()).unwrap()).await.unwrap()
     }
 
     pub(crate) async fn send_request(
@@ -51,8 +67,8 @@ impl TestAgent {
         request: Builder,
         body: impl Into<Body>,
     ) -> (StatusCode, Bytes) {
-        let (status, body) = self.open_response(request, body).await;
-        (status, to_bytes(body, usize::MAX).await.unwrap())
+        let response = self.open_response(request, body).await;
+        (response.status(), to_bytes(response.into_body(), usize::MAX).await.unwrap())
     }
 
     /// Returns the response message or the error of a unary call.
@@ -63,9 +79,26 @@ impl TestAgent {
     }
 
     pub(crate) async fn open_stream(&self, request: Builder, body: Vec<u8>) -> Events {
-        let (status, body) = self.open_response(request, body).await;
-        assert_eq!(status, StatusCode::OK);
-        Events { chunks: body.into_data_stream(), buffer: BytesMut::new() }
+        let (parts, body) = self.open_response(request, body).await.into_parts();
+        assert_eq!(parts.status, StatusCode::OK);
+        Events { headers: parts.headers, chunks: body.into_data_stream(), buffer: BytesMut::new() }
+    }
+
+    pub(crate) async fn connect_process(&self, process: &Value) -> Events {
+        let frames = encode_frames(&[json!({ "process": process })]);
+        self.open_stream(Request::post("/process.Process/Connect"), frames).await
+    }
+
+    /// Closes a stream as the adapter does after a client's disconnect.
+    pub(crate) async fn confirm_stream(&self, events: Events) {
+        let path = events.headers["sandplane-confirmation-path"].to_str().unwrap();
+        assert_eq!(self.send_request(Request::post(path), "").await.0, 204);
+    }
+
+    /// Waits until no command runs.
+    pub(crate) async fn wait_until_idle(&self) {
+        let list_processes = || self.call_method("process.Process/List", json!({}));
+        wait_until(async || list_processes().await["processes"] == json!([])).await;
     }
 
     /// Runs `script` with the fields of `options` added to the request.
@@ -83,6 +116,7 @@ pub(crate) fn encode_frames(messages: &[Value]) -> Vec<u8> {
 }
 
 pub(crate) struct Events {
+    headers: HeaderMap,
     chunks: BodyDataStream,
     buffer: BytesMut,
 }
@@ -119,7 +153,9 @@ impl Events {
     /// Reads until the stream ends or `is_complete` holds.
     pub(crate) async fn read_until(&mut self, is_complete: impl Fn(&Output) -> bool) -> Output {
         let mut output = Output::default();
+        let deadline = Instant::now() + WAIT_TIMEOUT;
         while !is_complete(&output) {
+            assert!(Instant::now() < deadline, "the stream has only keepalive events");
             let (is_last, mut message) = self.read_frame().await;
             if is_last {
                 return Output { error: message["error"].take(), ..output };

@@ -3,8 +3,10 @@
 #![allow(clippy::unwrap_used, clippy::disallowed_methods, reason = "tests on a real machine")]
 
 mod connections;
+mod durability;
 mod files;
 mod fixture;
+mod output;
 mod ports;
 mod processes;
 mod restarts;

@@ -21,8 +21,9 @@ async fn upgraded_connection_is_relayed_to_a_guest_port() {
     let port = server.local_addr().unwrap().port();
 
     let upgrade = "connection: upgrade\r\nupgrade: websocket\r\n\r\n";
-    let request =
-        format!("GET /ports/{port}/a%20b?c HTTP/1.1\r\nx-forwarded-host: app\r\n{upgrade}");
+    let request = format!(
+        "GET /ports/{port}/a%20b?c HTTP/1.1\r\nx-forwarded-host: app\r\nsandplane-forwarded-host: front\r\n{upgrade}"
+    );
     caller.write_all(request.as_bytes()).await.unwrap();
     let (mut connection, _) = server.accept().await.unwrap();
     let head = read_head(&mut connection).await;
@@ -30,6 +31,7 @@ async fn upgraded_connection_is_relayed_to_a_guest_port() {
         head.starts_with("GET /a%20b?c HTTP/1.1\r\n") && head.contains("\nhost: app\r"),
         "{head}"
     );
+    assert!(head.contains("\nx-forwarded-host: front\r"), "{head}");
     connection.write_all(format!("HTTP/1.1 101 OK\r\n{upgrade}A").as_bytes()).await.unwrap();
     assert!(read_head(&mut caller).await.starts_with("HTTP/1.1 101"));
     assert_eq!(caller.read_u8().await.unwrap(), b'A');

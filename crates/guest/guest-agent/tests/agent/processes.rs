@@ -1,8 +1,10 @@
+use axum::body::Body;
 use base64::prelude::{BASE64_STANDARD, Engine};
+use futures::SinkExt;
 use http::Request;
 use serde_json::{Value, json};
 
-use crate::fixture::{TestAgent, encode_frames};
+use crate::fixture::{TestAgent, WAIT_TIMEOUT, encode_frames, wait_until};
 
 pub(crate) fn create_input(process: &Value, text: &str) -> Value {
     json!({ "process": process, "input": { "stdin": BASE64_STANDARD.encode(text) } })
@@ -64,6 +66,80 @@ async fn signal_reaches_the_children_of_the_shell() {
     assert_eq!(agent.call_method("process.Process/SendSignal", request).await, json!({}));
     let end = events.read_to_end().await.end;
     assert_eq!((&end["exitCode"], &end["exited"]), (&json!(-1), &json!(false)));
+}
+
+#[tokio::test]
+async fn kill_ends_every_process_group_of_a_command_and_awaits_no_daemon() {
+    let agent = TestAgent::new();
+    let script = "exec 3<&0; setsid cat <&3 & timeout 1000 sh -c 'echo $$; exec sleep 1000' | cat";
+    let mut events = agent.start_script(script, json!({})).await;
+    let process = events.read_selector().await;
+    let worker = events.read_until(|output| output.stdout.ends_with('\n')).await.stdout;
+    let request = json!({ "process": process, "signal": "SIGNAL_SIGKILL" });
+    assert_eq!(agent.call_method("process.Process/SendSignal", request).await, json!({}));
+    assert_eq!(events.read_to_end().await.end["exitCode"], -1);
+    // A zombie has no command line.
+    let path = format!("/proc/{}/cmdline", worker.trim());
+    wait_until(async || std::fs::read(&path).unwrap_or_default().is_empty()).await;
+}
+
+#[tokio::test]
+async fn terminal_and_its_blocked_input_end_with_its_shell() {
+    let agent = TestAgent::new();
+    // The job holds the terminal until the test's directory is removed.
+    let script = "trap '' HUP; (while [ -d $HOME ]; do sleep 0.1; done) & \
+                  stty raw -echo; echo ready; head -c 1 >/dev/null; printf last; exit 4";
+    let mut events = agent.start_script(script, json!({ "pty": {} })).await;
+    let process = events.read_selector().await;
+    events.read_until(|output| output.stdout == "ready\n").await;
+    let input = create_input(&process, &"y".repeat(1 << 20));
+    let write = agent.call_method("process.Process/SendInput", input);
+    let error = tokio::time::timeout(WAIT_TIMEOUT, write).await.unwrap();
+    assert_eq!(error["code"], "failed_precondition");
+    let output = events.read_to_end().await;
+    assert_eq!((output.stdout.as_str(), &output.end["exitCode"]), ("last", &json!(4)));
+}
+
+#[tokio::test]
+async fn refused_input_stream_is_read_to_its_end() {
+    let agent = TestAgent::new();
+    let (mut sender, receiver) = futures::channel::mpsc::channel(0);
+    let send_frames = async move {
+        for _ in 0..5 {
+            let frame = encode_frames(&[json!({ "start": { "process": { "tag": "absent" } } })]);
+            sender.send(std::io::Result::Ok(frame)).await.expect("the agent reads the whole body");
+        }
+    };
+    let request = Request::post("/process.Process/StreamInput");
+    let exchange = agent.send_request(request, Body::from_stream(receiver));
+    let ((_, body), ()) = futures::join!(exchange, send_frames);
+    assert!(String::from_utf8_lossy(&body).contains("not_found"), "{body:?}");
+}
+
+#[tokio::test]
+async fn requested_path_survives_a_profile_that_replaces_it() {
+    let mut agent = TestAgent::new();
+    std::fs::create_dir(agent.root.path().join("etc/profile.d")).unwrap();
+    agent.replace_router();
+    let script =
+        "PATH=/replaced; for script in ../etc/profile.d/*.sh; do . $script; done; echo $PATH";
+    for (envs, expected) in [(json!({ "PATH": "/a b" }), "/a b\n"), (json!({}), "/replaced\n")] {
+        let events = agent.start_script(script, json!({ "process": { "envs": envs } })).await;
+        assert_eq!(events.read_to_end().await.stdout, expected);
+    }
+}
+
+#[tokio::test]
+async fn variable_that_would_fail_every_command_is_refused() {
+    let agent = TestAgent::new();
+    for (length, expected_status) in [((128 << 10) - 2, 400), ((128 << 10) - 3, 204)] {
+        let init = json!({ "envVars": { "A": "x".repeat(length) } }).to_string();
+        assert_eq!(agent.send_request(Request::post("/init"), init).await.0, expected_status);
+        assert_eq!(
+            agent.start_script("true", json!({})).await.read_to_end().await.end["exitCode"],
+            0
+        );
+    }
 }
 
 #[tokio::test]

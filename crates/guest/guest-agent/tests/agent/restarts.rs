@@ -3,23 +3,20 @@
 use std::io::{BufRead, BufReader};
 use std::process::Command;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
 use http::Request;
 use hyper_util::rt::TokioIo;
-use rustix::process::{self, Pid, Signal};
+use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use sandplane_guest_init::Supervisor;
 use serde_json::{Value, json};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 
-use crate::fixture::{Events, TestAgent, encode_frames};
+use crate::fixture::{TestAgent, WAIT_TIMEOUT, encode_frames, wait_until};
 use crate::processes::create_input;
 
-/// It only ends a test that hangs.
-const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 const SUBREAPER_VARIABLE: &str = "SANDPLANE_TEST_IS_SUBREAPER";
 
 /// The agent's executable, with this process in the role of process 1.
@@ -64,11 +61,6 @@ impl SupervisedAgent {
         self.client.start_script(script, options).await.read_selector().await
     }
 
-    async fn connect_process(&self, process: &Value) -> Events {
-        let frames = encode_frames(&[json!({ "process": process })]);
-        self.client.open_stream(Request::post("/process.Process/Connect"), frames).await
-    }
-
     async fn call_method(&self, method: &str, message: Value) -> Value {
         let reply = self.client.call_method(&format!("process.Process/{method}"), message).await;
         assert_eq!(reply["code"], Value::Null, "{method}: {reply}");
@@ -84,12 +76,6 @@ impl Drop for SupervisedAgent {
     }
 }
 
-async fn wait_until(condition: impl Fn() -> bool) {
-    while !condition() {
-        tokio::time::sleep(Duration::from_millis(10)).await;
-    }
-}
-
 /// Runs `test` in a process of its own, because a supervisor reaps the children of all threads.
 async fn run_supervised(test: impl AsyncFnOnce(SupervisedAgent)) {
     if std::env::var_os(SUBREAPER_VARIABLE).is_none() {
@@ -101,6 +87,9 @@ async fn run_supervised(test: impl AsyncFnOnce(SupervisedAgent)) {
         let report = String::from_utf8_lossy(&output.stdout);
         return assert!(output.status.success() && report.contains(" 1 passed"), "{report}");
     }
+    // The kernel's initial soft limit, which a guest's process 1 has.
+    let limit = process::getrlimit(Resource::Nofile);
+    process::setrlimit(Resource::Nofile, Rlimit { current: Some(1024), ..limit }).unwrap();
     process::set_child_subreaper(Some(process::getpid())).unwrap();
     let supervisor = Arc::new(Supervisor::new().unwrap());
     let mut agent = SupervisedAgent { client: TestAgent::new(), supervisor, run: None };
@@ -121,12 +110,12 @@ async fn command_keeps_its_streams_and_exit_code_through_restarts() {
         // The command writes to stdout while no agent runs.
         agent.kill_agent().await;
         std::fs::write(trigger, "").unwrap();
-        wait_until(|| agent.client.home.join("written").exists()).await;
+        wait_until(async || agent.client.home.join("written").exists()).await;
         agent.start_agent().await;
         agent.restart_agent().await;
 
         assert_eq!(agent.call_method("List", json!({})).await, listing);
-        let events = agent.connect_process(&json!({ "tag": "build" })).await;
+        let events = agent.client.connect_process(&json!({ "tag": "build" })).await;
         agent.call_method("SendInput", create_input(&process, "one\ntwo")).await;
         agent.call_method("CloseStdin", json!({ "process": process })).await;
         let output = events.read_to_end().await;
@@ -137,11 +126,43 @@ async fn command_keeps_its_streams_and_exit_code_through_restarts() {
 }
 
 #[tokio::test]
+async fn output_and_exit_code_that_no_client_has_survive_a_restart() {
+    run_supervised(async |mut agent| {
+        let script = "echo one; read line; echo two; exit 7";
+        let mut events = agent.client.start_script(script, json!({})).await;
+        let process = events.read_selector().await;
+        events.read_until(|output| output.stdout == "one\n").await;
+        agent.client.confirm_stream(events).await;
+        agent.call_method("SendInput", create_input(&process, "\n")).await;
+        agent.client.wait_until_idle().await;
+        agent.restart_agent().await;
+        let output = agent.client.connect_process(&process).await.read_to_end().await;
+        assert_eq!((output.stdout.as_str(), &output.end["exitCode"]), ("two\n", &json!(7)));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn next_agent_adopts_more_commands_than_the_initial_limit_on_open_files_allows() {
+    run_supervised(async |mut agent| {
+        for _ in 0..300 {
+            agent.start_script("exec cat", json!({})).await;
+        }
+        let listing = agent.call_method("List", json!({})).await;
+        agent.restart_agent().await;
+        assert!(agent.call_method("List", json!({})).await == listing);
+        let output = agent.client.start_script("ulimit -Sn", json!({})).await.read_to_end().await;
+        assert_eq!(output.stdout, "1024\n");
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn terminal_survives_a_restart() {
     run_supervised(async |mut agent| {
         let process = agent.start_script("read line; stty size", json!({ "pty": {} })).await;
         agent.restart_agent().await;
-        let events = agent.connect_process(&process).await;
+        let events = agent.client.connect_process(&process).await;
         let update = json!({ "process": process, "pty": { "size": { "cols": 100, "rows": 50 } } });
         agent.call_method("Update", update).await;
         agent.call_method("SendInput", create_input(&process, "\n")).await;
@@ -163,7 +184,7 @@ async fn signal_reaches_an_adopted_command_and_the_children_of_one_that_exited()
                 agent.call_method("CloseStdin", json!({ "process": process })).await;
                 agent.restart_agent().await;
             }
-            let events = agent.connect_process(&process).await;
+            let events = agent.client.connect_process(&process).await;
             let request = json!({ "process": process, "signal": "SIGNAL_SIGKILL" });
             agent.call_method("SendSignal", request).await;
             assert_eq!(events.read_to_end().await.end["exitCode"], expected_code, "{script}");
@@ -180,7 +201,7 @@ async fn timeout_of_a_command_survives_a_restart() {
         let selector = agent.client.open_stream(request, frames).await.read_selector().await;
         let pid = Pid::from_raw(selector["pid"].as_i64().unwrap() as i32).unwrap();
         agent.restart_agent().await;
-        wait_until(|| process::test_kill_process(pid).is_err()).await;
+        wait_until(async || process::test_kill_process(pid).is_err()).await;
     })
     .await;
 }

@@ -166,3 +166,21 @@ async fn multipart_file_name_is_exact_or_refused() {
         400
     );
 }
+
+#[tokio::test]
+async fn batch_is_read_no_faster_than_its_files_are_written() {
+    let agent = TestAgent::new();
+    let home = agent.home.clone();
+    let parts = (0..20_usize).map(move |index| {
+        assert!(list_names(&home).len() + 2 >= index, "part {index} is read early");
+        encode_part(&index.to_string())
+    });
+    let body = Body::from_stream(stream::iter(parts.chain(["--X--".into()]).map(io::Result::Ok)));
+    assert_eq!(agent.send_request(create_multipart_request(""), body).await.0, 200);
+    assert_eq!(list_names(&agent.home).len(), 20);
+
+    let preamble = stream::iter((0..40).map(|_| io::Result::Ok(vec![b'x'; 64 << 10])));
+    let (_, error) =
+        agent.send_request(create_multipart_request(""), Body::from_stream(preamble)).await;
+    assert!(String::from_utf8_lossy(&error).contains("no part begins"), "{error:?}");
+}

@@ -1,0 +1,63 @@
+//! Output and exit codes that no client has received.
+
+use serde_json::{Value, json};
+
+use crate::fixture::TestAgent;
+use crate::processes::create_input;
+
+#[tokio::test]
+async fn broken_stream_is_repeated_and_a_confirmed_one_is_continued() {
+    let agent = TestAgent::new();
+    let mut events = agent.start_script("echo one; read line; echo two; exit 3", json!({})).await;
+    let process = events.read_selector().await;
+    events.read_until(|output| output.stdout == "one\n").await;
+    drop(events);
+
+    let mut events = agent.connect_process(&process).await;
+    events.read_until(|output| output.stdout == "one\n").await;
+    agent.confirm_stream(events).await;
+
+    agent.call_method("process.Process/SendInput", create_input(&process, "\n")).await;
+    agent.wait_until_idle().await;
+    let output = agent.connect_process(&process).await.read_to_end().await;
+    assert_eq!((output.stdout.as_str(), &output.end["exitCode"]), ("two\n", &json!(3)));
+}
+
+#[tokio::test]
+async fn output_beyond_the_bound_is_reported_as_a_gap() {
+    let agent = TestAgent::new();
+    let process = agent.start_script("seq 500000", json!({})).await.read_selector().await;
+    agent.wait_until_idle().await;
+    let output = agent.connect_process(&process).await.read_to_end().await;
+    assert!(output.stderr.contains("output was discarded"), "{}", output.stderr);
+    assert!(output.end["error"].as_str().unwrap().contains("output was discarded"));
+    assert!((1_000_000..1_100_000).contains(&output.stdout.len()), "{}", output.stdout.len());
+    assert!(String::from_iter((1..=500_000).map(|it| format!("{it}\n"))).ends_with(&output.stdout));
+}
+
+#[tokio::test]
+async fn exit_code_that_no_client_has_outlives_those_of_later_commands() {
+    let agent = TestAgent::new();
+    let unread = agent.start_script("exit 3", json!({})).await.read_selector().await;
+    agent.wait_until_idle().await;
+    for index in 0..256 {
+        agent.start_script("true", json!({ "tag": index.to_string() })).await.read_to_end().await;
+    }
+    assert_eq!(agent.connect_process(&unread).await.read_to_end().await.end["exitCode"], 3);
+    for (tag, expected) in [("0", json!("not_found")), ("1", Value::Null)] {
+        let output = agent.connect_process(&json!({ "tag": tag })).await.read_to_end().await;
+        assert_eq!(output.error["code"], expected);
+    }
+}
+
+#[tokio::test]
+async fn unread_stream_does_not_block_another() {
+    let agent = TestAgent::new();
+    let mut unread = agent.start_script("read line; seq 500000", json!({})).await;
+    let process = unread.read_selector().await;
+    let events = agent.connect_process(&process).await;
+    agent.call_method("process.Process/SendInput", create_input(&process, "\n")).await;
+    let output = events.read_to_end().await;
+    assert!(output.stdout.lines().map(|line| line.parse::<u32>().unwrap()).eq(1..=500_000));
+    assert!(unread.read_to_end().await.stderr.contains("output was discarded"));
+}
