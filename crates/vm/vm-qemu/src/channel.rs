@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use sandplane_guest_init::{Handshake, HostMessage, create_connection, skip_past_nonce};
 use tokio::io::{AsyncWriteExt, BufReader};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio_util::compat::{Compat, FuturesAsyncReadCompatExt};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -19,6 +19,8 @@ use crate::serial_port::SerialPort;
 /// init of earlier releases then exits, which panics the guest.
 const MIN_WALL_TIME: Duration = Duration::from_secs(946_684_800);
 const MAX_WALL_TIME: Duration = Duration::from_secs(7_258_118_400);
+/// The init of earlier releases ends the connection at 257 streams, and counts closing ones too.
+const MAX_REQUEST_COUNT: usize = 224;
 
 pub(crate) type GuestStream = Compat<yamux::Stream>;
 type StreamRequest = oneshot::Sender<yamux::Result<yamux::Stream>>;
@@ -69,7 +71,10 @@ pub(crate) struct Channel {
 }
 
 #[derive(Clone)]
-pub(crate) struct StreamOpener(mpsc::Sender<StreamRequest>);
+pub(crate) struct StreamOpener {
+    requests: mpsc::Sender<StreamRequest>,
+    permits: Arc<Semaphore>,
+}
 
 impl Channel {
     /// Starts the handshake. The ports must hold no input of an earlier channel.
@@ -80,22 +85,36 @@ impl Channel {
         ports.send_message(Some(handshake));
         let (sender, requests) = mpsc::channel(1);
         let task = tokio::spawn(run_connection(ports, handshake, requests));
-        Ok(Self { opener: StreamOpener(sender), _task: AbortOnDropHandle::new(task) })
+        Ok(Self { opener: StreamOpener::new(sender), _task: AbortOnDropHandle::new(task) })
     }
 }
 
 impl StreamOpener {
+    fn new(requests: mpsc::Sender<StreamRequest>) -> Self {
+        Self { requests, permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)) }
+    }
+
+    /// Like [`Self::open_stream`], but fails while [`MAX_REQUEST_COUNT`] permits are held. The
+    /// caller holds the permit for as long as the stream.
+    pub(crate) async fn open_request_stream(
+        &self,
+    ) -> io::Result<(GuestStream, OwnedSemaphorePermit)> {
+        let stream = self.open_stream().await?;
+        // A stream sends nothing before its first write, so the guest never counts a refused one.
+        Ok((stream, self.permits.clone().try_acquire_owned().map_err(io::Error::other)?))
+    }
+
     /// Waits for the handshake, and opens a connection to the guest agent.
     pub(crate) async fn open_stream(&self) -> io::Result<GuestStream> {
         let (sender, receiver) = oneshot::channel();
         // A refused request is dropped together with its reply channel.
-        self.0.send(sender).await.ok();
+        self.requests.send(sender).await.ok();
         let stream = receiver.await.map_err(|_| io::Error::other("the channel has closed"))?;
         Ok(stream.map_err(io::Error::other)?.compat())
     }
 
     pub(crate) fn is_closed(&self) -> bool {
-        self.0.is_closed()
+        self.requests.is_closed()
     }
 }
 
@@ -142,6 +161,25 @@ async fn run_connection(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn request_above_the_limit_is_refused_until_another_ends() {
+        let (sender, mut requests) = mpsc::channel::<StreamRequest>(1);
+        let (port, _peer) = tokio::io::duplex(1);
+        let mut connection = create_connection(port, yamux::Mode::Client);
+        let _task = AbortOnDropHandle::new(tokio::spawn(async move {
+            while let Some(request) = requests.recv().await {
+                request.send(poll_fn(|context| connection.poll_new_outbound(context)).await).ok();
+            }
+        }));
+        let (opener, mut streams) = (StreamOpener::new(sender), Vec::new());
+        while let Ok(stream) = opener.open_request_stream().await {
+            streams.push(stream);
+            assert!(streams.len() <= MAX_REQUEST_COUNT);
+        }
+        streams.pop();
+        assert!(opener.open_request_stream().await.is_ok());
+    }
 
     #[test]
     fn guest_is_never_sent_a_time_that_linux_refuses() {

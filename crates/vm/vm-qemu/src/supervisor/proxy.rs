@@ -7,6 +7,7 @@ use sandplane_vm_process::FROZEN_HEADER;
 use sandplane_vm_stand_in::get_run_number;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy, sink};
 use tokio::net::UnixStream;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::controller::Controller;
 use crate::channel::GuestStream;
@@ -30,7 +31,7 @@ pub(super) async fn serve_connection(
         stream = open_stream(controller, run) => stream,
         () = wait_for_end(controller, run) => return refuse_frozen(agent).await,
     };
-    let guest = match guest {
+    let (guest, _permit) = match guest {
         Ok(guest) => guest,
         Err(_) if !controller.is_run_allowed(run) => return refuse_frozen(agent).await,
         Err(_) => return refuse_request(agent, "503 Service Unavailable\r\nretry-after: 1").await,
@@ -75,13 +76,16 @@ async fn read_head(agent: &mut UnixStream) -> io::Result<(Vec<u8>, HeaderMap)> {
     Err(io::Error::other("incomplete request head"))
 }
 
-async fn open_stream(controller: &Controller, run: u64) -> io::Result<GuestStream> {
+async fn open_stream(
+    controller: &Controller,
+    run: u64,
+) -> io::Result<(GuestStream, OwnedSemaphorePermit)> {
     let mut current_run = controller.current_run.subscribe();
     loop {
         let current = current_run.borrow_and_update().clone();
         match current {
             Some((number, opener)) if number == run && !opener.is_closed() => {
-                match opener.open_stream().await {
+                match opener.open_request_stream().await {
                     // The guest has received nothing, so the request waits for the next channel.
                     Err(_) if opener.is_closed() => {}
                     result => return result,
