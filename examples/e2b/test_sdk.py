@@ -87,6 +87,12 @@ class SdkTest(unittest.TestCase):
         commands = self.sandbox.commands
         self.assertEqual(run_command(self.sandbox, "echo $GREETING $(id -un)"), "hello user")
         self.assertEqual(commands.run("id -u", user="root", timeout=TIMEOUT).stdout, "0\n")
+        for command, expected in [
+            ("echo text >/dev/stdout", "text"),
+            ("ulimit -n 65536 && ulimit -n", "65536"),
+        ]:
+            self.assertEqual(run_command(self.sandbox, command), expected)
+        self.assertEqual(commands.run("echo $PATH", envs={"PATH": "/a:/bin"}).stdout, "/a:/bin\n")
         with self.assertRaises(CommandExitException) as failure:
             run_command(self.sandbox, "echo failed >&2; exit 3")
         self.assertEqual((failure.exception.exit_code, failure.exception.stderr), (3, "failed\n"))
@@ -109,6 +115,21 @@ class SdkTest(unittest.TestCase):
         terminal.wait(on_pty=chunks.append)
         self.assertIn(b"31 97", b"".join(chunks))
         self.assertRaises(TimeoutException, commands.run, "sleep 100000", timeout=1)
+
+    def test_output_is_continued_after_a_disconnect_and_repeated_after_a_pause(self) -> None:
+        commands = self.sandbox.commands
+        handle = commands.run("cat", background=True, stdin=True, timeout=0)
+        handle.send_stdin("one\n")
+        self.assertEqual(read_line(handle), "one")
+        handle = commands.connect(handle.pid, timeout=0)
+        handle.send_stdin("two\n")
+        events = iter(handle)
+        self.assertEqual(next(events)[0], "two\n")
+        self.assertTrue(self.sandbox.pause())
+        commands.send_stdin(handle.pid, "three\n")
+        commands.close_stdin(handle.pid)
+        wait_until("the command ends", lambda: not commands.list())
+        self.assertEqual(commands.connect(handle.pid).wait().stdout, "two\nthree\n")
 
     def test_files(self) -> None:
         files, data = self.sandbox.files, os.urandom(3 << 20)

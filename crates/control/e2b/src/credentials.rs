@@ -13,7 +13,7 @@ use sandplane_runtime::{Request, Response};
 use crate::Adapter;
 use crate::error::E2bError;
 
-pub(crate) const API_KEY_HEADER: HeaderName = HeaderName::from_static("x-api-key");
+const API_KEY_HEADER: HeaderName = HeaderName::from_static("x-api-key");
 
 /// What a sandbox's token opens.
 #[derive(Clone, Copy)]
@@ -57,6 +57,25 @@ impl Credentials {
             .expect("hexadecimal digits form a valid token")
     }
 
+    /// Accepts the key with or without the prefix `e2b_`, which some SDK versions require.
+    fn is_api_key(&self, text: &str) -> bool {
+        self.api_key.matches(text)
+            || text.strip_prefix("e2b_").is_some_and(|rest| self.api_key.matches(rest))
+    }
+
+    /// Removes the API key and the tokens of sandbox `id`. An application in the guest may use the
+    /// same header names for its own keys, which stay.
+    pub(crate) fn remove_credentials(&self, headers: &mut HeaderMap, id: &SessionId) {
+        headers.remove(Scope::Traffic.get_header());
+        let agent_token = self.issue_token(id, Scope::Agent);
+        for name in [API_KEY_HEADER.as_str(), Scope::Agent.get_header()] {
+            let mut values = headers.get_all(name).iter().flat_map(|value| value.to_str());
+            if values.any(|value| self.is_api_key(value) || agent_token.matches(value)) {
+                headers.remove(name);
+            }
+        }
+    }
+
     pub(crate) fn verify_token(
         &self,
         headers: &HeaderMap,
@@ -78,17 +97,13 @@ pub(crate) fn get_header_text<'a>(headers: &'a HeaderMap, name: &str) -> Option<
     headers.get(name)?.to_str().ok()
 }
 
-/// Accepts the key with or without the prefix `e2b_`, which some SDK versions require.
 pub(crate) async fn require_api_key(
     State(adapter): State<Arc<Adapter>>,
     request: Request,
     next: Next,
 ) -> Result<Response, E2bError> {
     let presented = get_header_text(request.headers(), API_KEY_HEADER.as_str()).unwrap_or_default();
-    let key = &adapter.credentials.api_key;
-    if !key.matches(presented)
-        && !presented.strip_prefix("e2b_").is_some_and(|rest| key.matches(rest))
-    {
+    if !adapter.credentials.is_api_key(presented) {
         let message = "the header X-API-Key is missing, or is not the adapter's client token";
         return Err(ErrorCode::Unauthenticated.with_message(message).into());
     }

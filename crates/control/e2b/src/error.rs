@@ -28,6 +28,9 @@ pub(crate) enum E2bError {
         "a running sandbox {0} was not found: it is paused and auto_resume is off; call connect"
     )]
     Paused(SessionId),
+    /// It has the same words, for the same reason.
+    #[error("a running sandbox {0} was not found: it is paused or dead")]
+    NotRunning(SessionId),
     #[error("{0}")]
     GuestUnavailable(String),
 }
@@ -65,7 +68,9 @@ impl IntoResponse for E2bError {
             Self::AlreadyPaused(_) => (StatusCode::CONFLICT, json!("already_paused")),
             Self::SandboxNotFound(_) => (StatusCode::NOT_FOUND, json!(ErrorCode::NotFound)),
             Self::Paused(_) => (StatusCode::BAD_GATEWAY, json!("paused")),
-            Self::GuestUnavailable(_) => (StatusCode::BAD_GATEWAY, json!(ErrorCode::Unavailable)),
+            Self::NotRunning(_) | Self::GuestUnavailable(_) => {
+                (StatusCode::BAD_GATEWAY, json!(ErrorCode::Unavailable))
+            }
         };
         let body = json!({ "code": status.as_u16(), "message": self.to_string(), "error_code": error_code });
         // The adapter has already retried, and the SDK's repeat of a create could make two sandboxes.

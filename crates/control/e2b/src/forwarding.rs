@@ -11,9 +11,10 @@ use sandplane_protocol::api::{Binding, Session};
 use sandplane_protocol::json::{MAX_JSON_BYTES, read_body};
 use sandplane_protocol::proxy::{rewrite_request, rewrite_response};
 use sandplane_protocol::tunnel::UpgradeRequest;
-use sandplane_runtime::{Backoff, Request, Response};
+use sandplane_runtime::{Backoff, Body, Request, Response};
 
 use crate::Adapter;
+use crate::confirmation::confirm_after_disconnect;
 use crate::error::E2bError;
 use crate::sandbox::{
     SandboxState, get_state, has_auto_resume, is_revivable, reject_rollback, require_live,
@@ -23,6 +24,8 @@ use crate::sandbox::{
 const STATE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A request with a body up to this size is buffered, so that it can be sent again.
 const MAX_BUFFERED_BYTES: usize = 64 << 10;
+/// Covers a restart of the host agent.
+const HOST_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_ATTEMPT_COUNT: usize = 8;
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(40);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -59,7 +62,11 @@ impl Adapter {
         let send = async |body, is_resume_required| {
             let binding = self.find_binding(id, is_resume_required).await?;
             let request = Request::from_parts(parts.clone(), body);
-            self.send_request(id, &binding, path_prefix, request).await
+            let delivery = self.send_request(id, &binding, path_prefix, request).await;
+            if let Ok(Delivery::Refused(_)) = delivery {
+                self.sessions.remove_session(id);
+            }
+            delivery
         };
         if body.size_hint().upper().is_some_and(|length| length <= MAX_BUFFERED_BYTES as u64) {
             let bytes = read_body(body, MAX_BUFFERED_BYTES).await?;
@@ -85,7 +92,9 @@ impl Adapter {
         id: &SessionId,
         is_resume_required: bool,
     ) -> Result<Binding, E2bError> {
-        let mut session = self.find_session(id).await?;
+        let (mut session, is_cached) = self.find_recent_session(id).await?;
+        // Without a quorum, a resume fails and no eviction begins.
+        let is_resume_required = is_resume_required && !is_cached;
         if !(has_auto_resume(&session) && is_revivable(&session)) {
             session = require_live(session)?;
         }
@@ -110,6 +119,7 @@ impl Adapter {
         request: Request,
     ) -> Result<Delivery, E2bError> {
         let upgrade = UpgradeRequest::from_request(&request);
+        let failure = request.extensions().get().cloned().unwrap_or_default();
         let mut request = rewrite_request(request, 0, &format!("{}{path_prefix}", binding.url))?;
         request.headers_mut().insert(header::AUTHORIZATION, binding.token.to_header_value());
         let exchange = Box::pin(self.runtime.send(request));
@@ -131,7 +141,34 @@ impl Adapter {
         if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
             self.runtime.spawn_detached(tunnel.relay(|| true));
         }
+        // A server on a guest's port cannot ask for a request to the agent.
+        if path_prefix.is_empty() {
+            response = confirm_after_disconnect(response, &self.runtime, binding, failure);
+        }
         Ok(Delivery::Answered(rewrite_response(response)))
+    }
+
+    /// Fails if the host of an active `session` is down, which the coordinators report only after
+    /// its lease. It does not involve the guest, so it is not activity.
+    pub(crate) async fn require_reachable_host(&self, session: &Session) -> Result<(), E2bError> {
+        let Some(binding) = &session.binding else { return Ok(()) };
+        let origin =
+            binding.url.split_once("/v1/").map_or(binding.url.as_str(), |(origin, _)| origin);
+        let probe = async {
+            let mut backoff = Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY);
+            while let Ok(request) =
+                http::Request::get(format!("{origin}/healthz")).body(Body::empty())
+                && self.runtime.send(request).await.is_err()
+            {
+                backoff.wait(&self.runtime).await;
+            }
+        };
+        self.runtime.timeout(HOST_PROBE_TIMEOUT, probe).await.map_err(|_| {
+            E2bError::GuestUnavailable(format!(
+                "the host of sandbox {} did not answer within {HOST_PROBE_TIMEOUT:?}",
+                session.id
+            ))
+        })
     }
 
     /// Bounds a request to a host that is cut off. A guest request has no timeout of its own.

@@ -1,6 +1,5 @@
 //! Requests for a sandbox's guest agent, and through it for the guest's other ports.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -8,19 +7,19 @@ use axum::middleware::Next;
 use axum::response::IntoResponse;
 use http::{HeaderMap, StatusCode, header};
 use sandplane_guest_agent::{
-    AGENT_PORT, FORWARDED_AUTHORIZATION, FORWARDED_HOST, InitRequest, is_streaming_call,
-    refuse_stream,
+    AGENT_PORT, CALLER_FORWARDED_HOST, FORWARDED_AUTHORIZATION, FORWARDED_HOST, InitRequest,
+    is_streaming_call, refuse_stream,
 };
 use sandplane_lifecycle::SessionId;
 use sandplane_protocol::ErrorCode;
 use sandplane_runtime::{Request, Response};
 
 use crate::Adapter;
-use crate::credentials::{API_KEY_HEADER, Scope, get_header_text};
+use crate::credentials::{Scope, get_header_text};
 use crate::error::E2bError;
 use crate::forwarding::describe_response;
 use crate::lifecycle::parse_id;
-use crate::sandbox::{PUBLIC_PORTS_KEY, SandboxState, get_state};
+use crate::sandbox::{PUBLIC_PORTS_KEY, SandboxState, get_state, reject_rollback};
 
 /// Answers the requests that name a sandbox, and passes on the others.
 pub(crate) async fn intercept_guest_request(
@@ -68,7 +67,7 @@ impl Adapter {
     ) -> Result<Response, E2bError> {
         let scope = if port == AGENT_PORT { Scope::Agent } else { Scope::Traffic };
         if let Err(error) = self.credentials.verify_token(request.headers(), id, scope)
-            && (port == AGENT_PORT || !self.has_public_ports(id).await)
+            && (port == AGENT_PORT || !self.has_public_ports(id).await?)
         {
             return Err(error.into());
         }
@@ -76,14 +75,12 @@ impl Adapter {
             return self.check_health(id).await;
         }
         let headers = request.headers_mut();
-        for name in
-            [API_KEY_HEADER.as_str(), Scope::Agent.get_header(), Scope::Traffic.get_header()]
-        {
-            headers.remove(name);
-        }
-        for (from, to) in
-            [(header::AUTHORIZATION, FORWARDED_AUTHORIZATION), (header::HOST, FORWARDED_HOST)]
-        {
+        self.credentials.remove_credentials(headers, id);
+        for (from, to) in [
+            (header::AUTHORIZATION, FORWARDED_AUTHORIZATION),
+            (FORWARDED_HOST, CALLER_FORWARDED_HOST),
+            (header::HOST, FORWARDED_HOST),
+        ] {
             if let Some(value) = headers.remove(from) {
                 headers.insert(to, value);
             }
@@ -92,29 +89,38 @@ impl Adapter {
         self.forward_request(id, &path_prefix, request).await
     }
 
-    async fn has_public_ports(&self, id: &SessionId) -> bool {
-        self.find_session(id)
-            .await
-            .is_ok_and(|session| session.metadata.contains_key(PUBLIC_PORTS_KEY))
+    async fn has_public_ports(&self, id: &SessionId) -> Result<bool, E2bError> {
+        match self.find_recent_session(id).await {
+            // A caller without a token does not learn which sandboxes exist.
+            Err(E2bError::SandboxNotFound(_)) => Ok(false),
+            result => Ok(result?.0.metadata.contains_key(PUBLIC_PORTS_KEY)),
+        }
     }
 
     /// Answers without the guest, so that polling neither resumes a sandbox nor keeps it running.
     async fn check_health(&self, id: &SessionId) -> Result<Response, E2bError> {
-        match get_state(&self.find_session(id).await?) {
-            Some(SandboxState::Running) => Ok(StatusCode::NO_CONTENT.into_response()),
-            _ => Err(E2bError::GuestUnavailable(format!("sandbox {id} is not running"))),
+        let (session, _) = self.find_recent_session(id).await?;
+        match get_state(&session) {
+            Some(SandboxState::Running) => {
+                self.require_reachable_host(&session).await?;
+                Ok(StatusCode::NO_CONTENT.into_response())
+            }
+            _ if session.rollback_required => {
+                Err(E2bError::GuestUnavailable(reject_rollback(&session).to_string()))
+            }
+            _ => Err(E2bError::NotRunning(id.clone())),
         }
     }
 
     pub(crate) async fn set_environment(
         &self,
         id: &SessionId,
-        env_vars: BTreeMap<String, String>,
+        environment: &InitRequest,
     ) -> Result<(), E2bError> {
-        if env_vars.is_empty() {
+        if environment.env_vars.is_empty() {
             return Ok(());
         }
-        let body = serde_json::to_vec(&InitRequest { env_vars }).expect("strings are valid JSON");
+        let body = serde_json::to_vec(environment).expect("strings are valid JSON");
         let request = http::Request::post("/init").body(body.into()).expect("the URI is valid");
         let response = self.forward_request(id, "", request).await?;
         if response.status().is_success() {

@@ -4,6 +4,7 @@
 //! its host name goes to that guest, and any other is a lifecycle call. `docs/e2b.md` lists the
 //! differences from E2B.
 
+mod confirmation;
 mod credentials;
 mod error;
 mod forwarding;
@@ -12,6 +13,7 @@ mod lifecycle;
 mod listing;
 mod options;
 mod sandbox;
+mod session_cache;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,6 +30,7 @@ use sandplane_runtime::Runtime;
 
 use crate::credentials::Credentials;
 use crate::error::E2bError;
+use crate::session_cache::SessionCache;
 
 struct Adapter {
     runtime: Runtime,
@@ -36,6 +39,7 @@ struct Adapter {
     domain: String,
     /// A cache. A template never changes.
     cpu_counts: Mutex<BTreeMap<TemplateName, u32>>,
+    sessions: SessionCache,
 }
 
 /// Creates the adapter's routes. `config.api_token` is also the API key that callers present.
@@ -51,6 +55,7 @@ pub fn create_router(
         runtime: runtime.clone(),
         domain,
         cpu_counts: Mutex::default(),
+        sessions: SessionCache::default(),
     });
     let router = Router::new()
         .route("/sandboxes", post(lifecycle::create_sandbox))

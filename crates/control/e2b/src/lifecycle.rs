@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
+use futures::channel::oneshot;
 use http::{HeaderMap, StatusCode};
-use sandplane_lifecycle::{SessionId, SessionState};
+use sandplane_guest_agent::InitRequest;
+use sandplane_lifecycle::{DeadReason, SessionId, SessionState};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{CreateSession, ResumeSession, Session};
 use sandplane_protocol::json::{MAX_JSON_BYTES, parse_json, read_body};
@@ -17,8 +19,8 @@ use crate::Adapter;
 use crate::error::E2bError;
 use crate::options::{ConnectOptions, CreateOptions, PauseOptions, Timeout, TimeoutOptions};
 use crate::sandbox::{
-    MANUAL_RESUME_KEY, OPTIONS_HASH_KEY, PUBLIC_PORTS_KEY, STARTED_AT_KEY, SandboxState, get_state,
-    is_revivable, reject_rollback, require_live,
+    MANUAL_RESUME_KEY, OPTIONS_HASH_KEY, PUBLIC_PORTS_KEY, STAGED_CREATE_KEY, STARTED_AT_KEY,
+    SandboxState, get_state, is_revivable, reject_rollback, require_complete, require_live,
 };
 
 const MAX_TIMEOUT_UPDATE_ATTEMPTS: usize = 8;
@@ -38,6 +40,10 @@ pub(crate) async fn create_sandbox(
 ) -> Result<(StatusCode, Json<Value>), E2bError> {
     let options: CreateOptions = read_options(body).await?;
     options.validate(adapter.find_cpu_count(Some(&options.template)).await?)?;
+    let environment = InitRequest { env_vars: options.env_vars.clone() };
+    environment
+        .validate_variables()
+        .map_err(|error| ErrorCode::InvalidRequest.with_message(error))?;
     let idempotency_key = headers.get("idempotency-key");
     let id = match idempotency_key {
         Some(key) => {
@@ -45,26 +51,23 @@ pub(crate) async fn create_sandbox(
         }
         None => adapter.client.generate_session_id(),
     };
-    let session = adapter.create_session(&id, &options).await?;
-    let configure = async {
-        // The timeout is set last. A late repeat must not resume the sandbox or revert its timeout.
-        if session.idle_timeout_seconds.is_some() {
-            return Ok(());
-        }
-        if session.state != SessionState::Active {
-            adapter.resume_session(&id).await?;
-        }
-        adapter.set_environment(&id, options.env_vars).await?;
-        adapter.update_timeout(&id, options.timeout.unwrap_or(Timeout::DEFAULT), |_| true).await
-    };
-    if let Err(error) = configure.await {
+    let has_key = idempotency_key.is_some();
+    let (sender, receiver) = oneshot::channel();
+    // The task outlives a caller that stops waiting, so that it leaves no incomplete sandbox.
+    adapter.runtime.clone().spawn_detached(async move {
+        let mut result = adapter.create_configured_session(&id, &options, &environment).await;
         // Without a key the caller cannot reach this sandbox again.
-        if idempotency_key.is_none() {
-            adapter.client.delete_session(&id, None).await?;
+        if result.is_err()
+            && !has_key
+            && let Err(error) = adapter.client.delete_session(&id, None).await
+            && error.code() != Some(ErrorCode::NotFound)
+        {
+            result = Err(error.into());
         }
-        return Err(error);
-    }
-    Ok((StatusCode::CREATED, Json(adapter.describe_connection(&session).await?)))
+        sender.send(result).ok();
+    });
+    let sandbox = receiver.await.map_err(|error| ErrorCode::Unavailable.with_message(error))??;
+    Ok((StatusCode::CREATED, Json(sandbox)))
 }
 
 pub(crate) async fn connect_sandbox(
@@ -73,23 +76,29 @@ pub(crate) async fn connect_sandbox(
     body: Body,
 ) -> Result<(StatusCode, Json<Value>), E2bError> {
     let (id, options): (_, ConnectOptions) = (parse_id(&id)?, read_options(body).await?);
-    let session = adapter.find_session(&id).await?;
+    let session = require_complete(adapter.find_session(&id).await?)?;
     options
         .validate(adapter.find_cpu_count(session.template.as_ref()).await?, session.memory_bytes)?;
     let is_running = |session: &Session| get_state(session) == Some(SandboxState::Running);
     let was_running = is_running(&session);
-    if let Some(timeout) = options.timeout {
-        // A dead session refuses the update of its timeout.
-        let was_dead = is_revivable(&session);
-        if was_dead {
-            adapter.resume_session(&id).await?;
-        }
-        // As in E2B, the timeout of a running sandbox is never shortened.
-        let is_required =
-            |it: &Session| was_dead || !is_running(it) || it.idle_timeout_seconds < Some(timeout.0);
-        adapter.update_timeout(&id, timeout, is_required).await?;
+    // A dead session refuses the update of its timeout.
+    let was_dead = is_revivable(&session);
+    if let Some(Timeout(seconds)) = options.timeout.filter(|_| !was_running && !was_dead) {
+        let choose = |it: &Session| (!is_running(it) && !it.rollback_required).then_some(seconds);
+        adapter.update_timeout(&id, choose).await?;
     }
     let session = adapter.resume_session(&id).await?;
+    if let Some(Timeout(seconds)) = options.timeout {
+        // As in E2B, the timeout of a running sandbox is never shortened. Even an unchanged value is
+        // written, which voids the update of a concurrent connect that found the sandbox paused.
+        let choose = |it: &Session| {
+            let current = it.idle_timeout_seconds.filter(|_| !was_dead).unwrap_or(0);
+            let is_unwritten = it.idle_timeout_generation == session.idle_timeout_generation;
+            (current < seconds || is_unwritten).then_some(current.max(seconds))
+        };
+        adapter.update_timeout(&id, choose).await?;
+    }
+    adapter.require_reachable_host(&session).await?;
     let status = if was_running { StatusCode::OK } else { StatusCode::CREATED };
     Ok((status, Json(adapter.describe_connection(&session).await?)))
 }
@@ -98,7 +107,12 @@ pub(crate) async fn get_sandbox(
     State(adapter): State<Arc<Adapter>>,
     Path(id): Path<String>,
 ) -> Result<Json<Value>, E2bError> {
-    let session = adapter.find_live_session(&parse_id(&id)?).await?;
+    let session = require_complete(adapter.find_live_session(&parse_id(&id)?).await?)?;
+    // Neither of E2B's states describes a sandbox that `connect` cannot reach.
+    if session.rollback_required {
+        return Err(reject_rollback(&session));
+    }
+    adapter.require_reachable_host(&session).await?;
     adapter.describe_sandbox(&session).await.map(Json)
 }
 
@@ -108,7 +122,8 @@ pub(crate) async fn set_timeout(
     body: Body,
 ) -> Result<StatusCode, E2bError> {
     let options: TimeoutOptions = read_options(body).await?;
-    adapter.update_timeout(&parse_id(&id)?, options.timeout, |_| true).await?;
+    let session = require_complete(adapter.find_session(&parse_id(&id)?).await?)?;
+    adapter.update_timeout(&session.id, |_| Some(options.timeout.0)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -152,12 +167,45 @@ pub(crate) async fn kill_sandbox(
     State(adapter): State<Arc<Adapter>>,
     Path(id): Path<String>,
 ) -> Result<StatusCode, E2bError> {
-    let session = adapter.find_session(&parse_id(&id)?).await?;
-    adapter.client.delete_session(&session.id, None).await?;
+    let id = parse_id(&id)?;
+    let session = match adapter.client.get_session(&id).await {
+        Ok(session) => session,
+        Err(error) if error.code() == Some(ErrorCode::NotFound) => {
+            return Err(E2bError::SandboxNotFound(id));
+        }
+        Err(error) => return Err(error.into()),
+    };
+    adapter.sessions.remove_session(&id);
+    // The VM of a deleted session may still serve. Only a successful delete shows that it does not.
+    adapter.client.delete_session(&id, None).await?;
+    if session.dead_reason == Some(DeadReason::Deleted) {
+        return Err(E2bError::SandboxNotFound(id));
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 
 impl Adapter {
+    /// Performs the steps of a create that an earlier request has not, and returns its response.
+    async fn create_configured_session(
+        &self,
+        id: &SessionId,
+        options: &CreateOptions,
+        environment: &InitRequest,
+    ) -> Result<Value, E2bError> {
+        let session = self.create_session(id, options).await?;
+        // The timeout is set last. A late repeat must not resume the sandbox or revert its timeout.
+        if session.idle_timeout_seconds.is_none() {
+            if session.state != SessionState::Active {
+                self.resume_session(id).await?;
+            }
+            self.set_environment(id, environment).await?;
+            let Timeout(seconds) = options.timeout.unwrap_or(Timeout::DEFAULT);
+            self.update_timeout(id, |it| it.idle_timeout_seconds.is_none().then_some(seconds))
+                .await?;
+        }
+        self.describe_connection(&session).await
+    }
+
     /// Creates session `id`, or returns the one that a request with the same options created.
     async fn create_session(
         &self,
@@ -169,6 +217,7 @@ impl Adapter {
         let mut metadata = options.metadata.clone();
         metadata.insert(STARTED_AT_KEY.into(), self.get_time().to_string());
         metadata.insert(OPTIONS_HASH_KEY.into(), options_hash.clone());
+        metadata.insert(STAGED_CREATE_KEY.into(), String::new());
         if options.has_public_ports() {
             metadata.insert(PUBLIC_PORTS_KEY.into(), true.to_string());
         }
@@ -196,23 +245,23 @@ impl Adapter {
     /// Never allows a rollback.
     pub(crate) async fn resume_session(&self, id: &SessionId) -> Result<Session, E2bError> {
         match self.client.resume_session(id, &ResumeSession::default()).await {
-            Ok(session) => Ok(session),
+            Ok(session) => {
+                self.sessions.update_session(&session);
+                Ok(session)
+            }
             Err(error) => Err(self.explain_failure(id, error).await),
         }
     }
 
-    /// Sets the idle timeout if `is_required` holds, and no other update comes between the two.
+    /// Sets the idle timeout that `choose_seconds` returns, if any, with no other update between the two.
     async fn update_timeout(
         &self,
         id: &SessionId,
-        Timeout(seconds): Timeout,
-        is_required: impl Fn(&Session) -> bool,
+        choose_seconds: impl Fn(&Session) -> Option<u64>,
     ) -> Result<(), E2bError> {
         for _ in 0..MAX_TIMEOUT_UPDATE_ATTEMPTS {
             let session = self.find_session(id).await?;
-            if !is_required(&session) {
-                return Ok(());
-            }
+            let Some(seconds) = choose_seconds(&session) else { return Ok(()) };
             let generation = session.idle_timeout_generation;
             match self.client.replace_idle_timeout(id, generation, Some(seconds)).await {
                 Ok(_) => return Ok(()),

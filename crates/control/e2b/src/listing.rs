@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 
 use crate::Adapter;
 use crate::error::E2bError;
-use crate::sandbox::{SandboxState, get_start_time, get_state};
+use crate::sandbox::{SandboxState, get_start_time, get_state, is_incomplete};
 
 const MAX_PAGE_SIZE: usize = 100;
 const SCAN_PAGE_SIZE: u32 = 1000;
@@ -52,6 +52,7 @@ fn create_filter(query: &ListQuery) -> Result<impl Fn(&Session) -> bool, ApiErro
             .map_err(reject_query)?;
     Ok(move |session: &Session| {
         get_state(session).is_some_and(|state| states.is_empty() || states.contains(&state))
+            && !is_incomplete(session)
             && (query.template.is_none() || query.template == session.template)
             && query.started_after.is_none_or(|time| get_start_time(session) >= time)
             && labels.iter().all(|(key, value)| session.metadata.get(key) == Some(value))

@@ -6,7 +6,7 @@ use std::time::Duration;
 use jiff::Timestamp;
 use sandplane_client::ClientError;
 use sandplane_guest_agent::PROTOCOL_VERSION;
-use sandplane_lifecycle::{DeadReason, SessionId, SessionState, TemplateName};
+use sandplane_lifecycle::{DeadReason, Generation, SessionId, SessionState, TemplateName};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::Session;
 use serde::Serialize;
@@ -22,6 +22,8 @@ pub(crate) const STARTED_AT_KEY: &str = "e2b.started_at";
 pub(crate) const PUBLIC_PORTS_KEY: &str = "e2b.public_ports";
 pub(crate) const OPTIONS_HASH_KEY: &str = "e2b.options_hash";
 pub(crate) const MANUAL_RESUME_KEY: &str = "e2b.manual_resume";
+/// Marks a session whose create is complete once its idle timeout has been set.
+pub(crate) const STAGED_CREATE_KEY: &str = "e2b.staged";
 /// Reported for a stand-in VM, which has no virtual CPU.
 const DEFAULT_CPU_COUNT: u32 = 1;
 
@@ -46,6 +48,24 @@ pub(crate) fn get_state(session: &Session) -> Option<SandboxState> {
 /// Returns the creation time, or 1970 for a session that the adapter did not create.
 pub(crate) fn get_start_time(session: &Session) -> Timestamp {
     session.metadata.get(STARTED_AT_KEY).and_then(|text| text.parse().ok()).unwrap_or_default()
+}
+
+/// Returns whether the create of `session` has yet to apply its environment and its timeout.
+pub(crate) fn is_incomplete(session: &Session) -> bool {
+    session.metadata.contains_key(STAGED_CREATE_KEY)
+        && session.idle_timeout_seconds.is_none()
+        && session.idle_timeout_generation == Generation::default()
+}
+
+/// Fails if the create of `session` is incomplete.
+pub(crate) fn require_complete(session: Session) -> Result<Session, E2bError> {
+    if !is_incomplete(&session) {
+        return Ok(session);
+    }
+    Err(ErrorCode::InvalidState.with_message(format_args!(
+        "the create of sandbox {} has not finished; repeat it with its idempotency key, or kill the sandbox",
+        session.id
+    )).into())
 }
 
 pub(crate) fn has_auto_resume(session: &Session) -> bool {
@@ -90,7 +110,8 @@ impl Adapter {
 
     /// Returns a session that has not been deleted.
     pub(crate) async fn find_session(&self, id: &SessionId) -> Result<Session, E2bError> {
-        match self.client.get_session(id).await {
+        let result = self.client.get_session(id).await;
+        match result.inspect(|session| self.sessions.update_session(session)) {
             Ok(session) if session.dead_reason != Some(DeadReason::Deleted) => Ok(session),
             Err(error) if error.code() != Some(ErrorCode::NotFound) => Err(error.into()),
             _ => Err(E2bError::SandboxNotFound(id.clone())),

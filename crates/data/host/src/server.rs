@@ -3,11 +3,10 @@
 use std::sync::{Arc, OnceLock};
 
 use axum::Router;
-use axum::extract::{Path, State};
+use axum::extract::State;
 use axum::middleware::from_fn_with_state;
 use axum::routing::{any, get, post};
 use sandplane_lifecycle::{HostHealth, VmKey};
-use sandplane_protocol::json::Checked;
 use sandplane_protocol::node::{
     GUEST_PATH_PREFIX, HostIdentity, ListUploads, ListVms, ProbeHost, UploadProgress,
 };
@@ -97,7 +96,7 @@ async fn check_ready(State(registered): State<Registered>) -> Result<&'static st
 
 async fn proxy_guest_request(
     State(registered): State<Registered>,
-    Checked(Path(path)): Checked<Path<GuestPath>>,
+    path: GuestPath,
     request: Request,
 ) -> Result<Response, ApiError> {
     let host = get_host(&registered, ErrorCode::NotServing)?;

@@ -1,6 +1,12 @@
 //! `sandplane e2b`.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
+
+use axum::Router;
+use parking_lot::Mutex;
+use sandplane_runtime::Request;
+use tower::ServiceExt;
 
 use crate::arguments::ConnectionArguments;
 use crate::network_arguments::ServerArguments;
@@ -32,6 +38,20 @@ pub(crate) async fn run_adapter(arguments: E2bArguments) -> anyhow::Result<()> {
     let process = NodeProcess::bind(arguments.listen, &arguments.server, transport)?;
     let port = process.get_address()?.port();
     let domain = arguments.domain.unwrap_or_else(|| format!("localhost:{port}"));
-    let router = sandplane_e2b::create_router(process.get_runtime(), config, domain)?;
+    let runtime = process.get_runtime();
+    let create_router =
+        move |config| sandplane_e2b::create_router(runtime.clone(), config, domain.clone());
+    // A reload replaces the whole adapter. Requests in progress finish on the previous one.
+    let current_router = Arc::new(Mutex::new(create_router(config)?));
+    let reloaded_router = current_router.clone();
+    let process = process.with_reload(move || {
+        let router = create_router(arguments.connection.create_unprivileged_config()?)?;
+        *reloaded_router.lock() = router;
+        Ok(())
+    });
+    let router = Router::new().fallback(async move |request: Request| {
+        let router = current_router.lock().clone();
+        router.oneshot(request).await
+    });
     process.serve_router(router, std::future::pending(), async {}).await
 }

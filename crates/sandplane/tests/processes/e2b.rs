@@ -3,18 +3,22 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use axum::routing::{get, post};
+use axum::extract::Path;
+use axum::routing::{delete, get, post};
 use axum::{Json, Router};
+use futures::{StreamExt, stream};
 use http::{HeaderMap, Request, StatusCode};
+use rustix::process::{Pid, Signal, kill_process};
 use sandplane_client::ClientConfig;
 use sandplane_lifecycle::{SessionId, SessionState};
 use sandplane_protocol::json::read_body;
-use sandplane_runtime::Body;
+use sandplane_runtime::{Body, ConnectionFailure};
 use sandplane_runtime_tokio::create_runtime;
 use serde_json::{Value, json};
+use tokio::sync::mpsc;
 use tower::ServiceExt;
 
-use crate::support::{MIB, TestCluster, WAIT_TIMEOUT, generate_bytes};
+use crate::support::{MIB, TestCluster, WAIT_TIMEOUT, create_command, generate_bytes, wait_until};
 
 struct Adapter {
     cluster: TestCluster,
@@ -137,7 +141,7 @@ async fn timeout_pauses_a_sandbox_and_only_kill_ends_it() {
     let id = get_id(&sandbox);
     adapter.call_sandbox("POST", &sandbox, "/pause").await.expect_status(204);
     adapter.call_sandbox("POST", &sandbox, "/pause").await.expect_status(409);
-    adapter.call_agent("GET /health", &sandbox).await.expect_status(502);
+    adapter.call_agent("GET /health", &sandbox).await.expect_error(502, "was not found");
     adapter.call_sandbox("POST", &sandbox, "/connect").await.expect_status(201);
     adapter.call_sandbox("POST", &sandbox, "/connect").await.expect_status(200);
     adapter.call_agent("GET /health", &sandbox).await.expect_status(204);
@@ -400,8 +404,10 @@ async fn cpu_count_of_the_template_and_exit_reason_reach_the_caller() {
         .route("/v1/sessions/{id}/resume", post((StatusCode::CONFLICT, Json(refusal))));
 
     let lost = json!({ "state": "idle", "binding": null, "rollback_required": true, "exit_reason": "kernel panic" });
-    adapter.mock_cluster(&sandbox, lost, |_| routes.clone()).await;
+    adapter.mock_cluster(&sandbox, json!({}), |_| routes.clone()).await;
     assert_eq!(adapter.call_sandbox("GET", &sandbox, "").await.expect_status(200)["cpuCount"], 2);
+    adapter.mock_cluster(&sandbox, lost, |_| routes.clone()).await;
+    adapter.call_sandbox("GET", &sandbox, "").await.expect_error(412, "kernel panic");
     let options = json!({ "templateID": "base", "cpuCount": 1 });
     adapter.call_api("POST /v2/sandboxes", options).await.expect_error(501, "fixes it at 2");
     for suffix in ["/connect", "/pause"] {
@@ -413,4 +419,196 @@ async fn cpu_count_of_the_template_and_exit_reason_reach_the_caller() {
     adapter.mock_cluster(&sandbox, dead, |_| routes).await;
     adapter.call_sandbox("GET", &sandbox, "").await.expect_error(410, "kernel panic");
     adapter.call_agent("GET /files", &sandbox).await.expect_error(410, "kernel panic");
+}
+
+const AGENT_HEADER: (&str, &str) = ("sandplane-guest-agent", "0.5.7");
+
+#[tokio::test]
+async fn incomplete_create_is_neither_listed_nor_usable() {
+    let adapter = Adapter::start().await;
+    let client = &adapter.cluster.client;
+    let headers = [("x-api-key", adapter.api_key.as_str()), ("idempotency-key", "key")];
+    let create = |name: &str| {
+        let options = json!({ "templateID": "base", "envVars": { name: "b" } });
+        adapter.send_request("POST /v2/sandboxes", &headers, options)
+    };
+    create("A=").await.expect_error(400, "`=` in its name");
+    assert!(client.list_sessions(&Default::default()).await.unwrap().sessions.is_empty());
+
+    // A stand-in VM has no guest agent, so the environment is never set.
+    create("A").await.expect_status(502);
+    let id = client.list_sessions(&Default::default()).await.unwrap().sessions.remove(0).id;
+    assert_eq!(
+        adapter.call_api("GET /v2/sandboxes", json!({})).await.expect_status(200),
+        json!([])
+    );
+    for call in ["connect", "timeout"] {
+        let request_line = format!("POST /sandboxes/{id}/{call}");
+        let reply = adapter.call_api(&request_line, json!({ "timeout": 60 })).await;
+        reply.expect_error(412, "has not finished");
+    }
+    create("A").await.expect_status(502);
+}
+
+#[tokio::test]
+async fn repeated_kill_fails_while_the_host_has_not_confirmed() {
+    let mut adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let deleted = json!({ "state": "dead", "binding": null, "dead_reason": "deleted" });
+    let refusal = (
+        StatusCode::BAD_REQUEST,
+        Json(json!({ "code": "invalid_request", "message": "unconfirmed" })),
+    );
+    let routes = Router::new().route("/v1/sessions/{id}", delete(refusal));
+    adapter.mock_cluster(&sandbox, deleted, |_| routes).await;
+    adapter.call_sandbox("DELETE", &sandbox, "").await.expect_error(400, "unconfirmed");
+}
+
+#[tokio::test]
+async fn connect_voids_the_timeout_of_a_concurrent_one_that_found_the_sandbox_paused() {
+    let adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let (id, cluster) = (get_id(&sandbox), &adapter.cluster);
+    let generation = cluster.client.get_session(&id).await.unwrap().idle_timeout_generation;
+    let request_line = format!("POST /sandboxes/{id}/connect");
+    adapter.call_api(&request_line, json!({ "timeout": 3600 })).await.expect_status(200);
+    assert!(cluster.client.replace_idle_timeout(&id, generation, Some(10)).await.is_err());
+    assert_eq!(cluster.client.get_session(&id).await.unwrap().idle_timeout_seconds, Some(86_400));
+}
+
+#[tokio::test]
+async fn sandbox_whose_host_does_not_answer_is_not_reported_as_running() {
+    let adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let host = adapter.cluster.client.get_session(&get_id(&sandbox)).await.unwrap().host.unwrap();
+    adapter.cluster.pause_node(host.as_str()).unwrap();
+    let replies = futures::join!(
+        adapter.call_sandbox("GET", &sandbox, ""),
+        adapter.call_agent("GET /health", &sandbox)
+    );
+    adapter.cluster.continue_node(host.as_str()).unwrap();
+    for reply in <[Reply; 2]>::from(replies) {
+        assert!(matches!(reply.status, 412 | 502), "{reply:?}");
+    }
+}
+
+#[tokio::test]
+async fn guest_request_uses_the_last_binding_while_the_coordinators_do_not_answer() {
+    let mut adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let create_routes = |session| {
+        let read_count = Arc::new(AtomicUsize::new(0));
+        let get_session = async move || match read_count.fetch_add(1, Ordering::SeqCst) {
+            0 => Json(session),
+            _ => std::future::pending().await,
+        };
+        // The literal path takes precedence over the mock's own route.
+        Router::new()
+            .route(&format!("/v1/sessions/{}", get_id(&sandbox)), get(get_session))
+            .route("/files", get(([AGENT_HEADER], "contents")))
+    };
+    adapter.mock_cluster(&sandbox, json!({}), create_routes).await;
+    for _ in 0..2 {
+        assert_eq!(adapter.call_agent("GET /files", &sandbox).await.expect_status(200), "contents");
+    }
+}
+
+#[tokio::test]
+async fn guest_port_receives_the_application_headers_and_no_credential() {
+    let mut adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let echo_headers = async |headers: HeaderMap| ([AGENT_HEADER], format!("{headers:?}"));
+    let routes = Router::new().route("/ports/8000/", get(echo_headers));
+    adapter.mock_cluster(&sandbox, json!({}), |_| routes).await;
+    let host = format!("8000-{}.test", get_id(&sandbox));
+    let [agent_token, traffic_token] =
+        ["envdAccessToken", "trafficAccessToken"].map(|name| sandbox[name].as_str().unwrap());
+    for (key, token, is_forwarded) in
+        [("own-key", "own-token", true), (adapter.api_key.as_str(), agent_token, false)]
+    {
+        let headers = [
+            ("host", host.as_str()),
+            ("x-forwarded-host", "front.test"),
+            ("e2b-traffic-access-token", traffic_token),
+            ("x-api-key", key),
+            ("x-access-token", token),
+        ];
+        let text =
+            adapter.send_request("GET /", &headers, json!({})).await.expect_status(200).to_string();
+        let found = [key, token, traffic_token, "front.test"].map(|value| text.contains(value));
+        assert_eq!(found, [is_forwarded, is_forwarded, false, true], "{text}");
+    }
+}
+
+#[tokio::test]
+async fn command_stream_is_confirmed_only_after_a_disconnect_of_its_client() {
+    let mut adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let (sender, mut confirmed_names) = mpsc::unbounded_channel();
+    let confirm = async move |Path(name): Path<String>| sender.send(name).unwrap();
+    let open_stream = async |Path(name): Path<String>| {
+        let chunks = stream::iter([std::io::Result::Ok("output")]).chain(stream::pending());
+        let path = [("sandplane-confirmation-path", format!("/confirm/{name}"))];
+        ([AGENT_HEADER], path, Body::from_stream(chunks))
+    };
+    let routes = Router::new()
+        .route("/open/{name}", get(open_stream))
+        .route("/confirm/{name}", post(confirm));
+    adapter.mock_cluster(&sandbox, json!({}), |_| routes).await;
+    for name in ["behind", "lost", "disconnected"] {
+        let failure = ConnectionFailure::default();
+        let request = Request::get(format!("/open/{name}"))
+            .header("e2b-sandbox-id", get_id(&sandbox).as_str())
+            .header("x-access-token", sandbox["envdAccessToken"].as_str().unwrap())
+            .extension(failure.clone());
+        let response = adapter.router.clone().oneshot(request.body(Body::empty()).unwrap()).await;
+        let mut chunks = response.unwrap().into_body().into_data_stream();
+        assert_eq!(chunks.next().await.unwrap().unwrap(), "output");
+        if name != "behind" {
+            assert!(futures::poll!(chunks.next()).is_pending());
+        }
+        if name == "lost" {
+            failure.record_failure();
+        }
+    }
+    let name = tokio::time::timeout(WAIT_TIMEOUT, confirmed_names.recv()).await.unwrap();
+    assert_eq!((name.unwrap().as_str(), confirmed_names.len()), ("disconnected", 0));
+}
+
+#[tokio::test]
+async fn guest_path_that_is_not_utf8_reaches_the_guest() {
+    let adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    // The adapter quotes the answer of the stand-in VM, which has no such route.
+    adapter.call_agent("GET /caf%E9", &sandbox).await.expect_error(502, "404 Not Found");
+}
+
+#[tokio::test]
+async fn sighup_replaces_the_api_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let (key_path, log_path) = (directory.path().join("key"), directory.path().join("log"));
+    let keys = ["a", "b"].map(|letter| letter.repeat(32));
+    std::fs::write(&key_path, &keys[0]).unwrap();
+    // No request of this test reaches a coordinator.
+    let unused_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut command = create_command(&format!(
+        "e2b --listen 127.0.0.1:0 --api-token-file key --coordinators http://{}",
+        unused_listener.local_addr().unwrap()
+    ));
+    command.current_dir(&directory).stderr(std::fs::File::create(&log_path).unwrap());
+    let child = tokio::process::Command::from(command).kill_on_drop(true).spawn().unwrap();
+    let read_log = || std::fs::read_to_string(&log_path).unwrap();
+    wait_until("the adapter listens", async || read_log().contains("address=")).await;
+    let log = read_log();
+    let address = log.split_once("address=").unwrap().1.split_whitespace().next().unwrap();
+
+    std::fs::write(&key_path, &keys[1]).unwrap();
+    let pid = Pid::from_raw(child.id().unwrap().cast_signed()).unwrap();
+    kill_process(pid, Signal::HUP).unwrap();
+    wait_until("the adapter reloads", async || read_log().contains("credentials reloaded")).await;
+    for (key, expected_status) in keys.iter().zip([401, 400]) {
+        let request = Request::get(format!("http://{address}/v2/sandboxes?limit=invalid"));
+        let request = request.header("x-api-key", key).body(Body::empty()).unwrap();
+        assert_eq!(create_runtime().send(request).await.unwrap().status(), expected_status);
+    }
 }

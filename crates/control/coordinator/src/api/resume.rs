@@ -99,7 +99,7 @@ pub(super) async fn resume_session(
 /// eviction comes between the two.
 pub(super) async fn proxy_guest_request(
     State(node): State<Arc<Node>>,
-    Checked(Path(path)): Checked<Path<GuestPath>>,
+    path: GuestPath,
     request: Request,
 ) -> Result<Response, ApiError> {
     // A refusal must not wake the session, but a resume can wait too long to hold this permit.
