@@ -33,6 +33,7 @@ impl Host {
     pub(super) fn has_only_assigned_vms(&self) -> bool {
         self.get_inventory().is_some_and(|inventory| inventory.unassigned_count == 0)
             || is_bug_planted("r12_drained_without_inventory")
+            || is_bug_planted("r12_drained_before_search")
     }
 }
 
