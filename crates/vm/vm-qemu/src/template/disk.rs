@@ -8,6 +8,9 @@ use tokio::process::Command;
 /// Takes the root file system, an empty directory, the image and the size. The journal lets a guest
 /// boot after a crash. It and the inode tables of a sparse file are zeros already; initializing them
 /// would make the guest dirty its disk.
+///
+/// `tar` only warns about an attribute that it cannot set. Under `fakeroot` it sets no ACL, and a
+/// file with attributes loses its type. The labels of SELinux and of other systems are left out.
 const SCRIPT: &str = r#"
 set -e
 PATH=$PATH:/usr/sbin:/sbin
@@ -15,8 +18,22 @@ root=$1
 if [ ! -d "$1" ]; then
   root=$2
   mkdir -m 755 "$root"
-  tar --extract --numeric-owner --same-owner --same-permissions \
-    --anchored --exclude='./dev/*' --exclude='dev/*' --file "$1" --directory "$root"
+  set -f
+  options='--acls --xattrs --xattrs-include=user.* --xattrs-include=trusted.*
+    --xattrs-include=security.* --xattrs-include=system.posix_acl_* --xattrs-exclude=security.selinux'
+  if ! tar --list -vv $options --file "$1" 2>/dev/null | grep -q '^  [ax]: '; then
+    options=
+  elif [ -n "$FAKEROOTKEY" ]; then
+    echo 'the archive has extended attributes or ACLs, which only root can unpack' >&2
+    exit 1
+  fi
+  log=$(LC_ALL=C tar --extract --numeric-owner --same-owner --same-permissions $options \
+    --anchored --exclude='./dev/*' --exclude='dev/*' --file "$1" --directory "$root" 2>&1) ||
+    { printf '%s\n' "$log" >&2; exit 1; }
+  if printf '%s\n' "$log" | grep --max-count 3 'Cannot set' >&2; then
+    echo 'set TMPDIR to a file system with extended attributes and ACLs' >&2
+    exit 1
+  fi
 fi
 mke2fs -q -F -t ext4 -b 4096 -O has_journal \
   -E lazy_itable_init=0,lazy_journal_init=1,root_owner=0:0 -d "$root" "$3" "$4"

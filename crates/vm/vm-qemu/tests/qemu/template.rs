@@ -162,3 +162,30 @@ async fn failed_build_names_its_cause() {
     .await;
     assert_build_fails("unable to find CPU model", |_, it| it.cpu_model = "missing".into()).await;
 }
+
+#[tokio::test]
+#[ignore = "needs QEMU; .ci/qemu runs it"]
+async fn attributes_of_an_archive_are_copied_or_refused() {
+    const VALUE: &[u8] = b"the value of an extended attribute";
+    let (mut inputs, directory) = create_inputs();
+    let (file, archive) = (directory.path().join("file"), directory.path().join("rootfs.tar"));
+    fs::copy(&inputs.rootfs, &archive).unwrap();
+    fs::write(&file, "contents").unwrap();
+    rustix::fs::setxattr(&file, "user.origin", VALUE, rustix::fs::XattrFlags::empty()).unwrap();
+    let mut tar = std::process::Command::new("tar");
+    tar.args(["--create", "--xattrs", "--file", "file.tar", "file"]).current_dir(&directory);
+    assert!(tar.status().unwrap().success());
+    let mut tar = std::process::Command::new("tar");
+    tar.args(["--concatenate", "--file", "rootfs.tar", "file.tar"]).current_dir(&directory);
+    assert!(tar.status().unwrap().success());
+    (inputs.rootfs, inputs.size.disk_bytes) = (archive, 400 << 20);
+
+    let result = build_template(get_settings(), &inputs, drop).await;
+    if rustix::process::geteuid().is_root() {
+        let images = result.unwrap();
+        let disk = fs::read(&images.paths[1]).unwrap();
+        assert!(disk.windows(VALUE.len()).any(|it| it == VALUE));
+    } else {
+        assert!(result.err().unwrap().to_string().contains("only root can unpack"));
+    }
+}
