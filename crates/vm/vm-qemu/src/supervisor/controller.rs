@@ -6,8 +6,8 @@
 //! [`Watchdog`] stops QEMU if a stalled disk blocks both.
 
 use std::io;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use sandplane_runtime_tokio::read_boot_clock;
 use sandplane_vm::VmError;
 use sandplane_vm_process::{MonitoredGuest, PausedGuest, exit_vm_process};
 use tokio::net::UnixStream;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use tokio::time::Instant;
 
 use super::devices::Devices;
@@ -40,6 +40,9 @@ const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MACHINE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A running guest executes this long between two captures, so that they cannot starve it.
 const MIN_EXECUTION_TIME: Duration = Duration::from_millis(100);
+/// The run in which a guest that may not serve completes its boot for a capture. No request has it.
+const BOOT_RUN_NUMBER: u64 = u64::MAX;
+const BOOT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const READ_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const READ_SAMPLE_COUNT: u32 = 60;
 /// Exit code of a supervisor whose guest cannot continue.
@@ -66,6 +69,8 @@ pub(super) struct Controller {
     state: Arc<Mutex<MachineState>>,
     /// Whether the guest has executed since the last flush. It changes under the lock of `state`.
     has_unflushed_changes: AtomicBool,
+    /// Number of captures that wait for a boot.
+    boot_waiter_count: AtomicU32,
     /// The run that the driver and the lease allow.
     pub(super) allowed_run: watch::Sender<Option<u64>>,
     /// Mirrors [`MachineState::run`] for the proxy.
@@ -104,6 +109,7 @@ impl Controller {
             first_answer: Once::new(),
             state: Arc::new(Mutex::new(state)),
             has_unflushed_changes: AtomicBool::new(is_stale),
+            boot_waiter_count: AtomicU32::new(0),
             allowed_run: watch::Sender::default(),
             current_run: watch::Sender::default(),
         })
@@ -188,6 +194,13 @@ impl Controller {
         self.launcher.guest.get_run().is_some_and(|(allowed, _)| allowed == number)
     }
 
+    /// Returns the run that `machine` should be in.
+    fn select_run(&self, machine: &Machine) -> Option<u64> {
+        let is_boot_awaited = machine.is_booting() && self.boot_waiter_count.load(SeqCst) > 0;
+        let number = self.launcher.guest.get_run().map(|(number, _)| number);
+        number.or(is_boot_awaited.then_some(BOOT_RUN_NUMBER))
+    }
+
     /// Makes QEMU follow the allowed run, and removes it if its guest has shut down.
     async fn update_machine(&self, state: &mut MachineState) {
         let result = self.apply_allowed_run(state).await;
@@ -209,19 +222,23 @@ impl Controller {
 
     async fn apply_allowed_run(&self, state: &mut MachineState) -> io::Result<()> {
         let devices = &self.launcher.devices;
-        if state.run.as_ref().is_some_and(|(number, _)| self.is_run_allowed(*number)) {
+        if let (Some(machine), Some((number, _))) = (&state.machine, &state.run)
+            && self.select_run(machine) == Some(*number)
+        {
             state.poll_guest(devices).await?;
         }
         let Some(machine) = &mut state.machine else { return Ok(()) };
         let is_port_reset = machine.take_port_reset();
         if let Some((number, channel)) = &state.run
-            && (!self.is_run_allowed(*number) || channel.opener.is_closed() || is_port_reset)
+            && (self.select_run(machine) != Some(*number)
+                || channel.opener.is_closed()
+                || is_port_reset)
         {
             (state.run, state.resumed_at) = (None, None);
             devices.stop_machine(machine).await?;
             self.current_run.send_replace(None);
         }
-        let Some((number, _)) = self.launcher.guest.get_run() else { return Ok(()) };
+        let Some(number) = self.select_run(machine) else { return Ok(()) };
         if state.resumed_at.is_some() {
             return Ok(());
         }
@@ -253,11 +270,42 @@ impl Controller {
         }
     }
 
-    async fn save_guest(&self, state: &mut MachineState) -> io::Result<Bytes> {
-        let result = state.stop_and_save(&self.launcher.devices).await;
-        if !self.handle_shutdown(state).await {
-            result?;
+    /// Lets the guest boot, even if it is frozen: it runs no program of its user and gets no request
+    /// meanwhile. Returns `false` if the boot is blocked. The process exits if the guest cannot boot.
+    async fn complete_boot(&self) -> bool {
+        let start_time = Instant::now();
+        self.boot_waiter_count.fetch_add(1, SeqCst);
+        self.allowed_run.send_modify(|_| ());
+        let has_booted = loop {
+            tokio::time::sleep(BOOT_POLL_INTERVAL).await;
+            let state = self.state.lock().await;
+            if !state.is_booting() || state.reboots.is_boot_blocked(start_time, Instant::now()) {
+                break !state.is_booting();
+            }
+        };
+        self.boot_waiter_count.fetch_sub(1, SeqCst);
+        has_booted
+    }
+
+    /// Stops the guest and saves its stream. A guest that reboots has to complete its boot first,
+    /// because a disk that cannot boot must not replace a snapshot that can run.
+    async fn stop_booted_guest(&self) -> (OwnedMutexGuard<MachineState>, io::Result<()>) {
+        let mut is_boot_blocked = false;
+        loop {
+            self.wait_for_min_execution_time().await;
+            let mut state = self.state.clone().lock_owned().await;
+            let result = state.stop_and_save(&self.launcher.devices).await;
+            let result = if self.handle_shutdown(&mut state).await { Ok(()) } else { result };
+            let has_stream = state.saved_stream.is_some();
+            if result.is_err() || has_stream || is_boot_blocked || !state.reboots.has_rebooted() {
+                return (state, result);
+            }
+            drop(state);
+            is_boot_blocked = !self.complete_boot().await;
         }
+    }
+
+    async fn flush_guest(&self, state: &MachineState) -> io::Result<Bytes> {
         self.launcher.devices.record_preloaded_reads();
         if self.has_unflushed_changes.load(SeqCst) {
             self.launcher.devices.flush_changes().await?;
@@ -269,6 +317,10 @@ impl Controller {
 }
 
 impl MachineState {
+    fn is_booting(&self) -> bool {
+        self.machine.as_ref().is_none_or(Machine::is_booting)
+    }
+
     /// Keeps a resumed guest executing. Powers it off and fails if it has halted, or if its boot has
     /// timed out. It can also leave the guest stopped.
     async fn poll_guest(&mut self, devices: &Devices) -> io::Result<()> {
@@ -320,9 +372,12 @@ impl MonitoredGuest for Controller {
     }
 
     async fn pause_guest(&self) -> Result<PausedGuest, VmError> {
-        self.wait_for_min_execution_time().await;
-        let mut state = self.state.clone().lock_owned().await;
-        let result = self.save_guest(&mut state).await;
+        let (state, result) = self.stop_booted_guest().await;
+        let result = async {
+            result?;
+            self.flush_guest(&state).await
+        }
+        .await;
         // The woken loop resumes the guest once it gets the lock.
         self.allowed_run.send_modify(|_| ());
         let device_state = result.map_err(describe_failure("save the guest"))?;

@@ -11,6 +11,8 @@ use crate::machine::Machine;
 /// The VM exits after this many consecutive boots that end or time out before the guest's init answers.
 const MAX_FAILED_BOOT_COUNT: u32 = 3;
 const BOOT_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A capture waits this long for a boot that is blocked by a missing page or a full disk.
+const BLOCKED_BOOT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Console lines with these words are those of the guest's init and kernel that explain a stop.
 const FAILURE_MARKERS: [&str; 2] = ["Error: ", "Kernel panic"];
 
@@ -43,6 +45,19 @@ impl Reboots {
     pub(super) fn record_boot_poll(&mut self, now: Instant, poll_interval: Duration) {
         let (duration, polled_at) = self.boot_progress.unwrap_or((Duration::ZERO, now));
         self.boot_progress = Some((duration + (now - polled_at).min(poll_interval), now));
+    }
+
+    /// Returns whether a capture that began at `start_time` should save the disk without waiting for
+    /// the boot, which may never get its pages. It must not if a boot from that disk has failed.
+    pub(super) fn is_boot_blocked(&self, start_time: Instant, now: Instant) -> bool {
+        let progress_time = self.boot_progress.map_or(start_time, |(_, it)| it.max(start_time));
+        self.failed_boot_count == 0 && now - progress_time >= BLOCKED_BOOT_TIMEOUT
+    }
+
+    /// Returns whether a guest that had booted has shut down in this VM. Otherwise a guest that is
+    /// booting came from a snapshot that was also booting.
+    pub(super) fn has_rebooted(&self) -> bool {
+        *self.reboot_count.borrow() > 0
     }
 
     pub(super) fn has_boot_timed_out(&self) -> bool {
@@ -104,5 +119,18 @@ mod tests {
             reboots.record_boot_poll(start + seconds * second, second);
             assert_eq!(reboots.has_boot_timed_out(), expected, "after {seconds} s");
         }
+    }
+
+    #[test]
+    fn only_a_boot_without_progress_and_without_a_failure_is_blocked() {
+        let start = Instant::now();
+        let [first, second] = [1, 2].map(|count| start + count * BLOCKED_BOOT_TIMEOUT);
+        let mut reboots = Reboots::new(true, Duration::MAX, watch::Sender::new(0));
+        assert!(reboots.is_boot_blocked(start, first));
+        reboots.record_boot_poll(first, Duration::ZERO);
+        assert!(!reboots.is_boot_blocked(start, first) && reboots.is_boot_blocked(start, second));
+        assert!(!reboots.is_boot_blocked(second, second));
+        reboots.record_failed_boot("a panic").unwrap();
+        assert!(!reboots.is_boot_blocked(start, second));
     }
 }

@@ -1,11 +1,12 @@
 //! Guests that reboot, power off or panic, and VMs that exit.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use rustix::process::{Signal, kill_process};
-use sandplane_vm::{MissingPages, Vm, VmDriver, VmError};
+use sandplane_vm::{MissingPages, Pager, Vm, VmDriver, VmError};
 use sandplane_vm_qemu::QemuSettings;
 use serde_json::Value;
 
@@ -32,6 +33,8 @@ const HALT: &str =
 /// Without an alarm. The init of earlier releases does not mount `/sys/power`.
 const SUSPEND: &str = r#"python3 -c 'import ctypes; ctypes.CDLL(None).umount(b"/sys/power")'
     echo mem > /sys/power/state"#;
+const ERASE_SUPERBLOCK: &str =
+    "fsfreeze -f /; dd if=/dev/zero of=/dev/vda bs=4096 count=1 conv=fsync";
 /// Only the journal holds the new file's metadata.
 const WRITE_FILES: &str = "echo memory > /run/file; echo disk | dd of=/file conv=fsync";
 const READ_FILES: &str = "cat /file /run/file; true";
@@ -55,6 +58,22 @@ async fn assert_exit_reason(driver: &dyn VmDriver, vm: &dyn Vm, expected_texts: 
     assert_eq!(vm.freeze().await, Err(VmError::Exited));
     let reason = driver.read_exit_reason(&create_key(1)).await.unwrap();
     assert!(expected_texts.iter().all(|text| reason.contains(text)), "{reason}");
+}
+
+/// Starts the template as snapshot 0, with a page that is never installed.
+async fn start_with_missing_disk_page(
+    driver: &dyn VmDriver,
+    page: u32,
+) -> (Arc<dyn Vm>, Arc<dyn Pager>) {
+    let mut snapshot = get_template().await.clone();
+    snapshot.pages[1].remove(&page);
+    grant_lease(driver, PERIOD);
+    let vm = driver.create_vm(&create_key(1), GUEST_SIZE).await.unwrap();
+    let (pager, pages) = (vm.get_pager().unwrap(), [Default::default(), [page].into()]);
+    pager.mark_missing(MissingPages { pages, source: Bytes::new() }).await.unwrap();
+    snapshot.restore(&*vm, Some(create_snapshot_id(0))).await.unwrap();
+    vm.run(PERIOD).await.unwrap();
+    (vm, pager)
 }
 
 async fn check_power_off<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
@@ -84,12 +103,26 @@ async fn check_power_off<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
     assert_eq!(run_shell(&*restored, READ_FILES).await, "disk\nmemory");
 }
 
-/// Moves the guest to a new host after ever longer parts of a boot.
+/// Moves the guest to a new host after ever longer parts of a boot. It starts from a snapshot without
+/// a stream, such as one of a boot that was blocked.
 async fn check_capture_during_boot<const IS_LAZY: bool>(mut machine: QemuMachine<IS_LAZY>) {
     let mut snapshot = get_template().await.clone();
     let mut vm = snapshot.start_vm(&*machine.open_qemu_driver().await, &create_key(1)).await;
     shut_down_guest(&*vm, PANIC).await;
     assert_eq!(wait_for_reboot(&*vm, 0).await, 1);
+    vm.freeze().await.unwrap();
+    snapshot.apply_capture(&*capture(&*vm, 1, None).await).await;
+    let [platform, layout, stream] = snapshot.split_device_state();
+    assert!(!stream.is_empty(), "the capture has not completed the boot");
+    let streamless_state = [platform, layout, b""].join(&b'\n').into();
+    assert_eq!(call(&*vm, "GET", "/health", ()).await, Err(VmError::Frozen));
+    machine = QemuMachine::default();
+    vm = snapshot.start_vm(&*machine.open_qemu_driver().await, &create_key(1)).await;
+    assert_eq!(run_shell(&*vm, READ_FILES).await, "disk");
+
+    snapshot.device_state = streamless_state;
+    machine = QemuMachine::default();
+    vm = snapshot.start_vm(&*machine.open_qemu_driver().await, &create_key(1)).await;
     for boot_millis in [0, 300, 3000] {
         tokio::time::sleep(Duration::from_millis(boot_millis)).await;
         snapshot.apply_capture(&*capture(&*vm, 1, None).await).await;
@@ -204,15 +237,9 @@ async fn halted_guest_without_boot_files_exits_between_captures() {
 async fn lazy_guest_reboots_while_a_disk_read_is_blocked() {
     let machine = QemuMachine::<true>::default();
     let (template, driver) = (get_template().await, machine.open_qemu_driver().await);
-    grant_lease(&*driver, PERIOD);
-    let vm = driver.create_vm(&create_key(1), GUEST_SIZE).await.unwrap();
-    template.write_pages(&*vm).await.unwrap();
     let layout: Value = serde_json::from_slice(template.split_device_state()[1]).unwrap();
     let last_page = (layout["offset"].as_u64().unwrap() / PAGE as u64 - 1) as u32;
-    let (pager, pages) = (vm.get_pager().unwrap(), [Default::default(), [last_page].into()]);
-    pager.mark_missing(MissingPages { pages, source: Bytes::new() }).await.unwrap();
-    vm.finish_restore(template.device_state.clone(), None).await.unwrap();
-    vm.run(PERIOD).await.unwrap();
+    let (vm, pager) = start_with_missing_disk_page(&*driver, last_page).await;
     let read = format!("dd if=/dev/vda iflag=direct bs={PAGE} skip={last_page} > /dev/null 2>&1 &");
     run_shell(&*vm, &read).await;
     pager.wait_for_fault(None).await.unwrap();
@@ -226,9 +253,36 @@ async fn guest_that_cannot_boot_exits() {
     let machine = QemuMachine::<false>::default();
     let driver = machine.open_qemu_driver().await;
     let vm = get_template().await.start_vm(&*driver, &create_key(1)).await;
-    let erase_superblock = "fsfreeze -f /; dd if=/dev/zero of=/dev/vda bs=4096 count=1 conv=fsync";
-    shut_down_guest(&*vm, &format!("{erase_superblock}; {REBOOT}")).await;
+    shut_down_guest(&*vm, &format!("{ERASE_SUPERBLOCK}; {REBOOT}")).await;
     assert_exit_reason(&*driver, &*vm, &["failed to boot 3 times", "cannot mount /dev/vda"]).await;
+}
+
+/// Its snapshot would replace the last one that can run.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU; .ci/qemu runs it"]
+async fn frozen_guest_that_cannot_boot_is_not_captured() {
+    let machine = QemuMachine::<false>::default();
+    let driver = machine.open_qemu_driver().await;
+    let vm = get_template().await.start_vm(&*driver, &create_key(1)).await;
+    shut_down_guest(&*vm, &format!("{ERASE_SUPERBLOCK}; {REBOOT}")).await;
+    vm.freeze().await.unwrap();
+    assert!(wait_for_guest(vm.capture(create_snapshot_id(1), None, false)).await.is_err());
+    assert_exit_reason(&*driver, &*vm, &["failed to boot 3 times"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU and FUSE; .ci/qemu runs it"]
+async fn lazy_guest_whose_boot_is_blocked_is_captured_with_its_disk() {
+    let machine = QemuMachine::<true>::default();
+    let (template, driver) = (get_template().await, machine.open_qemu_driver().await);
+    let boot_page = template.get_page_sets()[1].max().unwrap();
+    let (vm, _) = start_with_missing_disk_page(&*driver, boot_page).await;
+    shut_down_guest(&*vm, REBOOT).await;
+    vm.freeze().await.unwrap();
+    let mut snapshot = template.clone();
+    snapshot.apply_capture(&*wait_for_guest(capture(&*vm, 1, Some(0))).await).await;
+    let restored = snapshot.start_vm(&*driver, &create_key(2)).await;
+    assert_eq!(run_shell(&*restored, READ_FILES).await, "disk");
 }
 
 /// The kernel finds no init, and then waits for a root device for ever.
