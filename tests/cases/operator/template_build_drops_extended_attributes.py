@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """`template build --rootfs ARCHIVE` must keep the file capabilities and the other extended attributes of the archive.
 
-Steps: append a file with `security.capability` and `user.origin` to the Debian archive, in the PAX format that
-`docker export` writes. Build a template from it, and read the attributes in a sandbox.
+Steps: append a file with `security.capability` and `user.origin` to the Debian archive, in the PAX format that `docker
+export` writes. Build a template from it, and read the attributes in a sandbox.
 Expected (qemu.md, "copies the root file system"): the guest's file has both attributes.
 With --control the template is built from a directory into which the same archive was unpacked.
 """
@@ -16,11 +16,10 @@ import tarfile
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from e2b import Sandbox
 from harness import QemuCluster, check_equal, get_stdout, run_case
 from harness.qemu import QEMU_ARGUMENTS
 from harness.runner import GUEST_DIRECTORY
-
-from e2b import Sandbox
 
 # VFS_CAP_REVISION_2 with the effective flag, and CAP_NET_BIND_SERVICE in the permitted set.
 CAPABILITY = struct.pack("<5I", 0x02000001, 1 << 10, 0, 0, 0)

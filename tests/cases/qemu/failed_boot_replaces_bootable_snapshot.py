@@ -3,8 +3,8 @@
 
 Steps: write a file, start a process, and checkpoint. As root, overwrite the file system's superblock and reboot. Once
 reboot_count has risen, call pause. Then resume, accept every rollback that is offered, and read the file.
-Expected (Q7, A5; qemu.md, "Three boots in a row end before the guest's init answers, for example because the file system
-is destroyed"): the VM exits, and a rollback returns the checkpoint. An idle session has a snapshot that can run.
+Expected (qemu.md, "Three boots in a row end before the guest's init answers, for example because the file system is
+destroyed"): the VM exits, and a rollback returns the checkpoint. An idle session has a snapshot that can run.
 Options: --control omits the pause, so that the boots fail before any capture.
 """
 
@@ -13,11 +13,10 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from e2b import Sandbox
 from harness import QemuCluster, capture_result, check_equal, run_case, wait_until
 from harness.guests_support import describe_session, read_with_rollback, start_root_command, wait_for_reboot
 from harness.qemu_support import NO_CHECKPOINT_FLAGS
-
-from e2b import Sandbox
 
 READ_COMMAND = "echo file=$(cat file) processes=$(pgrep -c -x sleep)"
 DAMAGE_COMMAND = "dd if=/dev/zero of=/dev/vda bs=4096 count=1 oflag=direct; echo b > /proc/sysrq-trigger"

@@ -15,6 +15,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
 
 use super::VmServer;
+use super::storage::FileStorage;
 use crate::shared_page::{LeasePage, SharedPage};
 use crate::wire::{
     CaptureReply, Command, CommandMessage, Frame, Reply, check_length, receive_frame, send_frame,
@@ -94,7 +95,7 @@ async fn apply_command(
         }
         Command::Capture { id, parent, force_full } => {
             let paused = match server.get_monitored_guest()? {
-                Some(guest) => Some(guest.pause_guest().await?),
+                Some(guest) => Some(run_with_overflow(server, guest.pause_guest()).await?),
                 None => None,
             };
             let (number, mut info) = lock_control()?.capture(id, parent, force_full)?;
@@ -174,8 +175,17 @@ async fn wait_while_connected<T>(
 
 async fn apply_run_state(server: &VmServer) {
     if let Ok(Some(guest)) = server.get_monitored_guest() {
-        guest.apply_run_state().await;
+        run_with_overflow(server, guest.apply_run_state()).await;
     }
+}
+
+/// Runs `operation`, which stops or saves a monitor's guest, without waiting for a full disk. At all
+/// other times a full disk blocks the guest, and fails a restore.
+async fn run_with_overflow<T>(server: &VmServer, operation: impl Future<Output = T>) -> T {
+    server.guest.inspect_storage(|it| it.overflow_user_count.fetch_add(1, SeqCst));
+    let output = operation.await;
+    server.guest.inspect_storage(|it| it.overflow_user_count.fetch_sub(1, SeqCst));
+    output
 }
 
 /// The guest has not changed since it made capture `number`: a stand-in runs on this thread, and a
@@ -188,8 +198,9 @@ fn describe_capture(
     // Raising the count also ends direct reads of the previous capture.
     let counter = &server.change_counter.words()[0];
     let change_count = counter.fetch_add(1, SeqCst) + 1;
-    if server.guest.has_pending_undo() {
-        // The files hold a part of a refused write, which only the guest can hide.
+    if server.guest.has_pending_undo() || server.guest.inspect_storage(FileStorage::has_overflowed)
+    {
+        // The files hold a part of a refused write, or lack pages. Only the guest can read them.
         counter.fetch_add(1, SeqCst);
     }
     server.guest.inspect_storage(|storage| {

@@ -3,6 +3,7 @@
 mod control;
 mod http;
 mod monitor;
+mod overflow;
 mod storage;
 
 use std::fmt::Display;

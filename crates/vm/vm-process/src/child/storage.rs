@@ -4,12 +4,14 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 
 use sandplane_vm::{Device, Geometry};
 use sandplane_vm_stand_in::{Area, Storage};
 
 use super::exit_vm_process;
+use super::overflow::Overflow;
 use crate::directory::VmDirectory;
 use crate::page_file::{PageFile, PageFileError};
 use crate::shared_page::SharedPage;
@@ -30,6 +32,9 @@ pub(super) enum MemoryBacking {
 pub struct FileStorage {
     /// Indexed by [`Area::index`].
     pub(super) files: Vec<PageFile>,
+    overflows: [Overflow; Area::ALL.len()],
+    /// While this is not 0, each file may overflow into memory, up to the guest's memory size.
+    pub(super) overflow_user_count: AtomicU32,
     geometry: Geometry,
     change_counter: Arc<SharedPage>,
 }
@@ -55,7 +60,13 @@ impl FileStorage {
             PageFile::create(file, length)
         };
         let files = Area::ALL.into_iter().map(create_file).collect::<io::Result<_>>()?;
-        Ok(Self { files, geometry, change_counter })
+        let (overflows, overflow_user_count) = Default::default();
+        Ok(Self { files, overflows, overflow_user_count, geometry, change_counter })
+    }
+
+    /// Returns whether the memory file or the disk file lacks a page that was written.
+    pub(super) fn has_overflowed(&self) -> bool {
+        Device::ALL.into_iter().any(|it| !self.overflows[Area::Live(it).index()].is_empty())
     }
 }
 
@@ -72,15 +83,20 @@ fn exit_if_lost<T>(area: Area, result: Result<T, PageFileError>) -> io::Result<T
 
 impl Storage for FileStorage {
     fn read_at(&self, area: Area, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        exit_if_lost(area, self.files[area.index()].read_at(offset, buffer))
+        let (overflow, file) = (&self.overflows[area.index()], &self.files[area.index()]);
+        exit_if_lost(area, overflow.read_at(file, offset, buffer))
     }
 
     fn write_at(&mut self, area: Area, offset: u64, data: &[u8]) -> io::Result<usize> {
-        exit_if_lost(area, self.files[area.index()].write_at(offset, data))
+        let is_allowed = self.overflow_user_count.load(SeqCst) > 0;
+        let max_bytes = if is_allowed { self.geometry.size.memory_bytes } else { 0 };
+        let (overflow, file) = (&mut self.overflows[area.index()], &mut self.files[area.index()]);
+        exit_if_lost(area, overflow.write_at(file, offset, data, max_bytes))
     }
 
     fn clear(&mut self, area: Area) -> io::Result<()> {
         let length = self.geometry.device_bytes(area.device());
+        self.overflows[area.index()] = Overflow::default();
         exit_if_lost(area, self.files[area.index()].clear(length))
     }
 

@@ -178,13 +178,13 @@ impl Controller {
     /// Separates the reads of the first request from those of the minute after it.
     pub(super) fn record_answer(&self) {
         self.first_answer.call_once(|| {
-            let devices = self.launcher.devices.clone();
-            devices.record_preloaded_reads();
-            self.launcher.guest.record_answer();
+            let (devices, guest) = (self.launcher.devices.clone(), self.launcher.guest.clone());
             tokio::spawn(async move {
+                devices.record_preloaded_reads().await;
+                guest.record_answer();
                 for _ in 0..READ_SAMPLE_COUNT {
                     tokio::time::sleep(READ_SAMPLE_INTERVAL).await;
-                    devices.record_preloaded_reads();
+                    devices.record_preloaded_reads().await;
                 }
             });
         });
@@ -306,7 +306,7 @@ impl Controller {
     }
 
     async fn flush_guest(&self, state: &MachineState) -> io::Result<Bytes> {
-        self.launcher.devices.record_preloaded_reads();
+        self.launcher.devices.record_preloaded_reads().await;
         if self.has_unflushed_changes.load(SeqCst) {
             self.launcher.devices.flush_changes().await?;
             self.has_unflushed_changes.store(false, SeqCst);

@@ -89,9 +89,9 @@ impl Devices {
         matches!(self, Self::Fuse(devices) if devices.has_blocked_operations())
     }
 
-    pub(super) fn record_preloaded_reads(&self) {
-        if let Self::Fuse(devices) = self {
-            devices.record_preloaded_reads();
+    pub(super) async fn record_preloaded_reads(&self) {
+        if let Self::Fuse(devices) = self.clone() {
+            devices.record_preloaded_reads().await;
         }
     }
 

@@ -129,10 +129,17 @@ impl FuseDevices {
     }
 
     /// See [`record_mapped_pages`]. After a failure the next working set is smaller.
-    pub(super) fn record_preloaded_reads(&self) {
-        // This fails once that QEMU has exited, and its process id is then forgotten.
-        let mut unread_pages = self.unread_pages.lock();
-        unread_pages.take_if(|(pid, pages)| record_mapped_pages(&self.vm, *pid, pages).is_err());
+    ///
+    /// A read of QEMU's page tables can wait for a FUSE operation, so it must not block the runtime.
+    pub(super) async fn record_preloaded_reads(self: Arc<Self>) {
+        let record = move || {
+            // This fails once that QEMU has exited, and its process id is then forgotten.
+            let mut unread_pages = self.unread_pages.lock();
+            unread_pages
+                .take_if(|(pid, pages)| record_mapped_pages(&self.vm, *pid, pages).is_err());
+            Ok(())
+        };
+        run_blocking(record).await.ok();
     }
 
     pub(super) fn get_paths(&self) -> [PathBuf; 2] {

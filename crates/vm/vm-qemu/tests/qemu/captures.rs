@@ -15,6 +15,7 @@ test_both_modes!(
     dirty_page_count_is_exact_or_unknown => check_dirty_page_count(Mode::default()),
     guest_executes_between_consecutive_captures => check_consecutive_captures(Mode::default()),
     guest_continues_after_a_full_host_disk => check_full_disk(Mode::default()),
+    guest_is_captured_on_a_full_host_disk => check_full_disk_eviction(Mode::default()),
     capture_keeps_a_disk_request_that_failed => check_failed_request(Mode::default()),
     capture_leaves_no_output_in_a_ring => check_pending_output(Mode::default()),
     capture_keeps_floating_point_flags => check_floating_point_flags(Mode::default()),
@@ -157,6 +158,27 @@ async fn check_full_disk<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
     assert!(timeout(Duration::from_secs(3), &mut blocked_write).await.is_err());
     set_limits(None);
     assert_eq!(wait_for_guest(blocked_write).await, "written");
+}
+
+async fn check_full_disk_eviction<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
+    let driver = machine.open_qemu_driver().await;
+    let mut snapshot = get_template().await.clone();
+    let vm = snapshot.start_vm(&*driver, &create_key(1)).await;
+    snapshot.apply_capture(&*capture(&*vm, 1, None).await).await;
+    let read = "echo 3 > /proc/sys/vm/drop_caches; cksum /run/data /data";
+    let write = format!("head -c 4M /dev/urandom | tee /run/data > /data; sync; {read}");
+    let expected = run_shell(&*vm, &write).await;
+    let [pid, _] = machine.find_pids().await;
+    set_file_size_limit(pid, Some(0));
+    snapshot.apply_capture(&*wait_for_guest(capture(&*vm, 2, Some(1))).await).await;
+    wait_for_guest(vm.freeze()).await.unwrap();
+    snapshot.apply_capture(&*wait_for_guest(capture(&*vm, 3, Some(2))).await).await;
+    let restored = snapshot.start_vm(&*driver, &create_key(2)).await;
+    assert_eq!(run_shell(&*restored, read).await, expected);
+
+    vm.run(PERIOD).await.unwrap();
+    set_file_size_limit(pid, None);
+    assert_eq!(run_shell(&*vm, read).await, expected);
 }
 
 async fn check_failed_request<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
