@@ -17,5 +17,10 @@ loop; that is reported as a crash, and was not seen.
 **Test:** `suspended_guest_is_woken`, and the cases `qemu/suspended_guest_saves_unresumable_snapshot` and
 `qemu/suspended_guest_outlives_lease` with the previous init.
 
+**Wrong guess:** That each reset has a `VSERPORT_CHANGE` event with `open: false`, or a `WAKEUP`. The test then hung
+once in about ten runs: a restored guest closed and reopened its ports without reaching the state `suspended`, which
+dropped the handshake, and QEMU's rate limit left only a second `open: true`. That now counts as a reset
+(`port_reset_is_counted_whichever_events_qemu_omits`).
+
 **Rejected:** `ICH9-LPC.disable_s3`: saved guests have read their ACPI tables already, and Linux would fall back to
 suspend-to-idle.

@@ -209,6 +209,17 @@ impl Machine {
         std::mem::replace(&mut self.handled_port_reset_count, count) != count
     }
 
+    /// Completes when QEMU has exited, or when [`Self::take_port_reset`] would return `true`.
+    pub(crate) fn wait_for_event(&self) -> impl Future<Output = ()> + use<> {
+        let (mut events, count) = (self.qmp.events.clone(), self.handled_port_reset_count);
+        let exit = self.wait_for_exit();
+        async move {
+            if events.wait_for(|it| it.port_reset_count != count).await.is_err() {
+                exit.await;
+            }
+        }
+    }
+
     /// If the stopped guest has halted for good, powers it off and fails.
     pub(crate) async fn quit_if_halted(&mut self) -> io::Result<()> {
         if !have_all_cpus_halted(&self.execute_text("info registers -a").await?) {

@@ -21,6 +21,29 @@ pub(crate) struct Events {
     pub(crate) has_guest_shut_down: bool,
     /// Rises when the guest resets its ports to suspend, which drops the bytes in their rings.
     pub(crate) port_reset_count: u64,
+    port_state: Option<PortState>,
+}
+
+/// The last event of the data port.
+#[derive(Clone, Copy, Debug)]
+enum PortState {
+    Open,
+    Closed,
+    /// Closed by a wakeup from a suspension to RAM.
+    Woken,
+}
+
+impl Events {
+    /// Of the changes of a port in one second, QEMU reports the first at once and the last late. An
+    /// `Open` that follows an `Open` therefore hides a reset. A wakeup is always reported at once.
+    fn record_port_state(&mut self, state: PortState) {
+        use PortState::{Closed, Open, Woken};
+        let is_reset = matches!(
+            (self.port_state.replace(state), state),
+            (_, Woken) | (Some(Open), Open) | (Some(Open | Closed), Closed)
+        );
+        self.port_reset_count += u64::from(is_reset);
+    }
 }
 
 /// A call must not be cancelled, or the next one would read its reply.
@@ -108,12 +131,39 @@ async fn read_messages(
             (Some("SHUTDOWN"), data) if data["guest"] == true => {
                 events.send_modify(|it| it.has_guest_shut_down = true);
             }
-            // QEMU can omit a change of a port, and a guest that suspends to idle sends no `WAKEUP`.
-            (Some("WAKEUP" | "VSERPORT_CHANGE"), data) if data["open"] != true => {
-                events.send_modify(|it| it.port_reset_count += 1);
+            (Some(name @ ("WAKEUP" | "VSERPORT_CHANGE")), data) => {
+                let state = match name {
+                    "WAKEUP" => PortState::Woken,
+                    _ if data["open"] == true => PortState::Open,
+                    _ => PortState::Closed,
+                };
+                events.send_modify(|it| it.record_port_state(state));
             }
             (None, _) if message.get("QMP").is_none() => drop(replies.send(Ok(message)).await),
             _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::PortState::{Closed, Open, Woken};
+    use super::*;
+
+    #[test]
+    fn port_reset_is_counted_whichever_events_qemu_omits() {
+        for (states, expected_counts) in [
+            ([Closed, Open, Closed, Open], [0, 0, 1, 1]),
+            ([Open, Open, Closed, Closed], [0, 1, 2, 3]),
+            ([Open, Woken, Closed, Open], [0, 1, 1, 1]),
+            ([Open, Closed, Woken, Open], [0, 1, 2, 2]),
+        ] {
+            let mut events = Events::default();
+            let counts = states.map(|state| {
+                events.record_port_state(state);
+                events.port_reset_count
+            });
+            assert_eq!(counts, expected_counts, "{states:?}");
         }
     }
 }

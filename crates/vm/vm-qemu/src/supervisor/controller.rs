@@ -142,12 +142,12 @@ impl Controller {
         loop {
             let mut state = self.state.lock().await;
             self.update_machine(&mut state).await;
-            let exit = state.machine.as_ref().map(Machine::wait_for_exit);
+            let event = state.machine.as_ref().map(Machine::wait_for_event);
             let boot_delay = state.reboots.get_boot_delay();
             drop(state);
-            match exit {
-                Some(exit) => tokio::select! {
-                    () = exit => {}
+            match event {
+                Some(event) => tokio::select! {
+                    () = event => {}
                     _ = tokio::time::timeout(MACHINE_POLL_INTERVAL, allowed_run.changed()) => {}
                 },
                 None => self.prepare_boot(boot_delay).await,

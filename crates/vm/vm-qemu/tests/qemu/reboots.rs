@@ -184,34 +184,40 @@ async fn check_halt<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
 async fn check_suspension<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
     let driver = machine.open_qemu_driver().await;
     let mut snapshot = get_template().await.clone();
-    let mut vm = snapshot.start_vm(&*driver, &create_key(0)).await;
+    let mut vm = snapshot.start_vm(&*driver, &create_key(1)).await;
     run_shell(&*vm, WRITE_FILES).await;
-    let wait_for_wakeup = async |vm: &dyn Vm, count: u64| {
-        let command = format!(
-            "until grep -qx {count} /sys/power/suspend_stats/success; do sleep 0.1; done; \
-             {READ_FILES}"
-        );
-        // A suspension cuts the open requests.
-        loop {
-            if let Ok(output) = call(vm, "POST", "/shell", command.clone()).await {
-                return assert_eq!(output, "disk\nmemory\n");
-            }
-        }
-    };
     let refused = "(echo freeze > /sys/power/state) 2>&1; true";
     assert!(run_shell(&*vm, refused).await.contains("Read-only file system"));
-    let suspend = format!("(sleep 0.5; {SUSPEND}) > /dev/null 2>&1 &");
-    run_shell(&*vm, &suspend).await;
-    wait_for_guest(wait_for_wakeup(&*vm, 1)).await;
-    for (generation, delay_millis) in (1..).zip([600, 800, 1000, 1400]) {
-        run_shell(&*vm, &suspend).await;
-        tokio::time::sleep(Duration::from_millis(delay_millis)).await;
-        vm.freeze().await.unwrap();
-        snapshot.apply_capture(&*capture(&*vm, 1, None).await).await;
-        destroy_vm(&*driver, &create_key(generation - 1)).await;
-        vm = snapshot.start_vm(&*driver, &create_key(generation)).await;
-        wait_for_guest(wait_for_wakeup(&*vm, generation + 1)).await;
+    for (count, delay_millis) in (1..).zip([None, Some(550), Some(600), Some(800), Some(1400)]) {
+        let suspend =
+            format!("(mkdir /run/{count} || exit; sleep 0.5; {SUSPEND}) > /dev/null 2>&1 &");
+        retry_shell(&*vm, &suspend).await;
+        if let Some(delay_millis) = delay_millis {
+            tokio::time::sleep(Duration::from_millis(delay_millis)).await;
+            vm.freeze().await.unwrap();
+            snapshot.apply_capture(&*capture(&*vm, 1, None).await).await;
+            destroy_vm(&*driver, &create_key(count - 1)).await;
+            vm = snapshot.start_vm(&*driver, &create_key(count)).await;
+        }
+        let counters = "/sys/power/suspend_stats";
+        let wait = format!(
+            "until [ $(($(cat {counters}/success) + $(cat {counters}/fail))) = {count} ]; \
+             do sleep 0.1; done; {READ_FILES}"
+        );
+        assert_eq!(retry_shell(&*vm, &wait).await, "disk\nmemory\n");
     }
+}
+
+/// A suspension cuts the open requests, so `command` has to be idempotent.
+async fn retry_shell(vm: &dyn Vm, command: &str) -> Bytes {
+    wait_for_guest(async {
+        loop {
+            if let Ok(output) = call(vm, "POST", "/shell", command.to_owned()).await {
+                return output;
+            }
+        }
+    })
+    .await
 }
 
 /// A capture of it would replace the only snapshot that can run.
