@@ -273,5 +273,8 @@ async fn dev_refuses_every_store_but_the_external_one_that_has_its_sessions() {
     }
     let dev = Dev::start(directory.path(), &format!("{wrong_flags} --accept-empty-store")).await;
     wait_until("dev is ready", async || dev.read_log().contains("The cluster is ready")).await;
-    assert_eq!(stores[1].list_objects("/stores/1-").await.len(), 1);
+    let is_rebound = async || {
+        dev.client.get_cluster().await.unwrap().store_id.is_some_and(|id| id.generation.0 == 1)
+    };
+    wait_until("the cluster has its second store id", is_rebound).await;
 }
