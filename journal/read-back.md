@@ -28,6 +28,8 @@ These options were compared by reasoning, not by measurement.
 
 `combined` missed 8 resumes, against a bound of 5. `hosts-return-empty` erases its hosts 58 s after their drain begins,
 without waiting for it. The drain now takes longer, so the erasure destroys running VMs, and 2 sessions are rolled back.
+With the page hashes too, the detailed run of `idle-wave` had an eviction p99 of 93 s (bound 5 s) and a first-minute p99 of
+5.2 s (bound 4.5 s); that of `fleet-roll` passed. No full-size run was made.
 The former bounds stay in the scenario files as expected failures, each with a `known_max`.
 
 An eviction now moves about as many bytes as the resume before it, and a wave is limited by the store's download
