@@ -1,8 +1,10 @@
 //! A lease that ends while the supervisor is blocked.
 
 use std::fs;
+use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 
+use futures::FutureExt;
 use rustix::process::Pid;
 use sandplane_runtime_tokio::read_boot_clock;
 
@@ -51,9 +53,12 @@ async fn check_blocked_supervisor<const IS_LAZY: bool>(machine: QemuMachine<IS_L
     call(&*vm, "GET", "/health", ()).await.ok();
     send_ptrace_request(libc::PTRACE_SEIZE, thread_id);
     send_ptrace_request(libc::PTRACE_INTERRUPT, thread_id);
-    wait_until(async || is_process_stopped(qemu)).await;
-
+    // A supervisor with a traced thread cannot exit, so a failure must not skip the detach.
+    let result =
+        AssertUnwindSafe(wait_until(async || is_process_stopped(qemu))).catch_unwind().await;
     send_ptrace_request(libc::PTRACE_DETACH, thread_id);
+    assert!(result.is_ok(), "QEMU was not stopped");
+
     drop(capture(&*vm, 1, None).await);
     grant_lease(&*driver, PERIOD);
     assert_eq!(run_shell(&*vm, "cat /run/file").await, "memory");
