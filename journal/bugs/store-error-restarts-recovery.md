@@ -8,4 +8,6 @@ Found by a model that wrote none of the code, testing disaster recovery.
 
 **Fix.** The search lists the tombstones, with retries. The same case now needs 670 GETs and no restart.
 
-**Tests.** The case `recovery/store_error_restarts_recovery`.
+**What failed.** The first fix still read the marker without retries, and one run of the case restarted once.
+
+**Tests.** `failed_store_requests_restart_no_step_of_the_recovery`; the case `recovery/store_error_restarts_recovery`.

@@ -9,14 +9,14 @@ Options: the VM is blocked with SIGSTOP; --full-disk uses a lazy Linux guest on 
 --control restarts the agent after the partition.
 """
 
-import contextlib
 import signal
 import sys
 import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from harness import MIB, SHORT_LEASE_FLAGS, Cluster, QemuCluster, check_that, run_case, send_signal, wait_until
+from harness import SHORT_LEASE_FLAGS, Cluster, QemuCluster, check_that, run_case, send_signal, wait_until
+from harness.data_support import fill_disk
 from harness.qemu_support import NO_CHECKPOINT_FLAGS
 
 OPTIONS = {
@@ -42,12 +42,7 @@ def start_guest_on_full_disk():
     cluster = QemuCluster(1, disk_sizes={"host-1": "1200M"}, **OPTIONS)
     sandbox = Sandbox.create(timeout=600)
     sandbox.commands.run("setsid sh -c 'sleep 3; head -c 32M /dev/urandom > /dev/shm/data' >/dev/null 2>&1 &")
-    filler_path = cluster.hosts["host-1"].data_directory / "filler"
-    with open(filler_path, "ab", buffering=0) as file:
-        for block_bytes in (MIB, 4096):
-            with contextlib.suppress(OSError):
-                for _ in range(4096):
-                    file.write(bytes(block_bytes))
+    filler_path = fill_disk(cluster.hosts["host-1"])
     time.sleep(6)
     return cluster, sandbox.sandbox_id, filler_path.unlink
 

@@ -10,7 +10,6 @@ Options: --full-disk uses a lazy Linux guest that is blocked on a full host disk
 --control ends the fault before the restore.
 """
 
-import contextlib
 import signal
 import sys
 import time
@@ -18,7 +17,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import (
-    MIB,
     SHORT_LEASE_FLAGS,
     Cluster,
     QemuCluster,
@@ -29,6 +27,7 @@ from harness import (
     start_task,
     wait_until,
 )
+from harness.data_support import fill_disk
 from harness.qemu_support import NO_CHECKPOINT_FLAGS
 from harness.recovery_support import HostSupervisor, restore_backup, write_backup
 
@@ -57,12 +56,7 @@ def start_guest_on_full_disk():
     cluster.checkpoint_session(sandbox.sandbox_id)
     sandbox.commands.run("printf new > marker && sync")
     sandbox.commands.run("setsid sh -c 'sleep 3; head -c 32M /dev/urandom > /dev/shm/data' >/dev/null 2>&1 &")
-    filler_path = cluster.hosts["host-1"].data_directory / "filler"
-    with open(filler_path, "ab", buffering=0) as file:
-        for block_bytes in (MIB, 4096):
-            with contextlib.suppress(OSError):
-                for _ in range(4096):
-                    file.write(bytes(block_bytes))
+    filler_path = fill_disk(cluster.hosts["host-1"])
     time.sleep(6)
     return cluster, sandbox.sandbox_id, filler_path.unlink, lambda: get_stdout(sandbox, "cat marker")
 

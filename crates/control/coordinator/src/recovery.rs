@@ -12,7 +12,7 @@ use sandplane_lifecycle::{
     SessionId,
 };
 use sandplane_protocol::{ApiError, ErrorCode};
-use sandplane_runtime::{Backoff, StoreError};
+use sandplane_runtime::Backoff;
 use sandplane_snapshot::{
     ListedSession, RestoreError, SnapshotEngine, StallError, check_listable_name,
 };
@@ -31,8 +31,6 @@ const MAX_SESSIONS_PER_COMMAND: usize = 256;
 enum RecoveryError {
     #[error("the object store has no marker of this cluster; check its endpoint and bucket")]
     MarkerMissing,
-    #[error(transparent)]
-    Marker(#[from] StoreError),
     #[error(transparent)]
     List(#[from] StallError),
     #[error(transparent)]
@@ -131,7 +129,7 @@ async fn finish_phase(
 }
 
 async fn check_marker(engine: &SnapshotEngine) -> Result<(), RecoveryError> {
-    engine.has_cluster_marker().await?.then_some(()).ok_or(RecoveryError::MarkerMissing)
+    engine.read_cluster_marker().await?.then_some(()).ok_or(RecoveryError::MarkerMissing)
 }
 
 /// Returns a value above every counter of the cluster, once later restores can see it.

@@ -57,6 +57,11 @@ impl SnapshotEngine {
         binding.id.lock().is_some() && !binding.is_marker_present.load(Ordering::Relaxed)
     }
 
+    /// Like [`Self::has_cluster_marker`], and retries failed requests until they stall.
+    pub async fn read_cluster_marker(&self) -> Result<bool, StallError> {
+        Operation::new(&self.shared).read_marker().await
+    }
+
     /// Returns whether the store has a marker of any id, or that of a release without store ids.
     pub async fn has_any_marker(&self) -> Result<bool, StallError> {
         let (keys, operation) = (&self.shared.keys, Operation::new(&self.shared));

@@ -4,9 +4,13 @@
 
 use std::ops::{ControlFlow, Range};
 use std::thread;
+use std::time::Duration;
 
+use sandplane_lifecycle::SessionState;
+use sandplane_protocol::api::CreateSession;
 use sandplane_sim::swarm::Plan;
-use sandplane_sim::{Coverage, RunOptions, RunReport, run_sweep};
+use sandplane_sim::{ClusterConfig, ClusterSimulation, Coverage, RunOptions, RunReport, run_sweep};
+use sandplane_throttle::StoreProfile;
 
 fn sweep_seeds<T>(
     seeds: Range<u64>,
@@ -59,5 +63,41 @@ fn planted_recovery_bugs_are_found() {
             sweep_seeds(0..seed_bound, Some(name), find_catch).is_some(),
             "no seed finds {name}"
         );
+    }
+}
+
+#[test]
+fn failed_store_requests_restart_no_step_of_the_recovery() {
+    const SESSION_COUNT: usize = 20;
+    let options = RunOptions { records_timeline: true, ..RunOptions::default() };
+    for seed in 0..5 {
+        let simulation = ClusterSimulation::new(seed, ClusterConfig::default(), &options).unwrap();
+        let report = simulation.run(async |cluster| {
+            cluster.wait_until_ready(Duration::from_secs(10)).await;
+            cluster.create_client_engine().await;
+            let client = cluster.create_client(cluster.client_runtime());
+            let backup = client.export_backup().await.unwrap();
+            for index in 0..SESSION_COUNT {
+                let id = format!("s{index}").parse().unwrap();
+                let (memory_bytes, disk_bytes) = (Some(4096), Some(4096));
+                let request = CreateSession { memory_bytes, disk_bytes, ..CreateSession::new(id) };
+                let session = client.create_session(&request).await.unwrap();
+                client.checkpoint_session(&session.id, session.epoch).await.unwrap();
+            }
+            let profile = StoreProfile { error_probability: 0.3, ..StoreProfile::default() };
+            cluster.store().model().set_profile(profile).unwrap();
+            cluster.restore_backup(backup);
+            let check_progress = || {
+                let (phase, idle_count) = cluster.read_committed_state(|state| {
+                    (state.recovery_phase(), state.count_sessions(SessionState::Idle))
+                });
+                (phase.is_none() && idle_count == SESSION_COUNT).then_some(()).ok_or(phase)
+            };
+            let deadline = cluster.world().now() + Duration::from_secs(600);
+            cluster.wait_until(deadline, check_progress).await.unwrap();
+        });
+        assert_eq!(report.violations, []);
+        let mut entries = report.timeline.iter().map(ToString::to_string);
+        assert_eq!(entries.find(|entry| entry.contains("recovery step failed")), None);
     }
 }
