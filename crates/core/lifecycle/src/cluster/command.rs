@@ -300,8 +300,9 @@ pub enum Refusal {
     /// The operation does not apply to the session's state.
     #[error("the session is {0}")]
     InvalidState(SessionState),
-    /// The session's eviction must finish first, so that its host's drain ends.
-    #[error("the session is being evicted from a draining host")]
+    /// The session's eviction must finish first, so that its host's drain ends or because its VM
+    /// has exited.
+    #[error("the session is being evicted from a draining host, or its VM has exited")]
     AwaitingDrain,
     /// A host reported an epoch that the coordinator never issued.
     #[error("a host reported a newer epoch of this session than the coordinator has")]

@@ -9,7 +9,7 @@
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use serde::{Deserialize, Serialize};
 
-use super::session::Contact;
+use super::session::{Contact, Eviction};
 use super::transaction::Transaction;
 use super::{Refusal, ResumeOptions, RulesVersion, Session};
 use crate::{Attempt, Epoch, SessionId, SessionState};
@@ -153,7 +153,9 @@ impl Transaction<'_> {
             return self.start_vm(session, options.host, None);
         };
         if vm.eviction.is_some() {
-            if self.state.hosts[&vm.placement.host].is_draining() {
+            if vm.eviction == Some(Eviction::Exit)
+                || self.state.hosts[&vm.placement.host].is_draining()
+            {
                 return Err(Refusal::AwaitingDrain);
             }
             // The new epoch voids the eviction's completion, which may be in flight.

@@ -103,3 +103,11 @@ fn resume_with_an_epoch_is_repeatable_only_by_its_own_call() {
     fixture.resume().unwrap();
     fixture.assert_no_effect(resume).unwrap_err();
 }
+
+#[test]
+fn resume_cannot_return_to_a_vm_that_has_exited() {
+    let mut fixture = Fixture::with_active_session();
+    fixture.report("a", VmEvent::Exiting);
+    let outcome = fixture.assert_no_effect(create_fenced_resume(None, 1, 7));
+    assert_eq!(outcome, Err(Refusal::AwaitingDrain));
+}
