@@ -141,6 +141,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r16_references_omit_older_packs", P1, "saved_object_deleted", 100),
     expect_swarm("r20_host_read_is_verdict", P4, "needless_corruption", 500),
     expect_swarm("r20_resume_skips_verification", P4, "not_settled", 1000),
+    expect_test("r21_waits_for_next_heartbeat", "testing/sim/tests/heartbeats.rs"),
     expect_test("r21_abandons_slow_stream", "testing/sim/tests/heartbeats.rs"),
     expect_test("r21_heartbeat_waits_behind_lost_request", "testing/sim/tests/heartbeats.rs"),
     expect_swarm("r21_counts_silence_without_quorum", P4, "unexplained_expiry", 2000),

@@ -171,3 +171,34 @@ fn restarted_host_is_not_drained_before_its_first_grant() {
     assert!(does_drain_await_grant(None));
     assert!(!does_drain_await_grant(Some("r12_drained_without_grant")));
 }
+
+/// Returns whether a guest answers throughout a partition that ends 0.2 s within the stated margin.
+fn does_guest_outlast_partition(seed: u64, planted_bug: Option<&'static str>) -> bool {
+    run_test(seed, planted_bug, async |cluster| {
+        let (world, timeouts) = (cluster.world(), Timeouts::default());
+        let client = cluster.create_client(cluster.client_runtime());
+        let session = client.create_default_session().await.unwrap();
+        let guest = client.open_bound_guest(session.binding.as_ref().unwrap());
+        world.sleep(5 * SECOND + SECOND / 8 * seed as u32).await;
+        let host = cluster.get_machine(Node::Host(1));
+        cluster.allow_lease_expiry();
+        world.network().set_isolated(host, true);
+        world.sleep(timeouts.lease_duration - timeouts.heartbeat_interval() - SECOND / 5).await;
+        world.network().set_isolated(host, false);
+        for _ in 0..200 {
+            if guest.get_status().await.is_err() {
+                return false;
+            }
+            world.sleep(SECOND / 50).await;
+        }
+        true
+    })
+}
+
+#[test]
+fn partition_within_the_margin_of_the_lease_freezes_no_vm() {
+    let count_freezes =
+        |bug| (0..20).filter(|&seed| !does_guest_outlast_partition(seed, bug)).count();
+    assert_eq!(count_freezes(None), 0);
+    assert_ne!(count_freezes(Some("r21_waits_for_next_heartbeat")), 0);
+}

@@ -1,11 +1,12 @@
 //! Keeping the lease.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{self, BoxFuture};
+use futures::future::{self, BoxFuture, Fuse};
+use futures::{FutureExt, select_biased};
 use sandplane_lifecycle::{Instant, LeaseState};
 use sandplane_protocol::host_stream::{
     HeartbeatReply, HostReply, HostRequest, MAX_OPEN_HEARTBEATS, RequestFailure,
@@ -14,6 +15,7 @@ use sandplane_protocol::node::Fenced;
 use sandplane_runtime::Backoff;
 use sandplane_testpoint::is_bug_planted;
 
+use super::reconnection::wait_for_reachable_replica;
 use super::{CoordinatorLink, reject_reply};
 
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -32,6 +34,8 @@ pub(super) async fn send_heartbeats(link: Arc<CoordinatorLink>) -> Fenced {
     let mut unanswered_index = None;
     // Shortens the first interval, which spreads the heartbeats of hosts that started together.
     let mut first_share = Some(runtime.random_u64() as f64 / u64::MAX as f64);
+    // Ends any wait for the next heartbeat, once for each grant.
+    let mut reconnection = pin!(Fuse::terminated());
     loop {
         let (timeouts, retry_interval) = {
             let state = link.state.lock();
@@ -63,13 +67,19 @@ pub(super) async fn send_heartbeats(link: Arc<CoordinatorLink>) -> Fenced {
         // Handles results until the next heartbeat is due.
         loop {
             let wait = runtime.timeout(next_send_at - runtime.now(), calls.wait_for_result());
-            match wait.await {
+            let result = select_biased! {
+                result = wait.fuse() => result,
+                () = reconnection => break,
+            };
+            match result {
                 Ok((sent_at, Ok((reply, wall_millis)))) => {
                     (backoff, is_failing, last_reply_at) = (None, false, runtime.now());
                     unanswered_index.take_if(|_| sent_at == last_sent_at);
-                    let lease_duration = reply.timeouts.lease_duration;
+                    let granted_timeouts = reply.timeouts;
                     if apply_reply(link, reply, sent_at) {
-                        link.set_wall_deadline(wall_millis, lease_duration);
+                        link.set_wall_deadline(wall_millis, granted_timeouts.lease_duration);
+                        let probe = wait_for_reachable_replica(link, sent_at, granted_timeouts);
+                        reconnection.set(probe.fuse());
                         link.grant_signal.notify_one();
                         calls.cancel_before(sent_at);
                     } else if sent_at == last_sent_at {
@@ -89,10 +99,12 @@ pub(super) async fn send_heartbeats(link: Arc<CoordinatorLink>) -> Fenced {
                         tracing::warn!(%error, "heartbeat failed; retrying");
                     }
                     let max_delay = timeouts.heartbeat_interval() / 2;
-                    backoff
-                        .get_or_insert_with(|| Backoff::new(INITIAL_RETRY_DELAY, max_delay))
-                        .wait(runtime)
-                        .await;
+                    let backoff =
+                        backoff.get_or_insert_with(|| Backoff::new(INITIAL_RETRY_DELAY, max_delay));
+                    select_biased! {
+                        () = backoff.wait(runtime).fuse() => {}
+                        () = reconnection => {}
+                    }
                     break;
                 }
                 Err(_) => {

@@ -6,6 +6,7 @@
 
 mod heartbeat;
 mod inventory;
+mod reconnection;
 mod registration;
 mod report_queue;
 mod reports;
