@@ -44,7 +44,8 @@ async fn a_response_that_the_client_does_not_read_is_dropped() {
     };
     let router = Router::new().route("/", get(send_endless_body));
     let _client = send_request_head(router, "GET / HTTP/1.1\r\n\r\n").await;
-    let (mut dropped, failure) = receiver.recv().await.unwrap();
+    let (mut dropped, failure) =
+        tokio::time::timeout(WAIT_TIMEOUT, receiver.recv()).await.unwrap().unwrap();
     assert_eq!(tokio::time::timeout(WAIT_TIMEOUT, dropped.recv()).await, Ok(None));
     assert!(failure.has_occurred());
 }
