@@ -16,9 +16,6 @@ size.
 The parser receives one chunk after each poll in which it made no progress. The case's peak is now 7 MiB. A preamble or a part's
 headers, which it also buffers, are limited to 1 MiB.
 
-The agent was not given a lower `oom_score_adj`: that would kill a user's process in place of an agent whose restart loses
-nothing.
-
 ## Tests
 
 `batch_is_read_no_faster_than_its_files_are_written`, and the case `e2b/batch_upload_kills_process`.

@@ -193,6 +193,7 @@ fn create_tls_pools(roots: TrustRoots<'_>) -> Result<Pools<TlsConnector>, TlsErr
 /// The client moves a request to another connection only if none of it was written.
 pub(crate) fn create_client_builder() -> Builder {
     let mut builder = Client::builder(TokioExecutor::new());
+    builder.http1_max_headers(sandplane_runtime::MAX_RESPONSE_HEADER_COUNT);
     builder.pool_timer(TokioTimer::new()).pool_idle_timeout(POOL_IDLE_TIMEOUT);
     builder
 }

@@ -11,6 +11,9 @@ pub use axum::body::Body;
 /// measured to be longer gets more.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
 
+/// Limit on a response's header fields. A server in a guest can exceed hyper's default of 100.
+pub const MAX_RESPONSE_HEADER_COUNT: usize = 512;
+
 /// An HTTP request with a streaming body.
 pub type Request = http::Request<Body>;
 /// An HTTP response with a streaming body.

@@ -19,6 +19,7 @@ mod environment;
 mod error;
 mod files;
 mod login_shell;
+mod oom_score;
 mod ports;
 mod process;
 mod request_body;
@@ -43,6 +44,7 @@ pub use crate::connect::{is_streaming_call, refuse_stream};
 pub use crate::connection::AgentListener;
 use crate::environment::Environment;
 use crate::error::{AgentError, Code};
+pub use crate::oom_score::protect_from_oom_killer;
 use crate::process::ProcessTable;
 use crate::state_directory::StateDirectory;
 

@@ -13,6 +13,9 @@ use tokio::net::TcpStream;
 
 use crate::error::{AgentError, Code, reject_argument};
 
+/// The proxies on the way to the caller accept 512, and add some of their own.
+const MAX_HEADER_COUNT: usize = 500;
+
 pub(crate) async fn forward_request(mut request: Request) -> Result<Response, AgentError> {
     let (port, path) = split_port(request.uri().path_and_query().map_or("", |it| it.as_str()))
         .ok_or_else(|| reject_argument("expected /ports/PORT/PATH with a port from 0 to 65535"))?;
@@ -45,7 +48,9 @@ async fn exchange_request(port: u16, request: Request) -> io::Result<Response> {
         Ok(stream) => stream,
     };
     stream.set_nodelay(true)?;
-    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream))
+    let (mut sender, connection) = hyper::client::conn::http1::Builder::new()
+        .max_headers(MAX_HEADER_COUNT)
+        .handshake(TokioIo::new(stream))
         .await
         .map_err(io::Error::other)?;
     tokio::spawn(connection.with_upgrades());

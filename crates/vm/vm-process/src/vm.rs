@@ -179,8 +179,10 @@ async fn exchange_request(
     stream: tokio::net::UnixStream,
     request: Request,
 ) -> hyper::Result<Response> {
-    let (mut sender, connection) =
-        hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+    let (mut sender, connection) = hyper::client::conn::http1::Builder::new()
+        .max_headers(sandplane_runtime::MAX_RESPONSE_HEADER_COUNT)
+        .handshake(TokioIo::new(stream))
+        .await?;
     let (connection, connection_guard) = connection.with_upgrades().remote_handle();
     tokio::spawn(connection);
     let response = sender.send_request(request).await?;

@@ -18,6 +18,7 @@ use crate::account::Account;
 use crate::environment::{Variables, validate_variables};
 use crate::error::{AgentError, reject_argument};
 use crate::login_shell::PATH_VARIABLE;
+use crate::oom_score::reset_oom_score;
 
 const DEFAULT_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 /// A higher soft limit breaks programs that use `select`. Others can raise it to the hard limit.
@@ -131,6 +132,7 @@ fn enter_session(account: &Account, has_terminal: bool) -> io::Result<()> {
     let limit = getrlimit(Resource::Nofile);
     let current = limit.current.map(|count| count.min(SOFT_DESCRIPTOR_LIMIT));
     setrlimit(Resource::Nofile, Rlimit { current, ..limit })?;
+    reset_oom_score();
     rustix::process::setsid()?;
     if has_terminal {
         rustix::process::ioctl_tiocsctty(rustix::stdio::stdin())?;

@@ -40,3 +40,18 @@ async fn upgraded_connection_is_relayed_to_a_guest_port() {
     drop(caller);
     assert_eq!(connection.read(&mut [0]).await.unwrap(), 0);
 }
+
+#[tokio::test]
+async fn response_with_many_headers_is_forwarded() {
+    let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let request = http::Request::get(format!("/ports/{}/", server.local_addr().unwrap().port()));
+    let answer = async {
+        let (mut connection, _) = server.accept().await.unwrap();
+        read_head(&mut connection).await;
+        let head = format!("HTTP/1.1 204 OK\r\n{}\r\n", "set-cookie: a=b\r\n".repeat(500));
+        connection.write_all(head.as_bytes()).await.unwrap();
+    };
+    let agent = TestAgent::new();
+    let (response, ()) = futures::join!(agent.open_response(request, ""), answer);
+    assert_eq!(response.headers().get_all("set-cookie").iter().count(), 500);
+}
