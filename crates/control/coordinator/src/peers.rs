@@ -31,7 +31,7 @@ pub(crate) trait PeerQuery: Rpc + 'static {
 pub(crate) struct ListEvents(pub(crate) SessionId);
 
 impl Rpc for ListEvents {
-    const PATH: &'static str = "/node/v2/events";
+    const PATH: &'static str = "/node/v3/events";
     type Reply = Vec<TimedEvent>;
 }
 

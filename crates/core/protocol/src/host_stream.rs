@@ -26,7 +26,7 @@ pub const MAX_QUERIED_SESSIONS: usize = 1024;
 pub struct HostStream;
 
 impl StreamProtocol for HostStream {
-    const PATH: &'static str = "/node/v2/stream";
+    const PATH: &'static str = "/node/v3/stream";
     type ClientMessage = HostMessage;
     type ServerMessage = ReplicaMessage;
 }

@@ -75,7 +75,7 @@ pub enum RegisterReply {
 }
 
 impl Rpc for Register {
-    const PATH: &'static str = "/node/v2/register";
+    const PATH: &'static str = "/node/v3/register";
     type Reply = RegisterReply;
 }
 
@@ -103,7 +103,7 @@ pub struct ProbeHost {
 }
 
 impl Rpc for ProbeHost {
-    const PATH: &'static str = "/node/v2/probe";
+    const PATH: &'static str = "/node/v3/probe";
     type Reply = HostHealth;
 }
 

@@ -24,7 +24,7 @@ pub(crate) const RELEASE_MISMATCH_HINT: &str = "; one of the two nodes runs anot
 
 /// A request from one node to another.
 pub trait Rpc: Serialize + DeserializeOwned + Send + Sync {
-    /// The request's path, such as `/node/v2/register`. The version covers the encoding of the
+    /// The request's path, such as `/node/v3/register`. The version covers the encoding of the
     /// request and of its reply.
     const PATH: &'static str;
     /// The reply to the request.

@@ -137,7 +137,7 @@ async fn a_host_token_cannot_act_for_another_host() {
 
     let other_token = read_token(&cluster, &format!("{other_host}-token"));
     let renamed_token = other_token.replace(other_host.as_str(), host.as_str());
-    assert_eq!(get_status(&url, "POST /node/v2/stream", &renamed_token).await, 401);
+    assert_eq!(get_status(&url, "POST /node/v3/stream", &renamed_token).await, 401);
     assert_eq!(get_status(&url, "POST /raft/v1/appends", &other_token).await, 401);
     sandbox.verify().await;
 }
@@ -179,7 +179,7 @@ async fn node_tokens_rotate_without_a_restart_or_an_epoch_change() {
     assert_refused(old_guest.get_status().await, ErrorCode::StaleEpoch);
     assert_eq!(sandbox.fetch_session().await.epoch, epoch);
     assert!(ping_replica(&mut old_stream).await.is_err());
-    assert_eq!(get_status(&url, "POST /node/v2/stream", &old_host_token).await, 401);
+    assert_eq!(get_status(&url, "POST /node/v3/stream", &old_host_token).await, 401);
     assert_eq!(get_status(&url, "POST /raft/v1/appends", &old_token).await, 401);
     let other_host = cluster.get_other_host(&sandbox.get_host());
     sandbox.evict().await;

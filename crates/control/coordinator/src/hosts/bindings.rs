@@ -27,7 +27,7 @@ const MAX_QUERY_DELAY: Duration = Duration::from_secs(1);
 pub(crate) struct GetAppliedEpoch(SessionId);
 
 impl Rpc for GetAppliedEpoch {
-    const PATH: &'static str = "/node/v2/applied-epoch";
+    const PATH: &'static str = "/node/v3/applied-epoch";
     type Reply = Option<Epoch>;
 }
 

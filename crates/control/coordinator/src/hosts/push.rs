@@ -26,7 +26,7 @@ const RELAY_DELAY: Duration = Duration::from_millis(200);
 pub(super) struct RelayAssignments(Vec<HostId>);
 
 impl Rpc for RelayAssignments {
-    const PATH: &'static str = "/node/v2/relay-assignments";
+    const PATH: &'static str = "/node/v3/relay-assignments";
     type Reply = ();
 }
 
