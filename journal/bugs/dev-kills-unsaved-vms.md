@@ -27,4 +27,4 @@ Cost: processes can outlive `dev`. A script that deletes the directory afterward
 
 `unsaved_vm_outlives_a_shutdown_and_a_failed_start`, and the cases `operator/failed_dev_start_kills_vms`,
 `operator/dev_reports_unsaved_as_saved` and `operator/dev_omits_unsaved_sessions`. Three older tests of `dev` pass the new flag,
-and still check that nothing is left. The one without a quorum now expects the session's name instead of a general warning.
+and still check that nothing is left; a fourth waits up to 60 s for its save, because nothing kills its VM any more. The one without a quorum now expects the session's name instead of a general warning.

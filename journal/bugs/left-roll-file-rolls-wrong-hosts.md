@@ -14,10 +14,13 @@ was continued like any other.
 
 ## Fix
 
-The file records `--only`, and a roll with another value is refused. A file without a remaining host starts a new roll, and the
-removal is synced. A continued roll says so, with the number of hosts that are left.
+The file records `--only`, and a roll with another value is refused. The removal is synced before the roll reports success.
+A continued roll says so, and counts only the hosts that it rolled itself.
+
+The first fix also started a new roll if a file had no remaining host. A model that wrote none of it, testing the fix, skipped the
+last host as the manual says, and the whole fleet was rolled again. The sync alone is enough.
 
 ## Tests
 
-`left_state_file_replaces_neither_the_hosts_nor_a_whole_roll`, and the cases `operator/roll_ignores_only` and
-`disk/finished_roll_skips_next_roll`.
+`left_state_file_refuses_other_hosts_and_lets_the_last_be_skipped`, and the cases `operator/roll_ignores_only`,
+`operator/skipped_last_host_repeats_roll` and `disk/finished_roll_skips_next_roll`. Only the last tests the sync.

@@ -14,7 +14,7 @@ drain, which the first could end at any time.
 
 ## Fix
 
-- A lock beside the state file, which commands inherit as a descriptor and as their empty standard input. `ssh` and `sudo` keep only
+- A lock beside the state file, and one for each command, which inherits it as a descriptor and as its empty standard input. `ssh` and `sudo` keep only
   the latter, and `ssh -n` in a shell only the former.
 - A roll always drains the host itself, which raises the generation and so voids any other roll's undrain.
 - That drain carries a request id. The API accepts the repeat of a drain, so two rolls that read the same generation
@@ -24,9 +24,13 @@ drain, which the first could end at any time.
 Forwarding signals to the command was rejected: killing an `ssh` does not stop the remote command, but would release the lock.
 That work remains out of reach, and the manual says so.
 
-Cost: a new command in the log, `ClaimDrain`, and a lock file that stays. A roll raises the generation of a host that was already drained.
+At first the commands inherited the roll's own lock. A model that wrote none of it, testing the fix, showed that an agent started by a
+finished command then kept an interrupted roll from continuing. A command's lock is now released when it ends.
+
+Cost: a new command in the log, `ClaimDrain`, and two lock files that stay. A roll raises the generation of a host that was already drained.
 
 ## Tests
 
-`host_stays_drained_while_the_command_of_any_roll_runs`, `claimed_drain_belongs_to_one_request`, and the case
+`host_stays_drained_while_the_command_of_any_roll_runs`, `claimed_drain_belongs_to_one_request`,
+`daemon_of_a_finished_command_does_not_block_the_interrupted_roll`, and the cases `operator/restarted_agent_keeps_roll_lock` and
 `operator/concurrent_rolls_reboot_serving_host`.

@@ -45,3 +45,10 @@ Cost: one open socket for up to 60 s for each unreachable destination, and dupli
 - The cases `core/slow_link_loses_host` and `core/slow_link_stops_replicas`.
 
 `reports_do_not_lead_heartbeats_back_to_a_silent_replica` now counts the two copies of one heartbeat once.
+
+## Still open
+
+A model that wrote none of the fix tested it with delayed IP packets. Leases held at 40 s, but not at 45 s: the simulator's test has no
+TCP keepalive, which is the suspect (`core/long_round_trip_freezes_vms`). A partition makes the connector forget a slow link
+(`core/partition_on_slow_link_expires_lease`), and replicas stall at 9 s (`core/slow_tls_replicas_freeze_vms`). VMs freeze in
+these cases and keep their state. No fix was tried yet.

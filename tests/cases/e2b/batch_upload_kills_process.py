@@ -13,10 +13,9 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from e2b import Sandbox
 from harness import QemuCluster, capture_result, check_that, get_stdout, run_case, wait_until
 from harness.qemu_support import NO_CHECKPOINT_FLAGS
-
-from e2b import Sandbox
 
 TOTAL_BYTES = 200_000_000
 MAX_AGENT_KIBIBYTES = 64 << 10

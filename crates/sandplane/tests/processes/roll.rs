@@ -124,7 +124,7 @@ async fn host_stays_drained_while_the_command_of_any_roll_runs() {
 }
 
 #[tokio::test]
-async fn left_state_file_replaces_neither_the_hosts_nor_a_whole_roll() {
+async fn left_state_file_refuses_other_hosts_and_lets_the_last_be_skipped() {
     let cluster = TestCluster::start().await;
     let directory = cluster.get_directory();
     fs::write(directory.join("host-2.fail"), "").unwrap();
@@ -134,9 +134,28 @@ async fn left_state_file_replaces_neither_the_hosts_nor_a_whole_roll() {
     assert_eq!(wait_for_exit_code(&mut roll).await, Some(1));
     assert_eq!(read_file(&cluster, "rolled"), "host-1\nhost-2\n");
 
-    // A power loss can bring back the file of a finished roll.
     let finished_state = read_file(&cluster, "sandplane-roll.json").replace("run_command", "done");
     fs::write(directory.join("sandplane-roll.json"), finished_state).unwrap();
     assert_eq!(wait_for_exit_code(&mut start_roll(&cluster, "--no-restart")).await, Some(0));
-    assert_eq!(read_file(&cluster, "rolled"), "host-1\nhost-2\n".repeat(2));
+    assert_eq!(read_file(&cluster, "rolled"), "host-1\nhost-2\n");
+}
+
+#[tokio::test]
+async fn daemon_of_a_finished_command_does_not_block_the_interrupted_roll() {
+    let cluster = TestCluster::start().await;
+    let directory = cluster.get_directory();
+    let start_roll = |options: &str| {
+        let mut command =
+            create_command(&format!("fleet roll --only host-1 {options} -- /bin/sh -c"));
+        command.arg("while [ -e sandplane-roll.json ]; do /bin/sleep 0.05; done >/dev/null 2>&1 &");
+        command.current_dir(directory).env("SANDPLANE_CLUSTER", directory).spawn().unwrap()
+    };
+    let mut roll = start_roll("");
+    wait_until("the command has ended", async || {
+        read_file(&cluster, "sandplane-roll.json").contains("await_return")
+    })
+    .await;
+    roll.kill().unwrap();
+    roll.wait().unwrap();
+    assert_eq!(wait_for_exit_code(&mut start_roll("--no-restart")).await, Some(0));
 }

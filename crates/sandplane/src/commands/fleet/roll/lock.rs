@@ -1,36 +1,58 @@
-//! The lock that keeps a second roll from using a state file.
+//! The locks that keep a second roll from using a state file.
 //!
-//! Commands inherit it. One that outlives an interrupted roll may still reboot its host, so the roll
-//! must not continue and return that host to service.
+//! A command that outlives an interrupted roll may still reboot its host, so the roll must not
+//! continue and return that host to service. Each command therefore inherits a lock of its own.
 
 use std::fs::{File, TryLockError};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use anyhow::{Context, bail};
 use rustix::io::{FdFlags, fcntl_setfd};
 
-pub(super) struct RollLock(File);
+pub(super) struct RollLock {
+    _file: File,
+    command_lock_path: PathBuf,
+}
+
+/// A shared lock, which child processes inherit until it is dropped.
+pub(super) struct CommandLock(File);
+
+/// Locks the empty file at `path` exclusively. `holder` describes who else can have it.
+fn lock_file(path: &Path, holder: &str) -> anyhow::Result<File> {
+    let describe_file = || format!("cannot lock {}", path.display());
+    let file = File::create(path).with_context(describe_file)?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            bail!("{} is locked: {holder} is still running", path.display())
+        }
+        result => result.with_context(describe_file).map(|()| file),
+    }
+}
 
 impl RollLock {
-    /// Locks an empty file beside `state_file`, which is replaced at each step.
+    /// Uses files beside `state_file`, which is replaced at each step.
     pub(super) fn acquire(state_file: &Path) -> anyhow::Result<Self> {
-        let path = state_file.with_added_extension("lock");
-        let describe_file = || format!("cannot lock {}", path.display());
-        File::create(&path).with_context(describe_file)?;
-        let file = File::open(&path).with_context(describe_file)?;
-        match file.try_lock() {
-            Err(TryLockError::WouldBlock) => bail!(
-                "{} is locked: another roll, or a command of an interrupted one, is still running",
-                path.display()
-            ),
-            result => result.with_context(describe_file)?,
-        }
-        fcntl_setfd(&file, FdFlags::empty()).with_context(describe_file)?;
-        Ok(Self(file))
+        let file = lock_file(&state_file.with_added_extension("lock"), "another roll")?;
+        let command_lock_path = state_file.with_added_extension("command.lock");
+        let holder = "a command of an interrupted roll, or a process that it started,";
+        lock_file(&command_lock_path, holder)?;
+        Ok(Self { _file: file, command_lock_path })
     }
 
+    pub(super) fn lock_for_command(&self) -> anyhow::Result<CommandLock> {
+        let lock = || {
+            let file = File::open(&self.command_lock_path)?;
+            file.lock_shared()?;
+            fcntl_setfd(&file, FdFlags::empty())?;
+            io::Result::Ok(CommandLock(file))
+        };
+        lock().with_context(|| format!("cannot lock {}", self.command_lock_path.display()))
+    }
+}
+
+impl CommandLock {
     /// Returns an empty input that holds the lock too, for programs such as `ssh` and `sudo` that
     /// close every other inherited descriptor.
     pub(super) fn create_standard_input(&self) -> io::Result<Stdio> {
@@ -38,8 +60,8 @@ impl RollLock {
     }
 }
 
-impl Drop for RollLock {
-    /// Every command has ended, so a daemon that one of them started must not keep the lock.
+impl Drop for CommandLock {
+    /// The command has ended, so a daemon that it started must not keep the lock.
     fn drop(&mut self) {
         self.0.unlock().ok();
     }

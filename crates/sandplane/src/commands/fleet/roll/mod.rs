@@ -78,6 +78,7 @@ pub(super) async fn roll_fleet(
 
     // Hosts that are already out of service go first, so that they count toward the batch.
     let mut steps: Vec<_> = state.hosts.clone().into_iter().collect();
+    steps.retain(|(_, step)| !matches!(step, Step::Done));
     steps.sort_by_key(|(_, step)| matches!(step, Step::Start));
     let host_count = steps.len();
     let progress = create_progress_bar(host_count as u64, "{pos}/{len} hosts");
@@ -219,10 +220,11 @@ impl Roll<'_> {
 
     async fn run_command(&self, id: &HostId) -> anyhow::Result<()> {
         let (program, arguments) = self.arguments.program.split_first().context("no command")?;
+        let lock = self.lock.lock_for_command()?;
         let status = tokio::process::Command::new(program)
             .args(arguments)
             .env("ROLL_HOST", id.as_str())
-            .stdin(self.lock.create_standard_input()?)
+            .stdin(lock.create_standard_input()?)
             .stdout(io::stderr())
             .status()
             .await

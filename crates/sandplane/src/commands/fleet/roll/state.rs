@@ -66,7 +66,7 @@ impl RollState {
             }
         };
         let path = path.to_owned();
-        let Some(state) = state.filter(|state| state.count_remaining_hosts() > 0) else {
+        let Some(state) = state else {
             let hosts = hosts.into_iter().map(|id| (id, Step::Start)).collect();
             let (command, only) = (command.to_vec(), Some(only));
             return Ok(Self { version: FORMAT_VERSION, cluster, command, only, hosts, path });
