@@ -8,8 +8,11 @@ because it would hit other users of the test machine.
 
 **Cause.** The defaults were `--max-vms` times the default size of a VM.
 
-**Fix.** They follow from the RAM, the cgroup's limit and the file system's size, with the factors in
-docs/production.md. Swap does not count. The factors for QEMU are from the design, not measured.
+**Fix.** The memory limit follows from the RAM and the cgroup's limit, with the factors in docs/production.md. Swap does
+not count. The factor for QEMU is from the design, not measured.
+
+The first fix also limited the disk to the file system's size. That made hosts with small disks refuse sessions that they had
+served well, two of the cases among them, and it prevented no loss: a full disk refuses or blocks a write. It was taken out.
 
 **Cost.** A host that relied on sparse VMs admits fewer until its limits are set. `dev`, `bench`, `chaos` and the
 tests put many hosts on one machine, so their launcher sets no limit but `max_vms`, and can still run out of memory.

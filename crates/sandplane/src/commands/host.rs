@@ -20,7 +20,7 @@ use sandplane_snapshot::EngineConfig;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::arguments::{S3Arguments, format_duration, parse_duration, parse_size};
-use crate::commands::capacity::{CapacityArguments, MachineSize};
+use crate::commands::capacity::{CapacityArguments, read_machine_memory};
 use crate::commands::driver::DriverArguments;
 use crate::credentials::HostTokenArguments;
 use crate::network_arguments::NetworkArguments;
@@ -131,8 +131,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         &arguments.network.transport,
     )?;
     let (driver, platform) = arguments.driver.open_driver(arguments.data_dir.clone()).await?;
-    let machine = MachineSize::read(&*cache_disk).await?;
-    let capacity = arguments.capacity.compute_capacity(machine, platform.is_some());
+    let capacity = arguments.capacity.compute_capacity(read_machine_memory()?, platform.is_some());
     tracing::info!(capacity.max_vms, capacity.memory_bytes, capacity.disk_bytes, "host capacity");
     let (store_access, first_probe) = StoreAccess::watch(store.clone());
     // With VMs to keep running, the lease must not wait for a store that may be stalled.
