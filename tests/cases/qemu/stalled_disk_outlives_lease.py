@@ -8,8 +8,6 @@ Expected (qemu.md: "The supervisor stops QEMU at the deadline"): the old QEMU ex
 Options: --control does not stall the disk. Needs mkfs.ext4 and fsfreeze.
 """
 
-import contextlib
-import os
 import subprocess
 import sys
 import time
@@ -19,7 +17,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from e2b import Sandbox
 from harness import MIB, SHORT_LEASE_FLAGS, QemuCluster, check_that, get_stdout, run_case, wait_until
 from harness.processes import enter_mount_namespace
-from harness.qemu_support import NO_CHECKPOINT_FLAGS, find_vm_processes
+from harness.qemu_support import NO_CHECKPOINT_FLAGS, find_vm_processes, read_cpu_seconds
 
 SAMPLE_SECONDS = 5
 MAX_CPU_SECONDS = 0.3
@@ -44,13 +42,6 @@ threading.Thread(target=write_periodically).start()
 while True:
     pass
 """
-
-
-def read_cpu_seconds(pid):
-    """Return the user time of pid, or 0 if it has exited."""
-    with contextlib.suppress(OSError):
-        return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11]) / os.sysconf("SC_CLK_TCK")
-    return 0
 
 
 def mount_loop_device(cluster, host):

@@ -1,0 +1,38 @@
+"""A command whose three lines of output a case releases one at a time."""
+
+import time
+
+from e2b import Sandbox
+
+from .runner import check_that, start_task, wait_until
+
+LINES = ("first", "second", "third")
+COMMAND = "for line in first second third; do until [ -e $line ]; do sleep 0.2; done; echo $line; rm $line; done"
+
+
+class SteppedCommand:
+    """Starts COMMAND through the adapter at stream_url, and receives its first line. Other requests use `sandbox`."""
+
+    def __init__(self, sandbox, stream_url):
+        self._sandbox, self._chunks = sandbox, []
+        stream_sandbox = Sandbox.connect(sandbox.sandbox_id, api_url=stream_url, sandbox_url=stream_url)
+        self._handle = stream_sandbox.commands.run(COMMAND, background=True, timeout=0)
+        self.reader = start_task(self._handle.wait, on_stdout=self._chunks.append)
+        sandbox.files.write("first", "")
+        assert wait_until(lambda: self._chunks, 30), "no first line after 30 s"
+
+    def print_second_line(self):
+        """Return 2 s after the command has printed it."""
+        self._sandbox.files.write("second", "")
+        assert wait_until(lambda: not self._sandbox.files.exists("second"), 30, 0.3), "no second line after 30 s"
+        time.sleep(2)
+
+    def check_output_after_connect(self):
+        """Open a second stream, let the command end, check that no line is silently missing, and return the figure."""
+        handle = self._sandbox.commands.connect(self._handle.pid, timeout=30)
+        self._sandbox.files.write("third", "")
+        result = handle.wait(on_stdout=self._chunks.append)
+        lines = "".join(self._chunks).split()
+        figure = f"lines={lines} stderr={result.stderr!r} exit_code={result.exit_code}"
+        check_that(set(lines) == set(LINES) or "discarded" in result.stderr, "no line is silently missing", figure)
+        return figure
