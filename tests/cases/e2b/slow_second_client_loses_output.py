@@ -11,6 +11,7 @@ misses nothing").
 
 import sys
 import time
+from itertools import pairwise
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
@@ -39,7 +40,7 @@ def check_slow_client():
             time.sleep(len(text) / BYTES_PER_SECOND)
 
     result = handle.wait(on_stdout=read_slowly)
-    longest_interval = max(later - earlier for earlier, later in zip(read_times, read_times[1:]))
+    longest_interval = max(later - earlier for earlier, later in pairwise(read_times))
     print(f"longest interval between reads: {longest_interval:.2f} s; exit_code={result.exit_code}, {result.stderr!r}")
     check_equal(len(result.stdout), OUTPUT_BYTES, "bytes received by the slow handle")
 
