@@ -128,6 +128,7 @@ impl VmMachine {
             }
             _ if !upload.is_latest_state => SnapshotPurpose::Checkpoint,
             _ if self.process == Process::Exited => SnapshotPurpose::Exit,
+            _ if upload.is_from_earlier_eviction_epoch => SnapshotPurpose::Checkpoint,
             // A checkpoint does not wait for the read-back. The eviction then needs another upload.
             _ if self.is_eviction_accepted() && self.get_read_back_plan().is_some() => {
                 self.assignment()?.pending_checkpoint.map(|_| SnapshotPurpose::Checkpoint)?

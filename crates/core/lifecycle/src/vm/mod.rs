@@ -288,6 +288,10 @@ impl VmMachine {
         self.assignment = Some(assignment);
         if self.get_eviction_epoch() != eviction_epoch {
             self.ended_read_backs = EndedReadBacks::default();
+            if let Some(upload) = &mut self.upload {
+                upload.is_from_earlier_eviction_epoch =
+                    !is_bug_planted("r2_capture_stays_final_after_run");
+            }
         }
     }
 

@@ -48,6 +48,7 @@ impl VmMachine {
             basis,
             checkpoint,
             is_latest_state,
+            is_from_earlier_eviction_epoch: false,
             manifest,
         });
     }

@@ -25,6 +25,9 @@ pub(super) struct Upload {
     pub(super) checkpoint: Option<LogIndex>,
     /// Whether the VM was frozen at the start and has not been started since.
     pub(super) is_latest_state: bool,
+    /// Whether an eviction has begun or ended since the start. The packs may then be of any age, so
+    /// the upload cannot end an eviction, whose read-back omits the final upload's own packs.
+    pub(super) is_from_earlier_eviction_epoch: bool,
     /// Set once the snapshot is completely stored.
     pub(super) manifest: Option<ManifestDigest>,
 }
@@ -143,6 +146,7 @@ impl VmMachine {
             basis: if is_rewrite { SnapshotBasis::Partial } else { SnapshotBasis::Incremental },
             checkpoint: assignment.pending_checkpoint,
             is_latest_state: self.process == Process::Alive(RunState::Frozen),
+            is_from_earlier_eviction_epoch: false,
             manifest: None,
         });
         let delay = self.upload_failure_count.checked_sub(1).map_or(Duration::ZERO, |exponent| {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sandplane_lifecycle::{SnapshotOrigin, VmEvent, VmSize};
+use sandplane_lifecycle::{SessionState, SnapshotOrigin, VmEvent, VmSize};
 use sandplane_protocol::api::{CreateSession, Template};
 use sandplane_protocol::guest::{ByteRange, Device};
 use sandplane_runtime_sim::MessageAction;
@@ -86,10 +86,32 @@ fn damage_that_a_restarted_agent_has_forgotten_is_rewritten() {
 /// Saves page 0, damages its pack, and writes page 1.
 async fn damage_saved_pack(script: &Script) {
     script.save_checkpoint().await;
+    damage_first_pack(script);
+    script.write_page(1).await;
+}
+
+fn damage_first_pack(script: &Script) {
     let keys = script.cluster.store().list_keys();
     let key = keys.iter().find(|key| key.ends_with(".pack")).unwrap();
     script.cluster.damage_object(key, ObjectDamage::InvertedByte(2000));
-    script.write_page(1).await;
+}
+
+#[test]
+fn eviction_rewrites_a_damaged_pack_of_the_unrecorded_upload_of_an_earlier_eviction() {
+    run_script(&create_config(), &[], async |script| {
+        let report = script.filter_reports(|event| {
+            matches!(event, VmEvent::SnapshotStored(_)).then_some(MessageAction::Drop)
+        });
+        script.start_eviction().await;
+        report.await;
+        script.cluster.allow_lease_expiry();
+        script.cluster.set_paused(FIRST_HOST, true, false);
+        script.wait_for_state(SessionState::Unreachable).await;
+        damage_first_pack(script);
+        script.clear_filter();
+        script.cluster.set_paused(FIRST_HOST, false, false);
+        script.check_saved_contents().await;
+    });
 }
 
 #[test]

@@ -182,6 +182,35 @@ fn return_does_not_wait_for_the_read_back_and_the_next_eviction_repeats_it() {
 }
 
 #[test]
+fn upload_of_an_earlier_eviction_is_final_only_if_its_vm_has_exited() {
+    for (is_rewrite, has_exited) in [(false, false), (true, false), (false, true)] {
+        let mut agent = Agent::with_second_upload();
+        if is_rewrite {
+            agent.commit(Command::RequestVerification(get_session_id()));
+            agent.restart_as_rewrite();
+        }
+        agent.observe(Observation::Captured { is_incremental: !is_rewrite });
+        agent.observe(Observation::Uploaded(MANIFEST));
+        agent.commit(Command::Resume(get_session_id(), ResumeOptions::default()));
+        agent.commit(Command::Evict(get_session_id(), Epoch(2)));
+        if has_exited {
+            agent.observe(Observation::Exited);
+            assert_eq!(agent.get_stored_purpose(), Some(SnapshotPurpose::Exit));
+            continue;
+        }
+        assert_eq!(agent.next_action(), Action::Wait(None));
+        assert_eq!(agent.get_stored_purpose(), Some(SnapshotPurpose::Checkpoint));
+        agent.send_report();
+        agent.start_upload();
+        agent.observe(Observation::Uploaded(MANIFEST));
+        agent.end_read_back(false);
+        agent.end_read_back(true);
+        agent.send_report();
+        agent.cluster.assert_state(SessionState::Idle, 2);
+    }
+}
+
+#[test]
 fn checkpoint_does_not_wait_for_the_read_back_of_an_eviction() {
     let mut agent = Agent::with_second_upload();
     agent.commit(Command::Checkpoint(get_session_id(), Epoch(1)));
