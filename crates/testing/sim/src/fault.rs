@@ -173,6 +173,7 @@ pub enum FaultKind {
     /// A store outage for these nodes only.
     StorePartition(Vec<Node>),
     /// These nodes restart with the endpoint of another store, and at the end with the right one.
+    /// If they include most replicas, the fault waits until the cluster is bound to its store.
     WrongStore(Vec<Node>),
 }
 

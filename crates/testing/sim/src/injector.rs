@@ -90,6 +90,13 @@ impl Injector<'_> {
         if let Some(trigger) = fault.trigger {
             cluster.monitor().wait_for_trigger(trigger, kind.find_host()).await;
         }
+        if let FaultKind::WrongStore(nodes) = &kind {
+            // The store of most replicas becomes that of an unbound cluster, so it is not wrong.
+            let replica_count = cluster.list_replicas().filter(|it| nodes.contains(it)).count();
+            if replica_count > cluster.config().replica_count / 2 {
+                cluster.wait_for_store_id().await;
+            }
+        }
         for node in kind.list_nodes_mut() {
             *node = cluster.resolve_node(*node);
         }

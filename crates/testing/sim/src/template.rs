@@ -4,7 +4,7 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sandplane_lifecycle::{SnapshotOrigin, TemplateName, VmSize};
+use sandplane_lifecycle::{ClusterState, SnapshotOrigin, StoreId, TemplateName, VmSize};
 use sandplane_protocol::api::Template;
 use sandplane_snapshot::{SnapshotEngine, UploadRequest};
 use sandplane_testpoint::record_coverage;
@@ -16,15 +16,21 @@ use crate::{Cluster, Node};
 const STORE_ID_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Cluster {
-    /// Returns an engine on the clients' machine, once the cluster is bound to its store.
-    pub async fn create_client_engine(&self) -> SnapshotEngine {
-        let read_ids = || self.read_committed_state(|it| it.id().cloned().zip(it.store_id()));
-        let (cluster_id, store_id) = loop {
-            match read_ids() {
-                Some(ids) => break ids,
+    /// Returns the committed id of the cluster's store, once there is one.
+    pub async fn wait_for_store_id(&self) -> StoreId {
+        loop {
+            match self.read_committed_state(ClusterState::store_id) {
+                Some(store_id) => return store_id,
                 None => self.world().sleep(STORE_ID_POLL_INTERVAL).await,
             }
-        };
+        }
+    }
+
+    /// Returns an engine on the clients' machine, once the cluster is bound to its store.
+    pub async fn create_client_engine(&self) -> SnapshotEngine {
+        let store_id = self.wait_for_store_id().await;
+        let cluster_id = self.read_committed_state(|it| it.id().cloned());
+        let cluster_id = cluster_id.expect("a cluster with a store id has a cluster id");
         let store = self.store().connect(self.get_machine(Node::Clients));
         let config = self.config().engine.clone();
         let engine = SnapshotEngine::new(self.client_runtime(), store, cluster_id, config);

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use futures::future::join;
 use sandplane_lifecycle::{HostHealth, SessionState};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::CreateSession;
-use sandplane_sim::{ClusterSimulation, Node, RunOptions};
+use sandplane_sim::{ClusterSimulation, Fault, FaultKind, Node, RunOptions, inject_faults};
 
 use crate::script::{FIRST_HOST, LONG_DELAY, create_config, run_script};
 
@@ -58,6 +59,46 @@ fn new_cluster_is_bound_to_the_store_of_most_replicas() {
         });
         assert!(report.violations.is_empty(), "seed {seed}: {:?}", report.violations);
     }
+}
+
+#[test]
+fn wrong_store_fault_starts_before_the_binding_only_for_a_minority_of_replicas() {
+    for replica_count in 1..=REPLICAS.len() {
+        let simulation = ClusterSimulation::new(0, create_config(), &RunOptions::default());
+        let report = simulation.unwrap().run(async |cluster| {
+            let kind = FaultKind::WrongStore(REPLICAS[..replica_count].to_vec());
+            let faults =
+                [Fault { start: Duration::ZERO, trigger: None, duration: LONG_DELAY, kind }];
+            join(inject_faults(cluster, &faults, LONG_DELAY), async {
+                cluster.world().sleep(LONG_DELAY / 2).await;
+                let engine = cluster.create_client_engine().await;
+                assert_eq!(engine.has_cluster_marker().await, Ok(true));
+                // Each affected replica has written its claim, and none a marker.
+                let keys = cluster.get_wrong_store().list_keys();
+                assert_eq!(keys.len(), replica_count, "{keys:?}");
+                assert!(keys.iter().all(|key| key.contains("/replicas/")), "{keys:?}");
+                let has_claim =
+                    cluster.store().list_keys().iter().any(|it| it.ends_with("/replicas/1"));
+                assert!(replica_count > 1 || !has_claim, "the fault of one replica was delayed");
+            })
+            .await;
+        });
+        assert_eq!(report.violations, [], "{replica_count} replicas");
+    }
+}
+
+#[test]
+fn cluster_that_first_started_with_another_store_does_not_adopt_a_later_one() {
+    let simulation = ClusterSimulation::new(0, create_config(), &RunOptions::default());
+    let report = simulation.unwrap().run(async |cluster| {
+        REPLICAS.iter().for_each(|&node| cluster.set_wrong_store(node, true));
+        let store_id = cluster.wait_for_store_id().await;
+        REPLICAS.iter().for_each(|&node| cluster.set_wrong_store(node, false));
+        cluster.world().sleep(LONG_DELAY).await;
+        assert_eq!(cluster.wait_for_store_id().await, store_id);
+        assert_eq!(cluster.create_client_engine().await.has_cluster_marker().await, Ok(false));
+    });
+    assert_eq!(report.violations, []);
 }
 
 #[test]
