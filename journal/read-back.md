@@ -30,7 +30,9 @@ These options were compared by reasoning, not by measurement.
 without waiting for it. The drain now takes longer, so the erasure destroys running VMs, and 2 sessions are rolled back.
 With the page hashes too, the detailed run of `idle-wave` had an eviction p99 of 93 s (bound 5 s) and a first-minute p99 of
 5.2 s (bound 4.5 s); that of `fleet-roll` passed. No full-size run was made.
-The former bounds stay in the scenario files as expected failures, each with a `known_max`.
+The reduced `combined` also has fewer uploads at once: `peak_uploads_in_flight` is 201 to 253 on seeds 0 to 7, against a
+minimum of 240. With `r22_eviction_skips_read_back`, seeds 2 and 3 reach 324 and 355 in place of 201 and 221.
+The former bounds stay in the scenario files as expected failures, each with a `known_max` or a `known_min`.
 
 An eviction now moves about as many bytes as the resume before it, and a wave is limited by the store's download
 bandwidth. The simulator's settling bound counts the pages that an evicting VM reads back; without that term, four

@@ -241,6 +241,19 @@ fn stop_during_the_watch_the_settling_or_the_audit_is_no_violation() {
 }
 
 #[test]
+fn value_below_min_is_reported_down_to_known_min_and_fails_below_it() {
+    // The run has 3 suspect hosts.
+    let run_with_known_min = |known_min: u32| {
+        let bounds = format!("peak_suspect_hosts = {{ min = 5, known_min = {known_min} }}");
+        run_reduced(get_text("heartbeat-partition"), &bounds)
+    };
+    let report = run_with_known_min(3);
+    assert_eq!(report.violations, []);
+    assert_eq!(report.measurements.get("peak_suspect_hosts_below_min"), Some(&5.0));
+    assert_eq!(list_rules(&run_with_known_min(4)), ["expectation_not_met"]);
+}
+
+#[test]
 fn unmet_expectation_fails_the_run_and_appears_in_its_page() {
     let scenario = reduce_scenario(get_text("heartbeat-partition"), "peak_suspect_hosts.max = 2");
     let report = scenario.run(1, &RunOptions { records_metrics: true, ..Default::default() }, None);

@@ -165,6 +165,8 @@ pub(super) struct UndisturbedHosts {
 pub(super) struct Bounds {
     pub(super) min: Option<f64>,
     pub(super) max: Option<f64>,
+    /// Marks `min` as an expected failure: a value down to this is reported, and does not fail the run.
+    pub(super) known_min: Option<f64>,
     /// Marks `max` as an expected failure: a value up to this is reported, and does not fail the run.
     pub(super) known_max: Option<f64>,
 }
@@ -266,9 +268,11 @@ impl Scenario {
 }
 
 fn validate_expectations(table: &str, expectations: &BTreeMap<String, Bounds>) -> Validity {
-    expectations.iter().try_for_each(|(name, &Bounds { min, max, known_max })| {
+    expectations.iter().try_for_each(|(name, &Bounds { min, max, known_min, known_max })| {
         let field = format!("{table}.{name}");
         require(is_measurement(name), &field, "name a measurement of docs/scenarios.md")?;
+        let is_below_min = known_min.is_none_or(|known_min| Some(known_min) < min);
+        require(is_below_min, &field, "have a `min` above its `known_min`")?;
         let is_above_max = known_max.is_none_or(|known_max| max.is_some_and(|max| max < known_max));
         require(is_above_max, &field, "have a `max` below its `known_max`")?;
         let is_ordered = min.unwrap_or(f64::MIN) <= max.unwrap_or(f64::MAX);

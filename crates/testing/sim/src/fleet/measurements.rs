@@ -265,9 +265,15 @@ impl Scenario {
         for message in observations.unmatched_faults {
             add_violation("fault_not_injected", message);
         }
-        for (name, &Bounds { min, max, known_max }) in &self.settings.expect {
+        for (name, &Bounds { min, max, known_min, known_max }) in &self.settings.expect {
             let message = match (report.measurements.get(name.as_str()), min, max) {
                 (None, ..) => format!("{name} has no value in this run"),
+                (Some(&value), Some(min), _)
+                    if known_min.is_some_and(|known_min| (known_min..min).contains(&value)) =>
+                {
+                    report.measurements.insert(format!("{name}_below_min"), min);
+                    continue;
+                }
                 (Some(&value), Some(min), _) if value < min => {
                     format!("{name} is {value}; expected at least {min}")
                 }

@@ -81,7 +81,10 @@ impl Scenario {
         }
         for (name, bounds) in &mut settings.expect {
             if is_proportional_to_fleet(name) {
-                bounds.min = bounds.min.map(|min| (min / f64::from(divisor.get())).floor());
+                let divide_min = |min: f64| (min / f64::from(divisor.get())).floor();
+                bounds.min = bounds.min.map(divide_min);
+                bounds.known_min =
+                    bounds.known_min.map(divide_min).filter(|&it| Some(it) < bounds.min);
                 let divide_max = |max: f64| (max / f64::from(divisor.get())).ceil();
                 bounds.max = bounds.max.map(divide_max);
                 bounds.known_max =
