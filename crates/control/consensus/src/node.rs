@@ -95,10 +95,17 @@ impl<M: StateMachine> Node<M> {
         timeout: Duration,
     ) -> Result<R::Reply, RpcError> {
         let _timer = self.slowdown.start_call(peer_id);
-        let timeout = self.slowdown.stretch_timeout(peer_id, timeout);
-        self.rpc
-            .call(self.get_peer_url(peer_id)?, &self.create_envelope(peer_id, request), timeout)
-            .await
+        let stretched_timeout = self.slowdown.stretch_timeout(peer_id, timeout);
+        let (url, envelope) = (self.get_peer_url(peer_id)?, self.create_envelope(peer_id, request));
+        let call = self.rpc.call(url, &envelope, stretched_timeout);
+        if stretched_timeout == timeout {
+            return call.await;
+        }
+        let expiry = self.slowdown.wait_for_timeout(peer_id, timeout);
+        match future::select(pin!(call), pin!(expiry)).await {
+            Either::Left((result, _)) => result,
+            Either::Right((elapsed, _)) => Err(RpcError::Timeout(elapsed)),
+        }
     }
 
     pub(crate) fn get_peer_url(&self, peer_id: u64) -> Result<&str, ApiError> {

@@ -126,6 +126,19 @@ impl Slowdown {
         if ratio > threshold { timeout.mul_f64(ratio) } else { timeout }
     }
 
+    /// Waits until `timeout`, stretched for the latest round trip to `peer_id`, has elapsed, and returns
+    /// the elapsed time. So a lost call is not awaited for minutes after the peer has become fast.
+    pub(crate) async fn wait_for_timeout(&self, peer_id: u64, timeout: Duration) -> Duration {
+        let start = self.now();
+        loop {
+            self.sleep_until(self.now() + timeout).await;
+            let elapsed = self.now() - start;
+            if elapsed >= self.stretch_timeout(peer_id, timeout) {
+                return elapsed;
+            }
+        }
+    }
+
     /// Makes the election timeout last at least three times a slow `round_trip`. The factor falls by
     /// at most half, so that one fast reply among slow ones causes no election.
     fn adapt_factor(&self, round_trip: Duration) {

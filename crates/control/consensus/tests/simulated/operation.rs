@@ -270,6 +270,32 @@ fn one_distant_replica_catches_up_and_lets_the_others_restart() {
 }
 
 #[test]
+fn lost_snapshot_request_to_a_distant_replica_times_out_once_the_latency_ends() {
+    let mut cluster = Cluster::start_three(1, &create_small_tuning());
+    let [leader, _, distant] = cluster.get_roles();
+    cluster.lose_power(distant);
+    cluster.append(leader, 100);
+    cluster.simulation.network().set_extra_latency(&cluster.machines[distant], SECOND);
+    let drop_count = Arc::new(AtomicUsize::new(0));
+    let counter = drop_count.clone();
+    cluster.simulation.network().set_filter(move |message| {
+        message.path.ends_with("/install-snapshot").then(|| {
+            counter.fetch_add(1, Ordering::Relaxed);
+            MessageAction::Drop
+        })
+    });
+    cluster.start(distant);
+    while drop_count.load(Ordering::Relaxed) == 0 {
+        assert!(cluster.simulation.now() < 600 * SECOND, "no snapshot was sent");
+        cluster.simulation.run_for(SECOND);
+    }
+    cluster.simulation.network().set_filter(|_| None);
+    cluster.simulation.network().set_extra_latency(&cluster.machines[distant], Duration::ZERO);
+    cluster.simulation.run_for(15 * SECOND);
+    assert!(cluster.get_replica(distant).is_ready());
+}
+
+#[test]
 fn neither_one_slow_peer_nor_a_partition_extends_the_timeouts() {
     let cluster = Cluster::start_three(1, &Tuning::default());
     let [leader, slow_follower, _] = cluster.get_roles();
