@@ -3,13 +3,14 @@
 //! Nodes neither upload to a store without the committed marker nor declare its objects missing. So
 //! a wrong bucket or an unmounted volume delays evictions and resumes, but kills no session.
 
+use std::future::ready;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use sandplane_lifecycle::{ClusterState, Command, SnapshotOrigin, StoreId};
 use sandplane_protocol::ApiError;
 use sandplane_runtime::StoreError;
-use sandplane_snapshot::{SnapshotEngine, StallError};
+use sandplane_snapshot::{ListedSession, SnapshotEngine, StallError};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use crate::node::Node;
@@ -131,12 +132,23 @@ async fn check_store_contents(
     });
     let results: Vec<_> = lookups.buffered(MAX_CONCURRENT_LISTINGS).try_collect().await?;
     let found_count = results.into_iter().filter(|&is_found| is_found).count();
-    // Any session of a backup may have been deleted since.
-    let required_count = if state.recovery_phase().is_some() { 1 } else { sample.len() / 2 + 1 };
-    if found_count < required_count.min(sample.len()) {
-        return Err(BindingError::Missing("recorded snapshots"));
+    // Every session of a backup may have been deleted since, but no template.
+    let is_backup = state.recovery_phase().is_some();
+    let required_count = if is_backup { 1 } else { sample.len() / 2 + 1 };
+    let has_template = sample.iter().any(|it| matches!(it, SnapshotOrigin::Template { .. }));
+    if found_count >= required_count.min(sample.len())
+        || (is_backup && !has_template && has_session_objects(engine).await?)
+    {
+        return Ok(());
     }
-    Ok(())
+    Err(BindingError::Missing("recorded snapshots"))
+}
+
+/// Returns whether the store has a pack or manifest of any session of this cluster. A tombstone does
+/// not count, because releases without store ids wrote them without reading the marker.
+async fn has_session_objects(engine: &SnapshotEngine) -> Result<bool, StallError> {
+    let groups = engine.list_stored_sessions();
+    groups.try_any(|group| ready(group.iter().any(ListedSession::has_objects))).await
 }
 
 /// Returns evenly spaced writers of the recorded templates and snapshots that are not damaged.
@@ -148,4 +160,75 @@ fn sample_owners(state: &ClusterState) -> Vec<SnapshotOrigin> {
     let origins: Vec<_> = templates.map(|it| it.snapshot.origin.clone()).chain(sessions).collect();
     let step = origins.len().div_ceil(SAMPLE_LENGTH).max(1);
     origins.into_iter().step_by(step).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use sandplane_lifecycle::*;
+    use sandplane_runtime_sim::{MachineConfig, SimStore, Simulation, StoreConfig};
+    use sandplane_snapshot::{EngineConfig, format_session_prefix};
+
+    use super::*;
+
+    /// Returns a restored backup without a store id, whose only saved session is `early`.
+    fn create_restored_state(has_template: bool) -> ClusterState {
+        let (size, manifest) = (VmSize::DEFAULT, ManifestDigest::new(1, [1; 32]));
+        let session: SessionId = "early".parse().unwrap();
+        let id = SnapshotId { vm: VmId(1), incarnation: Incarnation(1), sequence: 1 };
+        let origin = SnapshotOrigin::Session { session: session.clone(), id };
+        let name = "base".parse().unwrap();
+        let template = has_template.then(|| SnapshotRef {
+            origin: SnapshotOrigin::Template { name, upload_id: 1, platform: None },
+            manifest: manifest.clone(),
+        });
+        let found = FoundSnapshot { snapshot: SnapshotRef { origin, manifest }, size, template };
+        let mut state = ClusterState::default();
+        state.mark_restored();
+        let steps = [
+            RecoveryStep::Begin { unix_micros: 0, lease_duration: Duration::ZERO },
+            RecoveryStep::RecordSnapshots {
+                unix_millis: 0,
+                sessions: vec![(session, Some(found))],
+            },
+        ];
+        for (index, step) in (1..).zip(steps) {
+            state.apply(Term(1), LogIndex(index), Command::Recover(step)).0.unwrap();
+        }
+        state.mark_restored();
+        state
+    }
+
+    #[test]
+    fn backup_whose_sessions_were_deleted_accepts_only_a_store_with_later_sessions() {
+        let simulation = Simulation::new(0);
+        let store = SimStore::new(&simulation, StoreConfig::default()).unwrap();
+        let client = store.connect(&simulation.add_machine("replica", MachineConfig::default()));
+        let runtime = simulation.start_process("replica").runtime();
+        let cluster: ClusterId = "blue".parse().unwrap();
+        let engine = SnapshotEngine::new(runtime, client, cluster.clone(), EngineConfig::default());
+        let is_accepted = async |has_template| match check_store_contents(
+            &create_restored_state(has_template),
+            &engine,
+        )
+        .await
+        {
+            Ok(()) => true,
+            Err(BindingError::Missing(_)) => false,
+            Err(error) => panic!("{error}"),
+        };
+        let insert_manifest = |cluster: &ClusterId| {
+            let prefix = format_session_prefix(cluster, &"late".parse().unwrap());
+            let key = format!("{prefix}1-1-1/{}.manifest", "0".repeat(32));
+            store.insert_object(&key, "manifest".into());
+        };
+        simulation.block_on(async {
+            assert!(!is_accepted(false).await, "an empty store");
+            engine.write_cluster_marker(StoreId::FIRST).await.unwrap();
+            insert_manifest(&"green".parse().unwrap());
+            assert!(!is_accepted(false).await, "a marker, and another cluster's session");
+            insert_manifest(&cluster);
+            assert!(is_accepted(false).await, "a marker and a later session");
+            assert!(!is_accepted(true).await, "the recorded template is missing");
+        });
+    }
 }
