@@ -128,9 +128,16 @@ impl Host {
     }
 
     /// Returns the number of VMs that are neither destroyed nor lost, with or without an assignment.
+    ///
+    /// An assignment that is newer than the inventory may be for a VM that the inventory counts.
     pub fn vm_count(&self) -> u64 {
-        let unassigned_count = self.get_inventory().map_or(0, |it| it.unassigned_count);
-        self.list_present_vms().count() as u64 + u64::from(unassigned_count)
+        let inventory = self.get_inventory().unwrap_or_default();
+        let newer_vms = self.assignments.values().filter(|(index, assignment)| {
+            *index > inventory.applied_index && !self.is_vm_lost(assignment)
+        });
+        let unassigned_count = inventory.unassigned_count as usize;
+        let overlap_count = newer_vms.take(unassigned_count).count();
+        (self.list_present_vms().count() + unassigned_count - overlap_count) as u64
     }
 
     fn list_present_vms(&self) -> impl Iterator<Item = &Assignment> {

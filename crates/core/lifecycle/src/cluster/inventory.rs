@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::transaction::Transaction;
 use super::{ClusterState, Host, LeaseState, Refusal};
-use crate::{HostId, Incarnation};
+use crate::{HostId, Incarnation, LogIndex};
 
 /// One incarnation's summary of its VMs that have no assignment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub struct VmInventory {
     pub sequence: u64,
     /// Number of those VMs whose process may exist.
     pub unassigned_count: u32,
+    /// The index up to which the agent had applied its assignments, unless `unassigned_count` is 0.
+    pub applied_index: LogIndex,
     /// Whether the report of each is committed, so that each is adopted, awaited or kept.
     pub is_reported: bool,
     /// Whether the machine is shutting down, which drains the host until its next incarnation.

@@ -99,12 +99,7 @@ impl Fixture {
 
     pub(crate) fn register_host(&mut self, host: &str) {
         self.commit(self.create_registration(host));
-        let inventory = VmInventory {
-            sequence: 1,
-            unassigned_count: 0,
-            is_reported: true,
-            is_shutting_down: false,
-        };
+        let inventory = VmInventory { sequence: 1, is_reported: true, ..VmInventory::default() };
         self.report_inventory(host, inventory);
     }
 

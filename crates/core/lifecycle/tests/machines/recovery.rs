@@ -65,12 +65,7 @@ impl Fixture {
         self.commit(Command::RegisterHost(Registration { platform, ..registration }));
         self.report_inventory(
             host,
-            VmInventory {
-                sequence: 1,
-                unassigned_count: 0,
-                is_reported: true,
-                is_shutting_down: false,
-            },
+            VmInventory { sequence: 1, is_reported: true, ..VmInventory::default() },
         );
     }
 

@@ -19,7 +19,7 @@ pub(crate) fn update_inventory(host: &Host) -> bool {
             is_reported &= slot.is_reported.load(Ordering::Relaxed);
         }
     }
-    host.link.set_inventory(unassigned_count, is_reported);
+    host.link.set_inventory(unassigned_count, is_reported, state.applied_index);
     may_change
 }
 

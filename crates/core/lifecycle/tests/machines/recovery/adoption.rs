@@ -3,7 +3,7 @@
 use super::*;
 
 fn create_inventory(sequence: u64, unassigned_count: u32, is_reported: bool) -> VmInventory {
-    VmInventory { sequence, unassigned_count, is_reported, is_shutting_down: false }
+    VmInventory { sequence, unassigned_count, is_reported, ..VmInventory::default() }
 }
 
 #[test]
@@ -182,4 +182,16 @@ fn host_is_drained_only_when_its_current_agent_has_no_unassigned_vm() {
     assert_eq!(state, HostState::Drained);
     fixture.report_inventory("a", create_inventory(3, 0, true));
     assert_eq!(get_status(&fixture), (HostState::Drained, 0));
+}
+
+#[test]
+fn adopted_vm_is_counted_once() {
+    let mut fixture = Fixture::new();
+    fixture.recover(None);
+    fixture.report_inventory("a", create_inventory(2, 2, false));
+    fixture.report_unassigned("a", 1, WRITTEN);
+    assert_eq!(fixture.get_host("a").vm_count(), 2);
+    let applied_index = fixture.get_host("a").assignment_index();
+    fixture.report_inventory("a", VmInventory { applied_index, ..create_inventory(3, 1, true) });
+    assert_eq!(fixture.get_host("a").vm_count(), 2);
 }
