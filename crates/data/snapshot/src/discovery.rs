@@ -19,6 +19,8 @@ use crate::{RestoreError, SnapshotEngine, StallError};
 
 /// Limits the memory of listings, each of which covers 1/32 of the sessions.
 const MAX_CONCURRENT_LISTINGS: usize = 4;
+/// Number of stalled reads after which a manifest is unreadable. One can be an outage that has ended.
+const REQUIRED_STALLS: u32 = 2;
 
 /// A session that has objects or a tombstone in the store.
 #[derive(Clone, Debug)]
@@ -94,17 +96,36 @@ impl SnapshotEngine {
         snapshots.retain(|snapshot| snapshot.snapshot_id() == newest_id);
         let mut result = SearchResult::NoManifest;
         for snapshot in snapshots {
-            match self.read_found_manifest(&snapshot, &session.lengths).await {
-                Ok(manifest) if manifest.is_complete => {
+            match self.try_read_manifest(&snapshot, &session.lengths).await? {
+                Some(manifest) if manifest.is_complete => {
                     return Ok(SearchResult::Manifest(manifest.into()));
                 }
-                Ok(_) if matches!(result, SearchResult::Unreadable(_)) => {}
-                Ok(manifest) => result = SearchResult::Manifest(manifest.into()),
-                Err(RestoreError::Corrupt(_)) => result = SearchResult::Unreadable(snapshot),
-                Err(error) => return Err(error),
+                Some(_) if matches!(result, SearchResult::Unreadable(_)) => {}
+                Some(manifest) => result = SearchResult::Manifest(manifest.into()),
+                None => result = SearchResult::Unreadable(snapshot),
             }
         }
         Ok(result)
+    }
+
+    /// Returns `None` if the manifest is corrupt, or if its reads keep stalling while the marker is
+    /// readable: a store that detects damage itself fails each read of the object.
+    async fn try_read_manifest(
+        &self,
+        listed: &SnapshotRef,
+        lengths: &BTreeMap<String, u64>,
+    ) -> Result<Option<FoundManifest>, RestoreError> {
+        for _ in 0..REQUIRED_STALLS {
+            match self.read_found_manifest(listed, lengths).await {
+                Ok(manifest) => return Ok(Some(manifest)),
+                Err(RestoreError::Corrupt(_)) => break,
+                Err(RestoreError::Stalled(error)) if self.read_cluster_marker().await? => {
+                    tracing::warn!(%error, "cannot read a manifest, although the marker is readable");
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
     }
 
     /// Reads the manifest of a [`SearchResult::Unreadable`] again. It lists first, because a manifest

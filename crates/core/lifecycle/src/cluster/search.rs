@@ -20,7 +20,7 @@ pub enum SearchResult {
     Deleted,
     /// No manifest. It may have packs.
     NoManifest,
-    /// A newest manifest that reads as damaged, so that its digest is truncated.
+    /// A newest manifest that reads as damaged or whose reads fail, so that its digest is truncated.
     Unreadable(SnapshotRef),
     /// A newest manifest that was read.
     Manifest(Box<FoundManifest>),

@@ -4,9 +4,11 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use sandplane_lifecycle::SearchResult;
 use sandplane_runtime::StoreError;
+use sandplane_snapshot::RestoreError;
 use sandplane_vm::Device;
 
 use crate::fixture::{Fixture, Session, run_test};
+use crate::store::Fault;
 
 /// Returns the result of the search for the only session in the store.
 async fn search_store(fixture: &Fixture) -> SearchResult {
@@ -67,5 +69,41 @@ fn counter_floor_is_the_highest_that_was_written() {
             fixture.engine.write_counter_floor(floor).await.unwrap();
             assert_eq!(fixture.engine.read_counter_floor().await, Ok(expected));
         }
+    });
+}
+
+#[test]
+fn newest_manifest_whose_reads_fail_is_unreadable_only_while_the_marker_is_readable() {
+    run_test(0, async |fixture| {
+        let mut session = Session::with_packs("alice", 1);
+        fixture.save_session(&mut session, true).await;
+        session.vm.write(Device::Disk, 0..1, 2);
+        let newest = fixture.save_session(&mut session, true).await;
+        let directory = format!("/{}/", session.last_id);
+        let [key] = fixture.store.find_keys(&directory, ".manifest").try_into().unwrap();
+        let listed = fixture.engine.list_stored_session(session.name.clone()).await.unwrap();
+        let search = || fixture.engine.find_newest_snapshot(&listed);
+
+        for marker_fault in [Fault::Fail, Fault::HideObject] {
+            fixture.store.set_faults(move |_, key| {
+                Some(if key.ends_with("marker") { marker_fault } else { Fault::Fail })
+            });
+            assert!(matches!(search().await, Err(RestoreError::Stalled(_))), "{marker_fault:?}");
+        }
+
+        // An outage that ends just after the read has stalled.
+        let mut is_available = false;
+        fixture.store.set_faults(move |_, key| {
+            is_available |= key.ends_with("marker");
+            (!is_available).then_some(Fault::Fail)
+        });
+        let Ok(SearchResult::Manifest(intact)) = search().await else { panic!() };
+        assert_eq!(intact.found.snapshot, newest);
+
+        fixture.store.set_faults(move |_, it| (it == key).then_some(Fault::Fail));
+        let Ok(SearchResult::Unreadable(unreadable)) = search().await else { panic!() };
+        assert_eq!(unreadable.origin, newest.origin);
+        fixture.store.clear_faults();
+        assert_eq!(fixture.engine.reread_manifest(&unreadable).await, Ok(*intact));
     });
 }
