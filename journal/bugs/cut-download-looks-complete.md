@@ -16,8 +16,8 @@ Every server sets `SO_LINGER` to 0 when it receives an HTTP/1.0 request, and cle
 response. Any other end resets the connection, including the death of the process. This covers guest ports, native requests and
 older guest agents.
 
-The guest agent also sends `Content-Length` for a file above one page. Smaller sizes are not trusted, because `/proc` and `/sys`
-report 0 or 4096. Cost: a download ends at the size that the file had when it was opened, and fails if the file shrinks.
+The guest agent also sends `Content-Length` ([how it is determined](read-of-shorter-file-fails.md)). Cost: a download
+ends at the size that the file had at its start, and one of 1 MiB or more fails if the file shrinks.
 
 ## Tests
 

@@ -97,3 +97,27 @@ async fn removal_of_a_listed_name_that_is_not_utf8_is_refused() {
     let error = agent.call_method("filesystem.Filesystem/Remove", request).await;
     assert_eq!(error["code"], "invalid_argument");
 }
+
+#[tokio::test]
+async fn download_of_a_truncated_file_has_its_declared_length() {
+    let agent = TestAgent::new();
+    std::fs::write(agent.home.join("report"), vec![1; 300_000]).unwrap();
+    let response = agent.open_response(Request::get("/files?path=report"), "").await;
+    std::fs::write(agent.home.join("report"), "").unwrap();
+    let (parts, body) = response.into_parts();
+    let contents = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+    assert_eq!(parts.headers["content-length"], contents.len().to_string());
+}
+
+#[tokio::test]
+async fn download_above_the_buffered_size_is_complete_and_declares_its_length() {
+    let agent = TestAgent::new();
+    for length in [(1 << 20) - 1, 1 << 20, (1 << 20) + 1, 3 << 20] {
+        let expected = Vec::from_iter((0..length).map(|index| (index % 251) as u8));
+        std::fs::write(agent.home.join("large"), &expected).unwrap();
+        let response = agent.open_response(Request::get("/files?path=large"), "").await;
+        assert_eq!(response.headers()["content-length"], length.to_string());
+        let contents = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap();
+        assert!(contents == expected, "{} of {length} bytes", contents.len());
+    }
+}
