@@ -13,15 +13,17 @@ acknowledgement, so the guest agent cannot know what a client has.
 
 These were compared by reasoning; only the last was built.
 
-The adapter keeps the stream open until the agent has answered the confirmation. A `connect` that arrives first therefore finds an
-open stream, and starts at its offset, so there is no race. The adapter does not confirm while the client is behind, or after the
+The confirmation has the number of events that the adapter passed on, because the agent has usually sent more. The adapter keeps the
+stream open, and delays each `connect` to that sandbox, until the agent has answered. The adapter does not confirm while the client is behind, or after the
 connection has timed out.
 
 The log is a sparse memory file, because process 1 can keep a descriptor for the next agent but not a buffer. It costs up to 1 MiB
-of guest memory for each running command and 16 MiB for the ended ones, and a copy of each chunk.
+of guest memory for each running command and 16 MiB for the ended ones, and a copy of each chunk. Output that a slower
+stream has yet to read costs up to 64 MiB more ([why](bugs/slow-second-client-loses-output.md)).
 
 ## What remains
 
 - A close by a proxy in front of the adapter looks like a disconnect, so the output that the proxy held is not repeated.
+- A `connect` that reaches another adapter before the confirmation has arrived finds an open stream, and starts at its offset.
 - If the adapter's machine vanishes, its stream looks open until the host's `--client-timeout`. A `connect` in that time starts at that
   stream's offset. Starting every second client at the confirmed offset would close this, but repeats output in plain use.

@@ -12,8 +12,8 @@ The agent waited for space in every subscriber's queue.
 
 ## Fix
 
-Each stream has an offset in the command's log. One that is 1 MiB behind and has read nothing for 5 s no longer delays another
-stream, and reports its gap.
+Each stream has an offset in the command's log. One that is behind does not delay another stream while its backlog fits
+[a shared budget](slow-second-client-loses-output.md).
 
 A command's only stream still delays it, until the adapter closes that stream after `--client-timeout`. Skipping it too was
 rejected: a client that calls `wait` late, or has a slow callback, would lose output that it now receives whole.

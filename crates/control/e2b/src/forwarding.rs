@@ -92,7 +92,10 @@ impl Adapter {
         id: &SessionId,
         is_resume_required: bool,
     ) -> Result<Binding, E2bError> {
-        let (mut session, is_cached) = self.find_recent_session(id).await?;
+        let (mut session, mut is_cached) = self.find_recent_session(id).await?;
+        if is_cached && !self.probe_binding(&session).await {
+            (session, is_cached) = (self.find_session(id).await?, false);
+        }
         // Without a quorum, a resume fails and no eviction begins.
         let is_resume_required = is_resume_required && !is_cached;
         if !(has_auto_resume(&session) && is_revivable(&session)) {
@@ -111,6 +114,17 @@ impl Adapter {
         require_live(session)?.binding.ok_or_else(|| E2bError::Paused(id.clone()))
     }
 
+    /// Returns whether a host serves the binding of `session`. The probe is activity.
+    async fn probe_binding(&self, session: &Session) -> bool {
+        let Some(binding) = &session.binding else { return false };
+        let request = http::Request::get(format!("{}/health", binding.url))
+            .header(header::AUTHORIZATION, binding.token.to_header_value());
+        let Ok(request) = request.body(Body::empty()) else { return false };
+        let result = self.runtime.timeout(HOST_PROBE_TIMEOUT, self.runtime.send(request)).await;
+        let Ok(Ok(response)) = result else { return false };
+        response.status() != http::StatusCode::CONFLICT && !response.status().is_server_error()
+    }
+
     async fn send_request(
         &self,
         id: &SessionId,
@@ -118,6 +132,9 @@ impl Adapter {
         path_prefix: &str,
         request: Request,
     ) -> Result<Delivery, E2bError> {
+        if path_prefix.is_empty() && request.uri().path() == "/process.Process/Connect" {
+            self.confirmations.wait_for_binding(binding).await;
+        }
         let upgrade = UpgradeRequest::from_request(&request);
         let failure = request.extensions().get().cloned().unwrap_or_default();
         let mut request = rewrite_request(request, 0, &format!("{}{path_prefix}", binding.url))?;
@@ -143,7 +160,13 @@ impl Adapter {
         }
         // A server on a guest's port cannot ask for a request to the agent.
         if path_prefix.is_empty() {
-            response = confirm_after_disconnect(response, &self.runtime, binding, failure);
+            response = confirm_after_disconnect(
+                response,
+                &self.runtime,
+                &self.confirmations,
+                binding,
+                failure,
+            );
         }
         Ok(Delivery::Answered(rewrite_response(response)))
     }

@@ -99,7 +99,8 @@ impl Adapter {
 
     /// Answers without the guest, so that polling neither resumes a sandbox nor keeps it running.
     async fn check_health(&self, id: &SessionId) -> Result<Response, E2bError> {
-        let (session, _) = self.find_recent_session(id).await?;
+        // The cache does not know of a pause, and a probe of its binding would be activity.
+        let session = self.find_session(id).await?;
         match get_state(&session) {
             Some(SandboxState::Running) => {
                 self.require_reachable_host(&session).await?;

@@ -28,6 +28,7 @@ use sandplane_lifecycle::TemplateName;
 use sandplane_protocol::server::discard_unread_bodies;
 use sandplane_runtime::Runtime;
 
+use crate::confirmation::PendingConfirmations;
 use crate::credentials::Credentials;
 use crate::error::E2bError;
 use crate::session_cache::SessionCache;
@@ -40,6 +41,7 @@ struct Adapter {
     /// A cache. A template never changes.
     cpu_counts: Mutex<BTreeMap<TemplateName, u32>>,
     sessions: SessionCache,
+    confirmations: PendingConfirmations,
 }
 
 /// Creates the adapter's routes. `config.api_token` is also the API key that callers present.
@@ -56,6 +58,7 @@ pub fn create_router(
         domain,
         cpu_counts: Mutex::default(),
         sessions: SessionCache::default(),
+        confirmations: PendingConfirmations::default(),
     });
     let router = Router::new()
         .route("/sandboxes", post(lifecycle::create_sandbox))

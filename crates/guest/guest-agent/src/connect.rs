@@ -83,6 +83,37 @@ impl FrameReader {
     }
 }
 
+/// Counts the complete frames of a streaming body, without buffering their messages.
+#[derive(Default)]
+pub struct FrameCounter {
+    /// The number of complete frames.
+    pub frame_count: usize,
+    /// The received part of the current frame's header.
+    header: Vec<u8>,
+    /// The number of bytes received of the current frame's message.
+    message_bytes: usize,
+}
+
+impl FrameCounter {
+    /// Consumes the next `chunk` of the body.
+    pub fn count_frames(&mut self, mut chunk: &[u8]) {
+        while !chunk.is_empty() {
+            let header_bytes = chunk.len().min(FRAME_HEADER_BYTES - self.header.len());
+            self.header.extend_from_slice(&chunk[..header_bytes]);
+            chunk.advance(header_bytes);
+            let Some(mut length) = self.header.get(1..FRAME_HEADER_BYTES) else { return };
+            let missing_bytes = length.get_u32() as usize - self.message_bytes;
+            if chunk.len() < missing_bytes {
+                self.message_bytes += chunk.len();
+                return;
+            }
+            chunk.advance(missing_bytes);
+            self.header.clear();
+            (self.frame_count, self.message_bytes) = (self.frame_count + 1, 0);
+        }
+    }
+}
+
 /// Returns the response of a streaming call, whose status is 200 even after an error. The first
 /// error ends the stream.
 pub(crate) fn encode_stream(

@@ -39,8 +39,8 @@ use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri, header};
 use sandplane_guest_init::CommandStore;
 use serde::{Deserialize, Serialize};
 
+pub use crate::connect::{FrameCounter, is_streaming_call, refuse_stream};
 use crate::connect::{MAX_MESSAGE_BYTES, Message};
-pub use crate::connect::{is_streaming_call, refuse_stream};
 pub use crate::connection::AgentListener;
 use crate::environment::Environment;
 use crate::error::{AgentError, Code};
@@ -61,8 +61,9 @@ pub const FORWARDED_AUTHORIZATION: HeaderName =
 pub const FORWARDED_HOST: HeaderName = HeaderName::from_static("x-forwarded-host");
 /// Carries the caller's own `X-Forwarded-Host`.
 pub const CALLER_FORWARDED_HOST: HeaderName = HeaderName::from_static("sandplane-forwarded-host");
-/// Set on a command's stream: the path to `POST` to, before closing the stream, if its client has
-/// received all of it. Otherwise the command's next stream repeats the output.
+/// Set on a command's stream: the path to `POST` to before closing the stream, with the number of
+/// received events in the query parameter `event_count`. Otherwise the command's next stream repeats
+/// the output.
 pub const CONFIRMATION_HEADER: HeaderName = HeaderName::from_static("sandplane-confirmation-path");
 
 /// Body of `POST /init`.

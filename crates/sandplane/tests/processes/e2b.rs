@@ -612,3 +612,79 @@ async fn sighup_replaces_the_api_key() {
         assert_eq!(create_runtime().send(request).await.unwrap().status(), expected_status);
     }
 }
+
+#[tokio::test]
+async fn cached_binding_of_a_paused_sandbox_gives_no_answer() {
+    let mut adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let id = get_id(&sandbox);
+    for is_upload in [false, true] {
+        let create_routes = |active: Value| {
+            let (mut paused, mut resumed) = (active.clone(), active.clone());
+            (paused["state"], paused["binding"]) = (json!("idle"), Value::Null);
+            let url = active["binding"]["url"].as_str().unwrap();
+            resumed["binding"]["url"] = json!(format!("{url}/resumed"));
+            let read_count = Arc::new(AtomicUsize::new(0));
+            let get_session = async move || {
+                if read_count.fetch_add(1, Ordering::SeqCst) == 0 {
+                    return Json(active);
+                }
+                // Exceeds the 2 s after which the adapter reads its cache.
+                tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+                Json(paused)
+            };
+            Router::new()
+                .route(&format!("/v1/sessions/{id}"), get(get_session))
+                .route("/v1/sessions/{id}/resume", post(Json(resumed)))
+                .route("/resumed/files", post(async |_: String| ([AGENT_HEADER], "written")))
+                .fallback(async |_: String| StatusCode::CONFLICT)
+        };
+        adapter.mock_cluster(&sandbox, json!({}), create_routes).await;
+        adapter.call_agent("GET /health", &sandbox).await.expect_status(204);
+        if is_upload {
+            let token = sandbox["envdAccessToken"].as_str().unwrap();
+            let headers = [("e2b-sandbox-id", id.as_str()), ("x-access-token", token)];
+            let reply = adapter.send_request("POST /files", &headers, json!("x".repeat(200_000)));
+            assert_eq!(reply.await.expect_status(200), "written");
+        } else {
+            adapter.call_agent("GET /health", &sandbox).await.expect_error(502, "was not found");
+        }
+    }
+}
+
+#[tokio::test]
+async fn confirmation_counts_complete_events_and_precedes_the_next_connect() {
+    let mut adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let confirmed_uri = Arc::new(std::sync::Mutex::new(String::new()));
+    let written_uri = confirmed_uri.clone();
+    let confirm = async move |uri: http::Uri| {
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        *written_uri.lock().unwrap() = uri.to_string();
+    };
+    let connect = async move || ([AGENT_HEADER], confirmed_uri.lock().unwrap().clone());
+    // Two frames, and a part of a third.
+    const FRAMES: &str = "\0\0\0\0\x02{}\0\0\0\0\x02{}\0\0\0\0\x02{";
+    let open_stream = async || {
+        let chunks = stream::iter(FRAMES.as_bytes().chunks(3).map(std::io::Result::Ok));
+        let path = [("sandplane-confirmation-path", "/confirm")];
+        ([AGENT_HEADER], path, Body::from_stream(chunks.chain(stream::pending())))
+    };
+    let routes = Router::new()
+        .route("/open", get(open_stream))
+        .route("/confirm", post(confirm))
+        .route("/process.Process/Connect", post(connect));
+    adapter.mock_cluster(&sandbox, json!({}), |_| routes).await;
+    let request = Request::get("/open")
+        .header("e2b-sandbox-id", get_id(&sandbox).as_str())
+        .header("x-access-token", sandbox["envdAccessToken"].as_str().unwrap());
+    let response = adapter.router.clone().oneshot(request.body(Body::empty()).unwrap()).await;
+    let (mut chunks, mut byte_count) = (response.unwrap().into_body().into_data_stream(), 0);
+    while byte_count < FRAMES.len() {
+        byte_count += chunks.next().await.unwrap().unwrap().len();
+    }
+    assert!(futures::poll!(chunks.next()).is_pending());
+    drop(chunks);
+    let reply = adapter.call_agent("POST /process.Process/Connect", &sandbox).await;
+    assert_eq!(reply.expect_status(200), "/confirm?event_count=2");
+}

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::unix::pipe::{Receiver, Sender};
 
 use super::log_file::{LogFile, Source};
-use super::messages::{Outcome, StartRequest};
+use super::messages::{Outcome, ProcessConfig, StartRequest};
 
 pub(super) const COUNT_AFTER_END: usize = 2;
 pub(super) const COUNT_WITHOUT_INPUT: usize = 4;
@@ -60,8 +60,14 @@ impl RecordFile {
         Ok((record, deserializer.into_iter().next().transpose()?))
     }
 
-    pub(super) fn append_outcome(&self, outcome: &Outcome) -> io::Result<()> {
-        self.0.write_all_at(&serde_json::to_vec(outcome)?, self.0.metadata()?.len())
+    /// Replaces the contents by `outcome` and by `record` without its command line and environment.
+    pub(super) fn write_outcome(&self, record: &Record, outcome: &Outcome) -> io::Result<()> {
+        let (process, tag) = (ProcessConfig::default(), record.request.tag.clone());
+        let record = Record { request: StartRequest { process, tag, ..record.request }, ..*record };
+        let bytes = [serde_json::to_vec(&record)?, serde_json::to_vec(outcome)?].concat();
+        // If the agent dies between these calls, `read_contents` ignores the trailing bytes.
+        self.0.write_all_at(&bytes, 0)?;
+        self.0.set_len(bytes.len() as u64)
     }
 }
 

@@ -14,7 +14,7 @@ use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 
 const HEADER_BYTES: u64 = 24;
 const ENTRY_HEADER_BYTES: usize = 5;
-const PAGE_BYTES: u64 = 4096;
+pub(super) const PAGE_BYTES: u64 = 4096;
 
 /// What an entry contains.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -1,5 +1,6 @@
 //! The service `process.Process`.
 
+mod backlog;
 mod descriptors;
 mod log_file;
 mod messages;
@@ -13,13 +14,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
 use futures::{Stream, stream};
 use http::{HeaderMap, StatusCode};
 use rustix::process::Signal;
+use serde::Deserialize;
 use serde_json::{Value, json};
 
 use self::descriptors::Record;
@@ -69,11 +71,20 @@ fn encode_output(
     (path.map(|path| [(CONFIRMATION_HEADER, path)]), response).into_response()
 }
 
+#[derive(Deserialize)]
+struct ConfirmationQuery {
+    event_count: Option<usize>,
+}
+
 async fn confirm_stream(
     State(agent): State<Arc<Agent>>,
     Path(id): Path<u64>,
+    Query(query): Query<ConfirmationQuery>,
 ) -> Result<StatusCode, AgentError> {
-    agent.processes.confirm_stream(id).map_err(|error| Code::Internal.with_message(error))?;
+    agent
+        .processes
+        .confirm_stream(id, query.event_count)
+        .map_err(|error| Code::Internal.with_message(error))?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -5,23 +5,26 @@
 //! client's disconnect. A new stream starts at the first output that is neither confirmed nor sent
 //! on a stream that is still open.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
 use serde_json::Value;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
+use super::backlog::BacklogBudget;
 use super::log_file::{Header, LogFile, Source};
 use super::messages::{self, Outcome};
 use crate::error::{AgentError, Code};
 
 /// A command keeps at least this much of its latest output, counting 5 bytes for each read.
 const RETAINED_BYTES: u64 = 1 << 20;
-/// A stream that has not been read for this long no longer delays the command's other streams.
-const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often a delayed command checks whether other commands have released backlog memory.
+const BUDGET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How many of a stream's latest events a confirmation can refer to.
+const MAX_EVENT_OFFSET_COUNT: usize = 1 << 16;
 /// Keeps proxies and clients from closing the stream of a silent command.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 const GAP_MESSAGE: &str = "sandplane: output was discarded, because no client read it in time";
@@ -30,10 +33,26 @@ pub(super) type Event = Result<Value, AgentError>;
 
 struct Cursor {
     offset: u64,
-    read_time: Instant,
-    /// Its unread output may be discarded.
-    is_stalled: bool,
     has_gap: bool,
+    /// The number of events sent, including the start event.
+    event_count: usize,
+    /// The value of `offset` after each of the latest events.
+    event_offsets: VecDeque<u64>,
+}
+
+impl Cursor {
+    fn record_event(&mut self) {
+        if self.event_offsets.len() == MAX_EVENT_OFFSET_COUNT {
+            self.event_offsets.pop_front();
+        }
+        self.event_offsets.push_back(self.offset);
+        self.event_count += 1;
+    }
+
+    /// Returns the offset after the first `event_count` events, if it is known.
+    fn find_offset(&self, event_count: usize) -> Option<u64> {
+        self.event_offsets.iter().nth_back(self.event_count.checked_sub(event_count)?).copied()
+    }
 }
 
 struct State {
@@ -42,26 +61,38 @@ struct State {
     cursors: BTreeMap<u64, Cursor>,
     outcome: Option<Outcome>,
     is_outcome_sent: bool,
+    /// The output beyond [`RETAINED_BYTES`] that a stream has yet to read.
+    backlog_bytes: u64,
+    budget: BacklogBudget,
 }
 
 impl State {
-    /// Returns whether every stream has space for more output. If only some have, it marks the
-    /// others as stalled after [`STALL_TIMEOUT`].
-    fn check_capacity(&mut self) -> bool {
-        let oldest_offset = self.file.header.end_offset.saturating_sub(RETAINED_BYTES);
-        let is_full = |cursor: &Cursor| cursor.offset < oldest_offset;
-        if !self.cursors.values().all(is_full) {
-            for cursor in self.cursors.values_mut().filter(|cursor| is_full(cursor)) {
-                cursor.is_stalled = cursor.read_time.elapsed() >= STALL_TIMEOUT;
-            }
-        }
-        self.cursors.values().all(|cursor| cursor.is_stalled || !is_full(cursor))
+    fn get_retention_offset(&self) -> u64 {
+        self.file.header.end_offset.saturating_sub(RETAINED_BYTES)
+    }
+
+    /// Returns whether the command may continue: no stream is behind, or another stream waits for
+    /// output and the budget allows a backlog.
+    fn has_capacity(&self) -> bool {
+        let is_behind = |cursor: &Cursor| cursor.offset < self.get_retention_offset();
+        !self.cursors.values().any(is_behind)
+            || (!self.cursors.values().all(is_behind) && self.budget.has_capacity())
+    }
+
+    /// Discards the output beyond [`RETAINED_BYTES`] that no stream has yet to read.
+    fn trim_log(&mut self) -> io::Result<()> {
+        let retention_offset = self.get_retention_offset();
+        let offset = self.cursors.values().map(|it| it.offset).fold(retention_offset, u64::min);
+        let offset = offset.max(self.file.header.start_offset);
+        let backlog_bytes = retention_offset.saturating_sub(offset);
+        self.budget.update_usage(self.backlog_bytes, backlog_bytes);
+        self.backlog_bytes = backlog_bytes;
+        self.file.discard_entries(offset)
     }
 
     /// Returns the next event of stream `id`, or `None` after its last.
     fn read_event(&mut self, id: u64, gap_source: Source) -> Option<Event> {
         let cursor = self.cursors.get_mut(&id)?;
-        (cursor.read_time, cursor.is_stalled) = (Instant::now(), false);
         if cursor.offset < self.file.header.start_offset {
             (cursor.offset, cursor.has_gap) = (self.file.header.start_offset, true);
             let text = format!("\r\n[{GAP_MESSAGE}]\r\n");
@@ -93,42 +124,47 @@ pub(super) struct Output {
 }
 
 impl Output {
-    pub(super) fn new(file: LogFile, has_terminal: bool) -> Self {
-        let state = State { file, cursors: BTreeMap::new(), outcome: None, is_outcome_sent: false };
+    pub(super) fn new(file: LogFile, has_terminal: bool, budget: BacklogBudget) -> Self {
+        let state = State {
+            file,
+            cursors: BTreeMap::new(),
+            outcome: None,
+            is_outcome_sent: false,
+            backlog_bytes: 0,
+            budget,
+        };
         let gap_source = if has_terminal { Source::Terminal } else { Source::Stderr };
         Self { state: watch::Sender::new(state), gap_source }
     }
 
-    /// Runs `operation`, and wakes all tasks that wait for the state.
+    /// Runs `operation`, releases the backlog that it made unnecessary, and wakes all tasks that
+    /// wait for the state.
     fn update_state<T>(&self, operation: impl FnOnce(&mut State) -> T) -> T {
         let mut result = None;
-        self.state.send_modify(|state| result = Some(operation(state)));
+        self.state.send_modify(|state| {
+            result = Some(operation(state));
+            if state.backlog_bytes > 0
+                && let Err(error) = state.trim_log()
+            {
+                eprintln!("cannot discard a command's output: {error}");
+            }
+        });
         result.expect("send_modify calls its argument")
     }
 
     /// Delays the command for a slow client, which then misses nothing.
     pub(super) async fn wait_for_capacity(&self) {
         let mut changes = self.state.subscribe();
-        loop {
-            let mut has_capacity = false;
-            self.state.send_if_modified(|state| {
-                has_capacity = state.check_capacity();
-                false
-            });
-            if has_capacity {
-                return;
-            }
-            timeout(STALL_TIMEOUT, changes.changed()).await.ok();
+        while !changes.borrow_and_update().has_capacity() {
+            timeout(BUDGET_CHECK_INTERVAL, changes.changed()).await.ok();
         }
     }
 
-    /// Discards no output that a stream still has to read, unless that stream is stalled.
+    /// Discards no output that a stream still has to read.
     pub(super) fn append_data(&self, source: Source, data: &[u8]) -> io::Result<()> {
         self.update_state(|state| {
             state.file.append_entry(source, data)?;
-            let oldest_offset = state.file.header.end_offset.saturating_sub(RETAINED_BYTES);
-            let offsets = state.cursors.values().filter(|it| !it.is_stalled).map(|it| it.offset);
-            state.file.discard_entries(offsets.fold(oldest_offset, u64::min))
+            state.trim_log()
         })
     }
 
@@ -140,20 +176,24 @@ impl Output {
         self.state.borrow().is_outcome_sent
     }
 
+    /// Excludes the backlog, which has its own bound.
     pub(super) fn count_retained_bytes(&self) -> u64 {
-        let header = self.state.borrow().file.header;
-        header.end_offset - header.start_offset
+        let state = self.state.borrow();
+        state.file.header.end_offset - state.file.header.start_offset - state.backlog_bytes
     }
 
-    /// Ends stream `id`, if it is open, and records that its client has all that it was sent.
-    pub(super) fn confirm_stream(&self, id: u64) -> io::Result<()> {
+    /// Ends stream `id`, if it is open, and records that its client has its first `event_count`
+    /// events, or by default all that it was sent. A count without a known offset confirms nothing.
+    pub(super) fn confirm_stream(&self, id: u64, event_count: Option<usize>) -> io::Result<()> {
         if !self.state.borrow().cursors.contains_key(&id) {
             return Ok(());
         }
         self.update_state(|state| {
             let header = state.file.header;
-            let offset = state.cursors.remove(&id).map_or(0, |cursor| cursor.offset);
-            let confirmed_offset = header.confirmed_offset.max(offset);
+            let cursor = state.cursors.remove(&id);
+            let offset =
+                cursor.and_then(|it| it.find_offset(event_count.unwrap_or(it.event_count)));
+            let confirmed_offset = header.confirmed_offset.max(offset.unwrap_or(0));
             state.file.write_header(Header { confirmed_offset, ..header })
         })
     }
@@ -164,7 +204,7 @@ impl Output {
             let offsets = state.cursors.values().map(|cursor| cursor.offset);
             let offset = offsets.fold(state.file.header.confirmed_offset, u64::max);
             let cursor =
-                Cursor { offset, read_time: Instant::now(), is_stalled: false, has_gap: false };
+                Cursor { offset, has_gap: false, event_count: 1, event_offsets: [offset].into() };
             state.cursors.insert(id, cursor);
         });
         let reader = Reader { output: self.clone(), id };
@@ -182,15 +222,50 @@ impl Reader {
     async fn read_event(&self) -> Option<Event> {
         let Self { output, id } = self;
         let mut changes = output.state.subscribe();
-        if timeout(KEEPALIVE_INTERVAL, changes.wait_for(|it| it.has_event(*id))).await.is_err() {
-            return Some(Ok(messages::create_keepalive_event()));
-        }
-        output.update_state(|state| state.read_event(*id, output.gap_source))
+        let is_idle =
+            timeout(KEEPALIVE_INTERVAL, changes.wait_for(|it| it.has_event(*id))).await.is_err();
+        output.update_state(|state| {
+            let event = if is_idle {
+                Some(Ok(messages::create_keepalive_event()))
+            } else {
+                state.read_event(*id, output.gap_source)
+            };
+            if let Some(cursor) = state.cursors.get_mut(id) {
+                cursor.record_event();
+            }
+            event
+        })
     }
 }
 
 impl Drop for Reader {
     fn drop(&mut self) {
         self.output.update_state(|state| state.cursors.remove(&self.id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn backlog_delays_the_command_at_its_budget_and_is_released_with_its_stream() {
+        let (budget, chunk) = (BacklogBudget::new(2 << 20), vec![0; 64 << 10]);
+        let file = LogFile::from_descriptor(LogFile::create_descriptor().unwrap()).unwrap();
+        let output = Output::new(file, false, budget.clone());
+        let unread_events = output.open_stream(1, 1);
+        let mut events = std::pin::pin!(output.open_stream(2, 1).skip(1));
+        let mut chunk_count = 0;
+        while chunk_count < 100 && output.wait_for_capacity().now_or_never().is_some() {
+            output.append_data(Source::Stdout, &chunk).unwrap();
+            events.next().await.unwrap().unwrap();
+            chunk_count += 1;
+        }
+        assert_eq!(chunk_count * chunk.len(), 3 << 20);
+        drop(unread_events);
+        assert!(budget.has_capacity());
+        assert!(output.count_retained_bytes() < RETAINED_BYTES + 2 * chunk.len() as u64);
     }
 }

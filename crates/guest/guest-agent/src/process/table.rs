@@ -14,6 +14,7 @@ use sandplane_guest_init::{CommandStore, StoredCommand};
 use serde_json::{Value, json};
 use tokio::net::unix::pipe::Receiver;
 
+use super::backlog::BacklogBudget;
 use super::descriptors::{
     COUNT_AFTER_END, COUNT_WITHOUT_INPUT, Files, MAX_COUNT_PER_COMMAND, Record, RecordFile,
     Streams, read_clock,
@@ -29,7 +30,7 @@ use crate::error::{AgentError, Code, IoContext};
 
 /// The number of ended commands whose output and exit code are kept.
 const MAX_ENDED_COUNT: usize = 256;
-/// Bounds the retained output of all ended commands together.
+/// Bounds the retained output and tags of all ended commands together.
 const MAX_ENDED_BYTES: u64 = 16 << 20;
 
 struct Entry {
@@ -43,6 +44,11 @@ struct Entry {
 }
 
 impl Entry {
+    /// The tag is both in this entry and in the record.
+    fn count_retained_bytes(&self) -> u64 {
+        self.output.count_retained_bytes() + 2 * self.tag.as_ref().map_or(0, String::len) as u64
+    }
+
     fn is_selected(&self, selector: &Selector) -> bool {
         match selector {
             Selector::Pid(pid) => self.pid == *pid,
@@ -58,6 +64,7 @@ pub(crate) struct ProcessTable {
     /// Starts at the clock's nanoseconds, so that it repeats no id of an earlier agent.
     next_stream_id: AtomicU64,
     store: Option<Arc<CommandStore>>,
+    backlog_budget: BacklogBudget,
 }
 
 impl ProcessTable {
@@ -69,6 +76,7 @@ impl ProcessTable {
             next_key: commands.iter().map(|command| command.key + 1).max().unwrap_or(0).into(),
             next_stream_id: (read_clock().as_nanos() as u64).into(),
             store: store.map(Arc::new),
+            backlog_budget: BacklogBudget::from_memory_size(),
         });
         for command in commands {
             let (key, pid) = (command.key, command.pid);
@@ -127,7 +135,7 @@ impl ProcessTable {
     }
 
     fn add_entry(&self, key: u64, pid: u32, record: &Record, log: LogFile) -> Output {
-        let output = Output::new(log, record.request.pty.is_some());
+        let output = Output::new(log, record.request.pty.is_some(), self.backlog_budget.clone());
         let tag = record.request.tag.clone();
         let entry =
             Entry { pid, tag, output: output.clone(), process: None, end_time: Duration::ZERO };
@@ -149,7 +157,7 @@ impl ProcessTable {
             let store_status = |status| table.update_store(|it| it.set_wait_status(key, status));
             let outcome = process.wait_for_end(status_source, &pipes, store_status).await;
             table.update_store(|store| {
-                record_file.append_outcome(&outcome)?;
+                record_file.write_outcome(&process.record, &outcome)?;
                 store.truncate_descriptors(key, COUNT_AFTER_END)
             });
             table.end_process(key, outcome);
@@ -161,15 +169,15 @@ impl ProcessTable {
     fn end_process(&self, key: u64, outcome: Outcome) {
         let mut entries = self.entries.lock();
         let mut ended = Vec::from_iter(entries.iter().filter(|(_, it)| it.process.is_none()).map(
-            |(&key, Entry { output, end_time, .. })| {
-                (!output.is_outcome_sent(), *end_time, key, output.count_retained_bytes())
+            |(&key, entry)| {
+                (!entry.output.is_outcome_sent(), entry.end_time, key, entry.count_retained_bytes())
             },
         ));
         ended.sort_unstable();
         let Some(entry) = entries.get_mut(&key) else { return };
         (entry.process, entry.end_time) = (None, read_clock());
         entry.output.set_outcome(outcome);
-        let mut total_bytes = entry.output.count_retained_bytes();
+        let mut total_bytes = entry.count_retained_bytes();
         for (index, (_, _, key, byte_count)) in ended.into_iter().rev().enumerate() {
             total_bytes += byte_count;
             if index + 1 >= MAX_ENDED_COUNT || (total_bytes > MAX_ENDED_BYTES && byte_count > 0) {
@@ -206,8 +214,11 @@ impl ProcessTable {
         Ok(self.open_stream(&entry.output, entry.pid))
     }
 
-    pub(super) fn confirm_stream(&self, id: u64) -> io::Result<()> {
-        self.entries.lock().values().try_for_each(|entry| entry.output.confirm_stream(id))
+    pub(super) fn confirm_stream(&self, id: u64, event_count: Option<usize>) -> io::Result<()> {
+        self.entries
+            .lock()
+            .values()
+            .try_for_each(|entry| entry.output.confirm_stream(id, event_count))
     }
 
     pub(super) async fn close_input(&self, selector: &Selector) -> Result<(), AgentError> {

@@ -91,7 +91,7 @@ impl TestAgent {
 
     /// Closes a stream as the adapter does after a client's disconnect.
     pub(crate) async fn confirm_stream(&self, events: Events) {
-        let path = events.headers["sandplane-confirmation-path"].to_str().unwrap();
+        let path = events.get_confirmation_path();
         assert_eq!(self.send_request(Request::post(path), "").await.0, 204);
     }
 
@@ -131,6 +131,10 @@ pub(crate) struct Output {
 }
 
 impl Events {
+    pub(crate) fn get_confirmation_path(&self) -> &str {
+        self.headers["sandplane-confirmation-path"].to_str().unwrap()
+    }
+
     async fn read_bytes(&mut self, length: usize) -> BytesMut {
         while self.buffer.len() < length {
             self.buffer.extend_from_slice(&self.chunks.next().await.unwrap().unwrap());

@@ -59,5 +59,24 @@ async fn unread_stream_does_not_block_another() {
     agent.call_method("process.Process/SendInput", create_input(&process, "\n")).await;
     let output = events.read_to_end().await;
     assert!(output.stdout.lines().map(|line| line.parse::<u32>().unwrap()).eq(1..=500_000));
-    assert!(unread.read_to_end().await.stderr.contains("output was discarded"));
+    let late_output = unread.read_to_end().await;
+    assert_eq!(late_output.stderr, "");
+    assert!(late_output.stdout == output.stdout, "{} bytes", late_output.stdout.len());
+}
+
+#[tokio::test]
+async fn confirmation_covers_only_the_events_that_it_counts() {
+    let agent = TestAgent::new();
+    let script = "echo one; read line; echo two; read line";
+    let mut events = agent.start_script(script, json!({})).await;
+    let process = events.read_selector().await;
+    events.read_until(|output| output.stdout == "one\n").await;
+    agent.call_method("process.Process/SendInput", create_input(&process, "\n")).await;
+    events.read_until(|output| output.stdout == "two\n").await;
+    // The start event and the first line.
+    let uri = format!("{}?event_count=2", events.get_confirmation_path());
+    assert_eq!(agent.send_request(http::Request::post(uri), "").await.0, 204);
+
+    agent.call_method("process.Process/SendInput", create_input(&process, "\n")).await;
+    assert_eq!(agent.connect_process(&process).await.read_to_end().await.stdout, "two\n");
 }

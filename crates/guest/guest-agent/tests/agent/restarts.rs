@@ -221,3 +221,24 @@ async fn environment_is_read_from_the_disk_and_never_dropped_silently() {
     let error = agent.start_script("true", json!({})).await.read_to_end().await.error;
     assert!(error["message"].as_str().unwrap().contains("environment.json"), "{error}");
 }
+
+#[tokio::test]
+async fn ended_command_keeps_its_tag_and_exit_code_but_not_its_request() {
+    run_supervised(async |mut agent| {
+        let envs = json!({ "SECRET": "x".repeat(100_000) });
+        let options = json!({ "tag": "ended", "process": { "envs": envs } });
+        agent.client.start_script("exit 3", options).await.read_to_end().await;
+        // This process is the supervisor, so it has the descriptor of each record.
+        let paths = std::fs::read_dir("/proc/self/fd").unwrap().map(|it| it.unwrap().path());
+        let records = paths.filter(|path| {
+            path.read_link().is_ok_and(|it| it.to_string_lossy().starts_with("/memfd:command"))
+        });
+        let max_size = records.map(|path| path.metadata().unwrap().len()).max().unwrap();
+        assert!(max_size < 1000, "a record has {max_size} bytes");
+
+        agent.restart_agent().await;
+        let events = agent.client.connect_process(&json!({ "tag": "ended" })).await;
+        assert_eq!(events.read_to_end().await.end["exitCode"], 3);
+    })
+    .await;
+}
