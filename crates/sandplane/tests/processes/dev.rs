@@ -84,9 +84,10 @@ fn signal_node(node: &NodeDescription, signal: Signal) {
     kill_process(Pid::from_raw(node.pid as i32).unwrap(), signal).unwrap();
 }
 
-/// Returns whether the node's process exists, even as a zombie.
+/// Returns whether the node's process exists, even as a zombie. Another may have reused its id.
 fn has_process(node: &NodeDescription) -> bool {
-    Path::new("/proc").join(node.pid.to_string()).exists()
+    fs::read_to_string(format!("/proc/{}/cmdline", node.pid))
+        .is_ok_and(|text| text.is_empty() || text.split_terminator('\0').eq(&node.argv))
 }
 
 pub(crate) fn assert_no_processes(description: &ClusterDescription) {

@@ -149,7 +149,14 @@ async fn replica_that_forms_its_own_cluster_neither_stops_nor_takes_a_host() {
     cluster.restart_node("host-1").unwrap();
     tokio::time::sleep(2 * crate::support::SECOND).await;
     ["2", "3"].into_iter().for_each(|id| cluster.continue_node(id).unwrap());
-    cluster.wait_for_node("host-1").await.unwrap();
+    // The cluster's client may ask the misconfigured replica, so the agent is asked instead.
+    let agent_url = cluster.get_node("host-1").unwrap().url;
+    wait_until("the agent has a lease", async || {
+        std::net::TcpStream::connect(agent_url.trim_start_matches("http://")).is_ok()
+            && crate::support::send_request(&agent_url, "GET /readyz", None, "").await.status()
+                == 200
+    })
+    .await;
     let hosts = cluster.call_api("GET /v1/hosts", "").await;
     assert_eq!(hosts.body(), r#"{"hosts":[]}"#);
     cluster.kill_node("1").await.unwrap();
