@@ -30,9 +30,8 @@ const PANIC: &str = "echo c > /proc/sysrq-trigger";
 const POWER_OFF: &str = "python3 -c 'import ctypes; ctypes.CDLL(None).reboot(0x4321fedc)'";
 const HALT: &str =
     "python3 -c 'import ctypes; ctypes.CDLL(None).reboot(ctypes.c_uint(0xcdef0123))'";
-/// Without an alarm. The init of earlier releases does not mount `/sys/power`.
-const SUSPEND: &str = r#"python3 -c 'import ctypes; ctypes.CDLL(None).umount(b"/sys/power")'
-    echo mem > /sys/power/state"#;
+/// Without an alarm. The init of earlier releases leaves `/sys/power/state` writable.
+const SUSPEND: &str = "chmod 644 /sys/power/state; echo mem > /sys/power/state";
 const ERASE_SUPERBLOCK: &str =
     "fsfreeze -f /; dd if=/dev/zero of=/dev/vda bs=4096 count=1 conv=fsync";
 /// Only the journal holds the new file's metadata.
@@ -187,7 +186,7 @@ async fn check_suspension<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
     let mut vm = snapshot.start_vm(&*driver, &create_key(1)).await;
     run_shell(&*vm, WRITE_FILES).await;
     let refused = "(echo freeze > /sys/power/state) 2>&1; true";
-    assert!(run_shell(&*vm, refused).await.contains("Read-only file system"));
+    assert!(run_shell(&*vm, refused).await.contains("Permission denied"));
     for (count, delay_millis) in (1..).zip([None, Some(550), Some(600), Some(800), Some(1400)]) {
         let suspend =
             format!("(mkdir /run/{count} || exit; sleep 0.5; {SUSPEND}) > /dev/null 2>&1 &");
@@ -206,6 +205,19 @@ async fn check_suspension<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
         );
         assert_eq!(retry_shell(&*vm, &wait).await, "disk\nmemory\n");
     }
+}
+
+/// The kernel refuses this if another mount covers a part of the init's sysfs.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU; .ci/qemu runs it"]
+async fn user_namespace_mounts_sysfs() {
+    let machine = QemuMachine::<false>::default();
+    let driver = machine.open_qemu_driver().await;
+    let vm = get_template().await.start_vm(&*driver, &create_key(1)).await;
+    let command = r#"unshare --map-root-user --mount --net python3 -c 'import ctypes
+MS_NOATIME = ctypes.c_ulong(1024)
+print(ctypes.CDLL(None).mount(b"sysfs", b"/sys", b"sysfs", MS_NOATIME, None))'"#;
+    assert_eq!(run_shell(&*vm, command).await, "0");
 }
 
 /// A suspension cuts the open requests, so `command` has to be idempotent.

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use rustix::mount::{MountFlags, mount, mount_bind, mount_move, mount_remount};
+use rustix::mount::{MountFlags, mount, mount_move};
 use rustix::system::{finit_module, sethostname};
 use sandplane_guest_init::{AGENT_PATH, MODULE_DIRECTORY};
 
@@ -16,7 +16,8 @@ use crate::kernel::enable_loopback;
 
 pub(crate) const INSTALLED_AGENT_PATH: &str = "/run/sandplane-guest-agent";
 const DISK_PATH: &str = "/dev/vda";
-const POWER_DIRECTORY: &str = "/sys/power";
+/// A write to one of these files suspends the guest.
+const SUSPEND_PATHS: [&str; 2] = ["/sys/power/state", "/sys/power/autosleep"];
 const NEW_ROOT: &str = "/new-root";
 const DEVICE_TIMEOUT: Duration = Duration::from_secs(120);
 /// `MODULE_INIT_COMPRESSED_FILE` of `finit_module`.
@@ -48,7 +49,7 @@ pub(crate) fn prepare_system() -> anyhow::Result<()> {
     for (kind, path, options) in VIRTUAL_FILE_SYSTEMS {
         mount_file_system(kind, kind, path, options)?;
     }
-    disable_suspend().context("cannot make /sys/power read-only")?;
+    disable_suspend().context("cannot disable suspend in /sys/power")?;
     symlink("/proc/self/fd", "/dev/fd")?;
     for (descriptor, name) in ["stdin", "stdout", "stderr"].into_iter().enumerate() {
         symlink(format!("/proc/self/fd/{descriptor}"), format!("/dev/{name}"))?;
@@ -60,12 +61,12 @@ pub(crate) fn prepare_system() -> anyhow::Result<()> {
 }
 
 /// The host cannot wake a guest that suspends to idle without an alarm.
+///
+/// sysfs enforces a file's mode for root too. A read-only mount over a part of sysfs would keep user
+/// namespaces from mounting their own.
 fn disable_suspend() -> io::Result<()> {
-    if Path::new(POWER_DIRECTORY).exists() {
-        mount_bind(POWER_DIRECTORY, POWER_DIRECTORY)?;
-        mount_remount(POWER_DIRECTORY, MountFlags::BIND | MountFlags::RDONLY, "")?;
-    }
-    Ok(())
+    let mut paths = SUSPEND_PATHS.into_iter().filter(|path| Path::new(path).exists());
+    paths.try_for_each(|path| fs::set_permissions(path, fs::Permissions::from_mode(0o444)))
 }
 
 fn mount_file_system(source: &str, kind: &str, path: &str, options: &CStr) -> anyhow::Result<()> {
