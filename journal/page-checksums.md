@@ -24,7 +24,8 @@ with its own CRC-32 have the same CRC, and databases write such pages.
 
 An eager QEMU guest writes its disk's copy without the supervisor, so that file has no checksums. It
 gets the second option, before each forwarded chunk and after each capture, and `fdatasync` on
-overlayfs.
+overlayfs. The supervisor's own pages of such a guest are a second copy, so a lost one is written
+again (`bugs/lost-second-copy-ends-eager-guest.md`).
 
 A lost page that the saved snapshot also holds could be loaded again. That was not built: the host
 stops paging once no page is missing, and the loss is reported like any crash of a VM.

@@ -52,6 +52,10 @@ fn compute_checksum(page: &[u8]) -> [u8; CHECKSUM_BYTES] {
     (XxHash3_64::oneshot(page) ^ *ZERO_PAGE_HASH).to_le_bytes()
 }
 
+fn is_io_error(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(libc::EIO)
+}
+
 fn get_checksum_offset(data_offset: u64) -> u64 {
     data_offset / PAGE as u64 * CHECKSUM_BYTES as u64
 }
@@ -85,13 +89,10 @@ impl PageFile {
     /// Like [`Self::read_verified`], and tells a lost page from a read that may succeed later. Only
     /// the VM calls this, because the kernel reports a writeback error once.
     pub(crate) fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<(), PageFileError> {
-        let is_io_error = |error: &io::Error| error.raw_os_error() == Some(libc::EIO);
-        // An empty read needs no device. A file system that fails it must be mounted again, which
-        // first needs the VM's exit.
         let has_lost_pages = || {
             poll_writeback_error(&self.data)
                 .is_err_and(|it| it.kind() != io::ErrorKind::Unsupported)
-                || self.data.read_at(&mut [], 0).is_err_and(|error| is_io_error(&error))
+                || self.is_shut_down()
         };
         self.read_verified(offset, buffer).map_err(|error| match error {
             PageFileError::Io(error) if is_io_error(&error) && has_lost_pages() => {
@@ -99,6 +100,12 @@ impl PageFile {
             }
             error => error,
         })
+    }
+
+    /// Returns whether the file system must be mounted again, which first needs the VM's exit.
+    pub(crate) fn is_shut_down(&self) -> bool {
+        // An empty read needs no device.
+        self.data.read_at(&mut [], 0).is_err_and(|error| is_io_error(&error))
     }
 
     /// Fills `buffer` with the bytes that were last written at `offset`.

@@ -259,6 +259,15 @@ impl<S: Storage> Pages<S> {
         Ok(())
     }
 
+    /// Writes the whole pages `data` without reading their old contents. That ends the open capture,
+    /// and a failure leaves the pages undefined.
+    pub(crate) fn replace(&mut self, device: Device, offset: u64, data: &[u8]) -> io::Result<()> {
+        let pages = self.get_page_range(offset, data.len());
+        self.apply_pending_undo(device)?;
+        self.dirty.mark_written(device, pages.clone());
+        self.restore(device, &pages.collect(), data)
+    }
+
     fn apply_pending_undo(&mut self, device: Device) -> io::Result<()> {
         if let Some(undo) = &self.pending_undos[device as usize] {
             write_all(&mut self.storage, Area::Live(device), undo.offset, &undo.data)

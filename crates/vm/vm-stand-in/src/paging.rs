@@ -123,6 +123,12 @@ impl<P: Platform> Guest<P> {
         Ok(())
     }
 
+    /// Writes the whole pages `data` at `offset` over pages that cannot be read, and ends the open
+    /// capture. After a failure the caller must write them again before the next capture.
+    pub fn replace_pages(&self, device: Device, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.state.lock().pages.replace(device, offset, data)
+    }
+
     /// Records that a request was answered. The first call that follows a read completes
     /// [`AccessedPages::first_answer`](sandplane_vm::AccessedPages::first_answer).
     pub fn record_answer(&self) {

@@ -32,14 +32,22 @@ impl Overflow {
         offset: u64,
         buffer: &mut [u8],
     ) -> Result<(), PageFileError> {
-        file.read_at(offset, buffer)?;
+        // The file can have lost a hidden page, so only the ranges between them are read.
+        let read_file = |start: usize, part: &mut [u8]| match part {
+            [] => Ok(()),
+            _ => file.read_at(offset + start as u64, part),
+        };
+        let mut filled_bytes = 0;
         for (&page_offset, page) in self.select_pages(offset, buffer.len()) {
+            let start = page_offset.saturating_sub(offset) as usize;
+            read_file(filled_bytes, &mut buffer[filled_bytes..start])?;
             let source = &page[offset.saturating_sub(page_offset) as usize..];
-            let target = &mut buffer[page_offset.saturating_sub(offset) as usize..];
+            let target = &mut buffer[start..];
             let length = source.len().min(target.len());
             target[..length].copy_from_slice(&source[..length]);
+            filled_bytes = start + length;
         }
-        Ok(())
+        read_file(filled_bytes, &mut buffer[filled_bytes..])
     }
 
     /// Like [`PageFile::write_at`]. Keeps a refused page if it then holds at most `max_bytes`.
@@ -60,7 +68,9 @@ impl Overflow {
                 result => return result,
             }
             let mut page = Box::new([0; PAGE]);
-            file.read_at(page_offset, &mut page[..])?;
+            if start != 0 || data.len() < PAGE {
+                file.read_at(page_offset, &mut page[..])?;
+            }
             self.0.insert(page_offset, page);
         }
         let length = data.len().min(PAGE - start);

@@ -4,8 +4,8 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use sandplane_vm::{Device, Geometry};
 use sandplane_vm_stand_in::{Area, Storage};
@@ -35,6 +35,9 @@ pub struct FileStorage {
     overflows: [Overflow; Area::ALL.len()],
     /// While this is not 0, each file may overflow into memory, up to the guest's memory size.
     pub(super) overflow_user_count: AtomicU32,
+    /// Whether the monitor holds all of the guest's pages, so that a lost page can be written again.
+    is_redundant: AtomicBool,
+    has_failed_read: AtomicBool,
     geometry: Geometry,
     change_counter: Arc<SharedPage>,
 }
@@ -60,8 +63,26 @@ impl FileStorage {
             PageFile::create(file, length)
         };
         let files = Area::ALL.into_iter().map(create_file).collect::<io::Result<_>>()?;
-        let (overflows, overflow_user_count) = Default::default();
-        Ok(Self { files, overflows, overflow_user_count, geometry, change_counter })
+        Ok(Self {
+            files,
+            overflows: Default::default(),
+            overflow_user_count: AtomicU32::new(0),
+            is_redundant: AtomicBool::new(false),
+            has_failed_read: AtomicBool::new(false),
+            geometry,
+            change_counter,
+        })
+    }
+
+    /// While `is_redundant` is true, the read of a lost page fails and does not end the process. The
+    /// monitor must then replace that page before the next capture.
+    pub fn set_redundant(&self, is_redundant: bool) {
+        self.is_redundant.store(is_redundant, SeqCst);
+    }
+
+    /// Returns whether a read of redundant pages has failed since the previous call.
+    pub fn take_read_failure(&self) -> bool {
+        self.has_failed_read.swap(false, SeqCst)
     }
 
     /// Returns whether the memory file or the disk file lacks a page that was written.
@@ -84,7 +105,13 @@ fn exit_if_lost<T>(area: Area, result: Result<T, PageFileError>) -> io::Result<T
 impl Storage for FileStorage {
     fn read_at(&self, area: Area, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let (overflow, file) = (&self.overflows[area.index()], &self.files[area.index()]);
-        exit_if_lost(area, overflow.read_at(file, offset, buffer))
+        match overflow.read_at(file, offset, buffer) {
+            Err(error) if self.is_redundant.load(SeqCst) && !file.is_shut_down() => {
+                self.has_failed_read.store(true, SeqCst);
+                Err(io::Error::other(error))
+            }
+            result => exit_if_lost(area, result),
+        }
     }
 
     fn write_at(&mut self, area: Area, offset: u64, data: &[u8]) -> io::Result<usize> {

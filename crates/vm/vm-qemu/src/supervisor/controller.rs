@@ -307,6 +307,9 @@ impl Controller {
 
     async fn flush_guest(&self, state: &MachineState) -> io::Result<Bytes> {
         self.launcher.devices.record_preloaded_reads().await;
+        if self.launcher.guest.inspect_storage(|it| it.take_read_failure()) {
+            self.has_unflushed_changes.store(true, SeqCst);
+        }
         if self.has_unflushed_changes.load(SeqCst) {
             self.launcher.devices.flush_changes().await?;
             self.has_unflushed_changes.store(false, SeqCst);

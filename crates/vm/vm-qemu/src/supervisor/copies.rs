@@ -1,7 +1,8 @@
 //! A VM's memory and disk as ordinary files, for hosts without FUSE.
 //!
 //! QEMU works on copies of the supervisor's pages. A capture compares the two, and writes the pages
-//! that differ to the supervisor, whose dirty tracking and captures then work as with FUSE.
+//! that differ to the supervisor, whose dirty tracking and captures then work as with FUSE. A page
+//! that the supervisor has lost is written again from the copy.
 
 use std::fs::File;
 use std::io;
@@ -43,6 +44,9 @@ impl DeviceCopies {
 
     /// Fills the copies, which are all zeros.
     pub(super) async fn load_pages(self: Arc<Self>) -> io::Result<()> {
+        let vm = self.vm.clone();
+        // A restore that has started over has discarded its earlier copies.
+        vm.guest.inspect_storage(|it| it.set_redundant(false));
         run_blocking(move || {
             let guest = &self.vm.guest;
             Device::ALL.into_iter().zip(&self.copies).try_for_each(|(device, copy)| {
@@ -53,7 +57,9 @@ impl DeviceCopies {
                 )
             })
         })
-        .await
+        .await?;
+        vm.guest.inspect_storage(|it| it.set_redundant(true));
+        Ok(())
     }
 
     /// QEMU must be stopped.
@@ -72,11 +78,16 @@ impl DeviceCopies {
         let read_copy = |offset, buffer: &mut _| copy.read_exact_at(buffer, offset);
         visit_chunks(read_copy, &pages, |offset, data| {
             old_data.resize(data.len(), 0);
-            guest.read_present_range(device, offset, &mut old_data)?;
-            let pages = (offset..).step_by(PAGE).zip(data.chunks(PAGE).zip(old_data.chunks(PAGE)));
-            pages.filter(|(_, (new, old))| new != old).try_for_each(|(offset, (page, _))| {
-                Handle::current().block_on(guest.write_device(device, offset, page))
-            })
+            let is_chunk_read = guest.read_present_range(device, offset, &mut old_data).is_ok();
+            let pages = data.chunks(PAGE).zip(old_data.chunks_mut(PAGE));
+            for (offset, (page, old_page)) in (offset..).step_by(PAGE).zip(pages) {
+                if !is_chunk_read && guest.read_present_range(device, offset, old_page).is_err() {
+                    guest.replace_pages(device, offset, page)?;
+                } else if page != old_page {
+                    Handle::current().block_on(guest.write_device(device, offset, page))?;
+                }
+            }
+            Ok(())
         })
     }
 }

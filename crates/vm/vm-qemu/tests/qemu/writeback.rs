@@ -1,10 +1,13 @@
-//! A failed writeback of an eager guest's disk, injected with a seccomp filter.
+//! A failed writeback of an eager VM's files.
 
-use rustix::process::{Signal, kill_process};
-use sandplane_vm::VmError;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use rustix::process::{Pid, Signal, kill_process};
+use sandplane_vm::{Device, VmError};
 
 use crate::guests::{run_shell, wait_for_guest};
-use crate::machines::QemuMachine;
+use crate::machines::{QemuMachine, set_file_size_limit};
 use crate::support::*;
 use crate::template::get_template;
 
@@ -60,4 +63,45 @@ async fn eager_guest_exits_after_a_failed_writeback() {
         let reason = driver.read_exit_reason(&key).await.unwrap();
         assert!(reason.contains("a writeback of its disk failed"), "{reason}");
     }
+}
+
+/// Changes `page` in the file `name` of `supervisor`, as a lost write does.
+fn corrupt_page(supervisor: Pid, name: &str, page: u32) {
+    let mut paths = std::fs::read_dir(format!("/proc/{supervisor}/fd")).unwrap().flatten();
+    let path = paths.find_map(|it| it.path().read_link().ok().filter(|it| it.ends_with(name)));
+    let file = File::options().write(true).open(path.unwrap()).unwrap();
+    file.write_all_at(&[0xa5; PAGE], u64::from(page) * PAGE as u64).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU; .ci/qemu runs it"]
+async fn eager_guest_survives_the_loss_of_the_supervisors_pages() {
+    let (machine, mut snapshot) = (QemuMachine::<false>::default(), get_template().await.clone());
+    let driver = machine.open_qemu_driver().await;
+    let vm = snapshot.start_vm(&*driver, &create_key(1)).await;
+    let [supervisor, _] = machine.find_pids().await;
+    let files = [(Device::Memory, "memory"), (Device::Disk, "disk")];
+
+    // The pages are lost between two captures.
+    for (pages, (_, name)) in snapshot.get_page_sets().iter().zip(files) {
+        pages.iter().step_by(100).for_each(|page| corrupt_page(supervisor, name, page));
+    }
+    run_shell(&*vm, "echo memory > /run/file; echo disk > /file; sync").await;
+    vm.freeze().await.unwrap();
+    let mut captured = capture(&*vm, 1, None).await;
+
+    // They are lost while a capture of the frozen guest is open.
+    for ((device, name), size_limit) in files.into_iter().zip([None, Some(0)]) {
+        let expected = read_captured(&*captured, device).await.unwrap();
+        corrupt_page(supervisor, name, captured.info().pages[device as usize].min().unwrap());
+        assert_failed(read_captured(&*captured, device).await, "differs from what was written");
+        set_file_size_limit(supervisor, size_limit);
+        captured = capture(&*vm, 1, None).await;
+        assert!(read_captured(&*captured, device).await.unwrap() == expected, "{name}");
+    }
+
+    snapshot.apply_capture(&*captured).await;
+    destroy_vm(&*driver, &create_key(1)).await;
+    let vm = snapshot.start_vm(&*driver, &create_key(2)).await;
+    assert_eq!(run_shell(&*vm, "cat /run/file /file").await, "memory\ndisk");
 }
