@@ -14,7 +14,8 @@ it. Two cheaper options were rejected by reasoning. Writing the frame again in p
 system's state of blocks whose first write failed. Dropping the cached pages is only advice, and ext4
 can answer reads of such blocks with EIO.
 
-**Cost.** A start writes about 16 MiB at most, and needs that much free space.
+**Cost.** That copy needed up to 16 MiB of free space, so a start now copies only the last frame
+(`log-copy-blocks-restart.md`).
 
 **Tests.** `a_restart_after_a_failed_sync_builds_on_no_lost_frame`, and the case
 `disk/failed_log_sync_blocks_restart`. `swarm` has the fault `FailedSync`, and catches the old code,

@@ -15,6 +15,8 @@ use super::segment::{self, Record};
 use crate::{FormatError, StartError};
 
 const TEMPORARY_FILE_NAME: &str = "segment.tmp";
+/// Holds the newest segment's last frame while a start writes that frame again.
+const FRAME_COPY_FILE_NAME: &str = "last-frame";
 
 pub(crate) async fn read_file(file: &dyn File) -> io::Result<Bytes> {
     file.read_at(0, file.get_length().await?.try_into().map_err(io::Error::other)?).await
@@ -34,13 +36,44 @@ pub(crate) async fn try_open_file(
     }
 }
 
+/// Truncates `file` to `offset`, and durably appends `suffix`.
+async fn replace_suffix(file: &dyn File, offset: u64, suffix: Bytes) -> io::Result<()> {
+    file.set_length(offset).await?;
+    file.write_at(offset, suffix).await?;
+    file.sync().await
+}
+
 /// Durably replaces the file `name` by a new one that holds `contents`.
 async fn replace_file(disk: &dyn Disk, name: &str, contents: Bytes) -> io::Result<Arc<dyn File>> {
     let file = disk.open(TEMPORARY_FILE_NAME).await?;
-    file.set_length(0).await?;
-    file.write_at(0, contents).await?;
-    file.sync().await?;
+    if let Err(error) = replace_suffix(&*file, 0, contents).await {
+        // This only frees space: the next start overwrites the file.
+        disk.remove(TEMPORARY_FILE_NAME).await.ok();
+        return Err(error);
+    }
     disk.rename(TEMPORARY_FILE_NAME, name).await?;
+    disk.sync_directory().await.map(|()| file)
+}
+
+/// Makes `bytes` the durable contents of segment `name`, whose bytes before `offset` are durable.
+///
+/// The truncation frees the blocks whose first write may have failed. The frame at `offset` may have
+/// been acknowledged, so a copy of it exists until it is durable again.
+async fn rewrite_last_frame(
+    disk: &dyn Disk,
+    name: &str,
+    bytes: Bytes,
+    offset: usize,
+) -> io::Result<Arc<dyn File>> {
+    if offset == 0 {
+        return replace_file(disk, name, bytes).await;
+    }
+    replace_file(disk, FRAME_COPY_FILE_NAME, segment::encode_frame_copy(&bytes, offset).into())
+        .await?;
+    let file = disk.open(name).await?;
+    replace_suffix(&*file, offset as u64, bytes.slice(offset..)).await?;
+    // A copy that outlived a later frame would drop that frame.
+    disk.remove(FRAME_COPY_FILE_NAME).await?;
     disk.sync_directory().await.map(|()| file)
 }
 
@@ -86,21 +119,27 @@ impl SegmentFiles {
         let numbers: Vec<u64> = names.iter().filter_map(|name| segment::parse_name(name)).collect();
         let mut contents = Contents::default();
         let mut closed = VecDeque::new();
-        let mut valid_bytes = Bytes::new();
+        let (mut valid_bytes, mut last_frame_offset) = (Bytes::new(), 0);
         for (ordinal, &number) in numbers.iter().enumerate() {
             let name = segment::format_name(number);
             let to_error = |cause| StartError::Corrupt { file: name.clone(), cause };
             if number - numbers[0] != ordinal as u64 {
                 return Err(to_error(FormatError::Malformed("its predecessor is missing".into())));
             }
-            let bytes = read_file(&*disk.open(&name).await?).await?;
+            let mut bytes = read_file(&*disk.open(&name).await?).await?;
+            if ordinal + 1 == numbers.len() && names.iter().any(|it| it == FRAME_COPY_FILE_NAME) {
+                let copy = read_file(&*disk.open(FRAME_COPY_FILE_NAME).await?).await?;
+                let to_error =
+                    |cause| StartError::Corrupt { file: FRAME_COPY_FILE_NAME.into(), cause };
+                bytes = segment::apply_frame_copy(number, &bytes, &copy).map_err(to_error)?.into();
+            }
             let segment = segment::decode_segment(number, &bytes).map_err(to_error)?;
             if let Some(owner) = segment.replica_id.filter(|&owner| owner != replica_id) {
                 let message = format!("id is {replica_id}, but replica {owner} wrote {name}");
                 return Err(StartError::Config(message));
             }
             let length = segment.valid_length;
-            valid_bytes = bytes.slice(..length);
+            (valid_bytes, last_frame_offset) = (bytes.slice(..length), segment.last_frame_offset);
             if length < bytes.len() || length == 0 {
                 if ordinal + 1 < numbers.len() {
                     return Err(to_error(segment::describe_invalid_frame(length)));
@@ -132,7 +171,7 @@ impl SegmentFiles {
         } else {
             // The previous process can have ended before the sync of its last frame, or because that
             // failed. The frame is then readable from the page cache, but no later sync writes it.
-            replace_file(&*disk, &name, valid_bytes).await?
+            rewrite_last_frame(&*disk, &name, valid_bytes, last_frame_offset).await?
         };
         let mut files = Self {
             runtime,

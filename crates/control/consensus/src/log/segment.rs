@@ -51,6 +51,8 @@ pub(super) struct Segment {
     pub(super) replica_id: Option<u64>,
     pub(super) records: Vec<Record>,
     pub(super) valid_length: usize,
+    /// The offset of the last valid frame, or 0.
+    pub(super) last_frame_offset: usize,
 }
 
 pub(super) fn format_name(number: u64) -> String {
@@ -104,8 +106,10 @@ fn decode_frame(number: u64, bytes: &[u8], offset: usize) -> Option<&[u8]> {
 
 /// Decodes the contents of segment `number`, up to a torn last frame.
 pub(super) fn decode_segment(number: u64, bytes: &[u8]) -> Result<Segment, FormatError> {
-    let mut segment = Segment { replica_id: None, records: Vec::new(), valid_length: 0 };
+    let mut segment =
+        Segment { replica_id: None, records: Vec::new(), valid_length: 0, last_frame_offset: 0 };
     while let Some(mut payload) = decode_frame(number, bytes, segment.valid_length) {
+        segment.last_frame_offset = segment.valid_length;
         segment.valid_length += HEADER_BYTES + payload.len();
         if segment.replica_id.is_none() {
             let (replica_id, rest) =
@@ -128,6 +132,25 @@ pub(super) fn decode_segment(number: u64, bytes: &[u8]) -> Result<Segment, Forma
         return Err(describe_invalid_frame(end));
     }
     Ok(segment)
+}
+
+/// Encodes a copy of the last frame of `bytes`, which starts at `offset`.
+pub(super) fn encode_frame_copy(bytes: &[u8], offset: usize) -> Vec<u8> {
+    [&(offset as u64).to_le_bytes(), &bytes[offset..]].concat()
+}
+
+/// Returns the `bytes` of segment `number` up to the offset of `copy`, followed by its frame.
+pub(super) fn apply_frame_copy(
+    number: u64,
+    bytes: &[u8],
+    copy: &[u8],
+) -> Result<Vec<u8>, FormatError> {
+    let result = copy.split_first_chunk().and_then(|(offset, frame)| {
+        let offset = usize::try_from(u64::from_le_bytes(*offset)).ok()?;
+        let bytes = [bytes.get(..offset)?, frame].concat();
+        decode_frame(number, &bytes, offset).is_some().then_some(bytes)
+    });
+    result.ok_or_else(|| FormatError::Malformed("it holds no frame of the newest segment".into()))
 }
 
 pub(super) fn describe_invalid_frame(offset: usize) -> FormatError {

@@ -1,15 +1,18 @@
-//! Seeded fuzzing of the segment decoder, and the end of the writer.
+//! Seeded fuzzing of the segment decoder, interrupted recoveries, and the end of the writer.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sandplane_fuzzing::assert_bounded_allocation;
-use sandplane_runtime_sim::Simulation;
+use sandplane_runtime_sim::{MachineConfig, Simulation};
 use tokio::sync::oneshot;
 
 use super::contents::Contents;
+use super::files::SegmentFiles;
 use super::segment::{Record, StoredVote, decode_segment, encode_first_frame, encode_frame};
 use super::{Change, Log};
 use crate::FormatError;
@@ -148,5 +151,48 @@ fn change_that_is_queued_while_the_writer_stops_ends_its_wait() {
         };
         futures::join!(writer.run(std::future::ready(())), send_change).0.unwrap();
         assert_eq!(receiver.try_recv(), Err(oneshot::error::TryRecvError::Closed));
+    });
+}
+
+#[test]
+fn interrupted_recovery_keeps_every_frame_and_needs_space_for_only_one() {
+    const FRAME_COUNT: u64 = 100;
+    let simulation = Simulation::new(0);
+    let machine = simulation.add_machine("replica", MachineConfig::default());
+    let (disk, mut rng) = (machine.disk(), simulation.create_rng("interruptions"));
+    let recover = || {
+        let runtime = machine.start_process().runtime();
+        SegmentFiles::recover(runtime, Arc::new(disk.clone()), 1, 1 << 20)
+    };
+    let count_used_bytes = || disk.take_image().files.values().map(|it| it.len()).sum::<usize>();
+    simulation.block_on(async {
+        let (mut files, _) = recover().await.unwrap();
+        let mut purge = Vec::new();
+        append_encoded(&mut purge, &Record::Purge(Position::default()));
+        files.append(&purge, 0).await.unwrap();
+        for index in 1..=FRAME_COUNT {
+            let mut payload = Vec::new();
+            append_encoded(&mut payload, &Record::Append(Position { term: 1, index }, None));
+            files.append(&payload, index).await.unwrap();
+        }
+        let (image, max_bytes) = (disk.take_image(), count_used_bytes() + 100);
+        let start_time = simulation.now();
+        recover().await.unwrap();
+        let duration = simulation.now() - start_time;
+        for _ in 0..300 {
+            for _ in 0..3 {
+                let timeout = simulation.sleep(duration.mul_f64(rng.random_range(0.0..1.2)));
+                if let Either::Left((result, _)) = select(pin!(recover()), timeout).await {
+                    result.unwrap();
+                }
+                assert!(count_used_bytes() <= max_bytes, "{:?}", disk.list_file_names());
+                if rng.random() {
+                    machine.lose_power();
+                }
+            }
+            assert_eq!(recover().await.unwrap().1.entries.len() as u64, FRAME_COUNT);
+            machine.lose_power();
+            assert!(disk.take_image().files == image.files, "{:?}", disk.list_file_names());
+        }
     });
 }
