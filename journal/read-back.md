@@ -26,13 +26,17 @@ These options were compared by reasoning, not by measurement.
 | `fleet-roll` | 312, 729 | 14.6, 191 | 0.154, 0.175 | 0, 0 |
 | `hosts-return-empty` | 402, 1,022 | 19.0, 181 | 0.177, 0.146 | 0, 749 |
 
-`combined` missed 8 resumes, against a bound of 5. `hosts-return-empty` erases its hosts 58 s after their drain begins,
-without waiting for it. The drain now takes longer, so the erasure destroys running VMs, and 2 sessions are rolled back.
+`combined` missed 8 resumes, against a bound of 5. `hosts-return-empty` erased its hosts 58 s after their drain began.
+The drain now takes 168 s, so the erasure destroyed running VMs, and 2 sessions were rolled back. The erasure and the returns
+now come 150 s later, when the hosts are drained, and the scenario keeps its bounds of no rollback and no miss.
 With the page hashes too, the detailed run of `idle-wave` had an eviction p99 of 93 s (bound 5 s) and a first-minute p99 of
 5.2 s (bound 4.5 s); that of `fleet-roll` passed. No full-size run was made.
 The reduced `combined` also has fewer uploads at once: `peak_uploads_in_flight` is 201 to 253 on seeds 0 to 7, against a
 minimum of 240. With `r22_eviction_skips_read_back`, seeds 2 and 3 reach 324 and 355 in place of 201 and 221.
-The former bounds stay in the scenario files as expected failures, each with a `known_max` or a `known_min`.
+The cold p99 of the reduced `hosts-return-empty` is 0.361 s (bound 0.35 s), from resumes during the drain.
+Since a final snapshot is saved before its read-back ends, that of the reduced `heartbeat-partition-one-way`, which is the
+slowest of about 76 resumes, is 0.33 to 0.53 s on seeds 0 to 5 (bound 0.5 s; before: 0.32 to 0.44 s). The cause was not traced.
+The other former bounds stay in the scenario files as expected failures, each with a `known_max` or a `known_min`.
 
 An eviction now moves about as many bytes as the resume before it, and a wave is limited by the store's download
 bandwidth. The simulator's settling bound counts the pages that an evicting VM reads back; without that term, four

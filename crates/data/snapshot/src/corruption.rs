@@ -13,6 +13,7 @@ use crate::format::{FormatError, Hash, hash_bytes};
 use crate::io::Reservation;
 use crate::marker::MISSING_MARKER;
 use crate::store::requests::Operation;
+use crate::store::unreadable::FailedReads;
 
 /// Number of consecutive reads that must show the same defect before it is attributed to the object.
 const REQUIRED_OBSERVATIONS: u32 = 5;
@@ -38,6 +39,7 @@ enum Defect {
 struct ReadFailure {
     /// `None` if the request failed, which says nothing about the object.
     defect: Option<Defect>,
+    is_throttled: bool,
     cause: String,
 }
 
@@ -66,14 +68,16 @@ impl Operation<'_> {
         let mut backoff = self.engine.create_backoff();
         let (mut last_defect, mut observation_count) = (None, 0);
         let (mut defect_count, mut is_marker_missing) = (0, false);
+        let mut failed_reads = FailedReads::default();
         loop {
-            let ReadFailure { defect, mut cause } = match self.read_once(&target, &decode).await {
-                Ok(output) => {
-                    self.record_progress();
-                    return Ok(output);
-                }
-                Err(failure) => failure,
-            };
+            let ReadFailure { defect, is_throttled, mut cause } =
+                match self.read_once(&target, &decode).await {
+                    Ok(output) => {
+                        self.record_progress();
+                        return Ok(output);
+                    }
+                    Err(failure) => failure,
+                };
             if let Some(defect) = defect {
                 record_coverage("snapshot_read_invalid");
                 self.record_invalid_read(&target.key);
@@ -99,6 +103,13 @@ impl Operation<'_> {
                     tracing::warn!(key, cause, "snapshot object is damaged or was collected");
                     return Err(RestoreError::from_corruption(&target.writer, key, &cause));
                 }
+            }
+            if self.rejects_unreadable_objects
+                && failed_reads.record_failure(self, is_throttled).await
+            {
+                record_coverage("snapshot_object_unreadable");
+                let cause = format!("it stays unreadable although the store answers: {cause}");
+                return Err(RestoreError::from_corruption(&target.writer, &target.key, &cause));
             }
             if is_marker_missing {
                 cause = format!("{cause}; {MISSING_MARKER}");
@@ -167,11 +178,19 @@ impl Operation<'_> {
         let data = result.map_err(|error| {
             let is_incomplete = matches!(error, StoreError::NotFound | StoreError::InvalidRange);
             let defect = is_incomplete.then_some(Defect::Incomplete);
-            ReadFailure { defect, cause: error.to_string() }
+            ReadFailure {
+                defect,
+                is_throttled: error == StoreError::Throttled,
+                cause: error.to_string(),
+            }
         })?;
         if data.len() as u64 != length {
             let cause = format!("read {} bytes of the range {:?}", data.len(), target.range);
-            return Err(ReadFailure { defect: Some(Defect::Incomplete), cause });
+            return Err(ReadFailure {
+                defect: Some(Defect::Incomplete),
+                is_throttled: false,
+                cause,
+            });
         }
         if is_decode_deferred {
             let ReadTarget { key, range, .. } = target;
@@ -209,6 +228,7 @@ impl Operation<'_> {
         let job = move || {
             let output = decode(&data).map_err(|FormatError(cause)| ReadFailure {
                 defect: Some(Defect::WrongBytes(hash_bytes(&data))),
+                is_throttled: false,
                 cause,
             })?;
             drop(data);

@@ -96,7 +96,7 @@ impl Operation<'_> {
         self.retry(key, || self.put(key, Bytes::copy_from_slice(key.as_bytes()))).await
     }
 
-    async fn probe_marker(&self) -> Result<bool, StoreError> {
+    pub(crate) async fn probe_marker(&self) -> Result<bool, StoreError> {
         let Some(id) = *self.engine.store_binding.id.lock() else { return Ok(false) };
         let key = self.engine.keys.format_marker_key(id);
         let is_present = self.probe_contents(&key, key.as_bytes()).await?;

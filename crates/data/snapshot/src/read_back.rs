@@ -44,7 +44,8 @@ impl ReadBackProgress {
 
 impl SnapshotEngine {
     /// Checks that the store can supply each page of `plan.snapshot` that is not in `missing_pages`,
-    /// template pages included. No pack is read from the cache.
+    /// template pages included. No pack is read from the cache. It waits during a store outage, and an
+    /// object that stays unreadable otherwise counts as corrupt.
     ///
     /// A final read-back omits the packs that the snapshot's own upload wrote, and ends with each
     /// other pack in which any read has shown a defect.
@@ -62,8 +63,8 @@ impl SnapshotEngine {
         // Only stored pages can be missing, so they fit. Otherwise every page is read.
         let missing_pages = join_devices(missing_pages, manifest.geometry).unwrap_or_default();
 
-        let mut operation = Operation::for_class(&self.shared, IoClass::Session);
-        (operation.cache, operation.promotion) = (None, progress.promotion.clone());
+        let mut operation = Operation::for_upload(&self.shared);
+        (operation.class, operation.promotion) = (IoClass::Session, progress.promotion.clone());
         let select_unverified = |source: &PackPages| {
             progress.select_unverified(&operation.format_pack_key(source), source, &missing_pages)
         };

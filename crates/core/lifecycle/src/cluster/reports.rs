@@ -239,6 +239,9 @@ impl Transaction<'_> {
     }
 
     /// Records a snapshot on top of the saved one. A final snapshot retires its VM.
+    ///
+    /// A frozen VM's snapshot is a checkpoint during its read-back. It is reported again for each later
+    /// checkpoint request, and then as final.
     fn record_snapshot(&self, session: &mut Session, stored: StoredSnapshot, unix_millis: i64) {
         let has_suspect_parent = session.has_suspect_parent();
         let Some(vm) = &mut session.activated else { return };
@@ -264,19 +267,29 @@ impl Transaction<'_> {
         let builds_on_saved = stored.parent == saved_id && (!inherits_damage || is_irreplaceable);
         let is_successor = (builds_on_saved && Some(stored.id) > saved_id)
             || is_bug_planted("r2_records_older_snapshot");
-        if !is_successor || (is_final && session.alarm_epoch.is_some()) {
+        let is_repeated = Some(stored.id) == saved_id
+            && self.state.rules_version >= RulesVersion::Version4
+            && (!inherits_damage || is_irreplaceable);
+        if !(is_successor || is_repeated) || (is_final && session.alarm_epoch.is_some()) {
             return;
         }
         let covered_index = if is_final { Some(self.index()) } else { stored.checkpoint };
         vm.pending_checkpoint = vm.pending_checkpoint.filter(|&index| Some(index) > covered_index);
+        let covered_index =
+            covered_index.max(saved.map(|saved| saved.covered_index)).unwrap_or_default();
+        if let Some(saved) = session.saved.as_mut().filter(|_| is_repeated) {
+            Arc::make_mut(saved).covered_index = covered_index;
+            if is_final {
+                session.retire_activated_vm();
+            }
+            return;
+        }
         let origin = SnapshotOrigin::Session { session: session.id.clone(), id: stored.id };
         session.saved = Some(Arc::new(SavedSnapshot {
             id: stored.id,
             snapshot: SnapshotRef { origin, manifest: stored.manifest },
             unix_millis,
-            covered_index: covered_index
-                .max(saved.map(|saved| saved.covered_index))
-                .unwrap_or_default(),
+            covered_index,
             integrity: Integrity::Intact,
         }));
         session.set_template_suspect(false);

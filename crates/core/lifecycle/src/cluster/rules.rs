@@ -25,6 +25,7 @@ pub enum RulesVersion {
     /// The rules of the first release after 9804ebf.
     ///
     /// - The epoch rises when a VM is lost, and a repeat of a rollback changes nothing.
+    /// - A snapshot that was saved as a checkpoint can be reported again, also as final.
     /// - A session does not inherit the idle timeout of a failed create.
     /// - A restore raises every counter of a session, takes its parameters from the adopted VM, and
     ///   allows no rollback before the hosts have reported their VMs.

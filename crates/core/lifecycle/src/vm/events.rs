@@ -129,9 +129,14 @@ impl VmMachine {
             _ if !upload.is_latest_state => SnapshotPurpose::Checkpoint,
             _ if self.process == Process::Exited => SnapshotPurpose::Exit,
             _ if upload.is_from_earlier_eviction_epoch => SnapshotPurpose::Checkpoint,
-            // A checkpoint does not wait for the read-back. The eviction then needs another upload.
+            // The snapshot is saved at once, and only the VM's retirement waits for the read-back. The
+            // VM has been frozen since the capture, which therefore answers any checkpoint request.
             _ if self.is_eviction_accepted() && self.get_read_back_plan().is_some() => {
-                self.assignment()?.pending_checkpoint.map(|_| SnapshotPurpose::Checkpoint)?
+                let assignment = self.assignment()?;
+                let checkpoint = assignment.pending_checkpoint;
+                let stored = upload.describe(SnapshotPurpose::Checkpoint)?;
+                return (assignment.saved_id() != Some(upload.id) || checkpoint.is_some())
+                    .then_some(StoredSnapshot { checkpoint, ..stored });
             }
             Some(Intent::Evict { attempt, .. }) if self.is_eviction_accepted() => {
                 SnapshotPurpose::Eviction(attempt)

@@ -1,13 +1,17 @@
 //! Deciding what an eviction reads from the store before its VM may be destroyed.
 //!
 //! An object can be damaged after the VM has loaded it, and the VM then holds the only good copy. So
-//! the final snapshot is reported only once the pages that it inherits and the VM holds were read
+//! a snapshot is reported as final only once the pages that it inherits and the VM holds were read
 //! back. Most are the parent's, which is read first: during the upload, or while a drained VM serves.
 
 use sandplane_testpoint::is_bug_planted;
 
 use super::{HostView, Process, VmMachine};
 use crate::{Epoch, Intent, SnapshotBasis, SnapshotOrigin, SnapshotRef};
+
+/// An eviction reads at most this many successive parents, since each checkpoint replaces the parent.
+/// That covers the saved snapshot and the default number of pre-copy rounds.
+const MAX_PARENT_READ_BACKS: usize = 3;
 
 /// A snapshot whose packs the agent reads in the background.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,10 +23,10 @@ pub struct ReadBackPlan {
     pub is_final: bool,
 }
 
-/// The latest snapshots whose read-back has ended in the present eviction.
+/// The snapshots whose read-back has ended in the present eviction.
 #[derive(Debug, Default)]
 pub(super) struct EndedReadBacks {
-    parent: Option<SnapshotRef>,
+    parents: Vec<SnapshotRef>,
     final_snapshot: Option<SnapshotRef>,
 }
 
@@ -32,7 +36,18 @@ impl VmMachine {
         self.assignment().filter(|it| matches!(it.intent, Intent::Evict { .. })).map(|it| it.epoch)
     }
 
-    /// Returns the read-back that must be running. The agent stops any other.
+    /// Returns the read-back that must be running, given the one that the agent has last started. The
+    /// agent stops any other.
+    ///
+    /// That of a former parent continues: its successor inherits the packs that it is reading.
+    pub fn select_read_back_plan(&self, started: Option<&ReadBackPlan>) -> Option<ReadBackPlan> {
+        let plan = self.get_read_back_plan()?;
+        let ended_parents = &self.ended_read_backs.parents;
+        let unfinished = started.filter(|it| !it.is_final && !ended_parents.contains(&it.snapshot));
+        Some(unfinished.cloned().unwrap_or(plan))
+    }
+
+    /// Returns the next read-back that the eviction needs.
     pub fn get_read_back_plan(&self) -> Option<ReadBackPlan> {
         let (assignment, ended) = (self.assignment()?, &self.ended_read_backs);
         // A rewrite inherits no page that the VM holds.
@@ -44,20 +59,26 @@ impl VmMachine {
             && !is_rewrite
             && !is_bug_planted("r22_eviction_skips_read_back");
         let parent = assignment.parent().filter(|_| is_needed)?;
-        if ended.parent.as_ref() != Some(parent) {
+        let stored = self.upload.as_ref().filter(|it| it.is_latest_state).and_then(|upload| {
+            let origin =
+                SnapshotOrigin::Session { session: self.key.session.clone(), id: upload.id };
+            Some(SnapshotRef { origin, manifest: upload.manifest.clone()? })
+        });
+        let is_parent_unread = stored.as_ref() != Some(parent)
+            && !ended.parents.contains(parent)
+            && ended.parents.len() < MAX_PARENT_READ_BACKS;
+        if is_parent_unread {
             return Some(ReadBackPlan { snapshot: parent.clone(), is_final: false });
         }
-        let upload = self.upload.as_ref().filter(|upload| upload.is_latest_state)?;
-        let origin = SnapshotOrigin::Session { session: self.key.session.clone(), id: upload.id };
-        let snapshot = SnapshotRef { origin, manifest: upload.manifest.clone()? };
-        (ended.final_snapshot.as_ref() != Some(&snapshot))
-            .then_some(ReadBackPlan { snapshot, is_final: true })
+        let snapshot = stored.filter(|it| ended.final_snapshot.as_ref() != Some(it))?;
+        Some(ReadBackPlan { snapshot, is_final: true })
     }
 
     pub(super) fn record_read_back(&mut self, plan: ReadBackPlan) {
-        let ended = &mut self.ended_read_backs;
-        let slot = if plan.is_final { &mut ended.final_snapshot } else { &mut ended.parent };
-        *slot = Some(plan.snapshot);
+        match plan.is_final {
+            true => self.ended_read_backs.final_snapshot = Some(plan.snapshot),
+            false => self.ended_read_backs.parents.push(plan.snapshot),
+        }
     }
 
     /// Returns whether a drained VM keeps serving until its parent is read back.

@@ -31,15 +31,17 @@ impl VmMachine {
         let StoredSnapshot { id, manifest, parent, basis, checkpoint, purpose } = stored;
         let is_recordable = (id.vm, id.incarnation) == (assignment.vm, assignment.incarnation)
             && parent == assignment.saved_id();
-        if !is_recordable {
-            return;
-        }
-        record_coverage("stored_snapshot_of_exited_vm_adopted");
         let is_latest_state = match (purpose, assignment.intent) {
             (SnapshotPurpose::Exit, _) => true,
             (SnapshotPurpose::Eviction(stored), Intent::Evict { attempt, .. }) => stored == attempt,
             (SnapshotPurpose::Eviction(_) | SnapshotPurpose::Checkpoint, _) => false,
         };
+        // It was recorded as a checkpoint during its read-back, and has yet to be recorded as final.
+        let awaits_final_record = is_latest_state && Some(id) == assignment.saved_id();
+        if !is_recordable && !awaits_final_record {
+            return;
+        }
+        record_coverage("stored_snapshot_of_exited_vm_adopted");
         let manifest = Some(manifest);
         self.upload = Some(Upload {
             id,

@@ -14,7 +14,8 @@ use crate::{Assignment, Instant, Intent, LogIndex, ManifestDigest, SnapshotBasis
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 
-/// An upload, from its start until it is recorded or stopped.
+/// An upload, from its start until it is recorded or stopped. A VM's last upload lasts until it is
+/// recorded as final.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Upload {
     pub(super) id: SnapshotId,
@@ -122,7 +123,8 @@ impl VmMachine {
             upload.basis == SnapshotBasis::Incremental && self.is_rewrite_required(assignment);
         // Nothing can replace the last state of a VM that has exited.
         let is_irreplaceable = self.process == Process::Exited && upload.is_latest_state;
-        upload.parent != assignment.saved_id() || (may_inherit_damage && !is_irreplaceable)
+        let is_parent_replaced = ![upload.parent, Some(upload.id)].contains(&assignment.saved_id());
+        is_parent_replaced || (may_inherit_damage && !is_irreplaceable)
     }
 
     pub(super) fn is_rewrite_required(&self, assignment: &Assignment) -> bool {
@@ -196,5 +198,18 @@ impl VmMachine {
         if upload.basis == SnapshotBasis::Full {
             self.damage = Damage::None;
         }
+        self.upload = self.can_become_final(&upload, assignment).then_some(upload);
+    }
+
+    /// Returns whether `upload`, which `assignment` shows as saved, is to be reported again as final.
+    fn can_become_final(&self, upload: &Upload, assignment: &Assignment) -> bool {
+        let is_same_eviction = matches!(assignment.intent, Intent::Evict { .. })
+            && self.get_eviction_epoch() == Some(assignment.epoch)
+            && self.is_eviction_accepted()
+            && !upload.is_from_earlier_eviction_epoch;
+        let has_exited = self.process == Process::Exited && assignment.intent != Intent::Retire;
+        upload.is_latest_state
+            && upload.basis == SnapshotBasis::Incremental
+            && (is_same_eviction || has_exited)
     }
 }

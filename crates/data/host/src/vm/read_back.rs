@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sandplane_lifecycle::{Epoch, Observation, ReadBackPlan, UploadPriority};
 use sandplane_runtime::Task;
-use sandplane_snapshot::{ReadBackProgress, RestoreError};
+use sandplane_snapshot::ReadBackProgress;
 use sandplane_testpoint::record_coverage;
 use sandplane_vm::PageSets;
 
@@ -26,8 +26,10 @@ impl ReadBackRunner {
     /// Starts the machine's read-back unless it is running, and stops any other.
     pub(crate) fn follow_machine(&mut self, host: &Arc<Host>, slot: &Arc<VmSlot>) {
         let machine = slot.machine.lock();
-        let (plan, priority) = (machine.get_read_back_plan(), machine.get_upload_priority());
         let eviction_epoch = machine.get_eviction_epoch();
+        let started = self.running.as_ref().filter(|_| self.eviction_epoch == eviction_epoch);
+        let plan = machine.select_read_back_plan(started.map(|(plan, _)| plan));
+        let priority = machine.get_upload_priority();
         drop(machine);
         if self.eviction_epoch != eviction_epoch {
             *self = Self { eviction_epoch, ..Self::default() };
@@ -45,7 +47,7 @@ impl ReadBackRunner {
     }
 }
 
-/// Observes the result of `plan`. It waits for as long as the store fails.
+/// Observes the result of `plan`. It waits for as long as the whole store fails.
 async fn read_back(
     host: Arc<Host>,
     slot: Arc<VmSlot>,
@@ -53,18 +55,13 @@ async fn read_back(
     progress: Arc<ReadBackProgress>,
 ) {
     let missing_pages = fetch_missing_pages(&host, &slot).await.unwrap_or_default();
-    let observation = loop {
-        match host.engine.read_back(&plan, &missing_pages, &progress).await {
-            Err(error @ RestoreError::Stalled(_)) => {
-                tracing::warn!(vm = %slot.key, %error, "cannot read back inherited pages; retrying");
-            }
-            Err(error) if plan.is_final => {
-                record_coverage("read_back_found_damage");
-                tracing::warn!(vm = %slot.key, %error, "an inherited pack is unusable; rewriting");
-                break Observation::DamageFound;
-            }
-            _ => break Observation::ReadBackEnded(plan),
+    let observation = match host.engine.read_back(&plan, &missing_pages, &progress).await {
+        Err(error) if plan.is_final => {
+            record_coverage("read_back_found_damage");
+            tracing::warn!(vm = %slot.key, %error, "an inherited pack is unusable; rewriting");
+            Observation::DamageFound
         }
+        _ => Observation::ReadBackEnded(plan),
     };
     host.observe(&slot, observation);
 }

@@ -5,3 +5,4 @@ pub(crate) mod page_hashes;
 pub(crate) mod reader;
 pub(crate) mod requests;
 pub(crate) mod suspects;
+pub(crate) mod unreadable;

@@ -47,6 +47,9 @@ pub(crate) struct Operation<'a> {
     pub(crate) decode_limit: Option<Arc<PrioritySemaphore>>,
     /// The cache through which it reads.
     pub(crate) cache: Option<&'a Arc<ObjectCache>>,
+    /// Whether an object that stays unreadable while the store answers counts as damaged. It is set
+    /// only where the result is that a VM stores its pages again.
+    pub(crate) rejects_unreadable_objects: bool,
     /// Held while waiting for the bulk window, so that operations are served in rotation.
     window_admission: tokio::sync::Mutex<()>,
     /// The same for buffer memory.
@@ -64,6 +67,7 @@ impl<'a> Operation<'a> {
             promotion: Arc::default(),
             decode_limit: None,
             cache: None,
+            rejects_unreadable_objects: false,
             window_admission: tokio::sync::Mutex::new(()),
             read_admission: tokio::sync::Mutex::new(()),
             stall_timeout: engine.config.stall_timeout,
@@ -76,9 +80,15 @@ impl<'a> Operation<'a> {
         Self { class, cache: engine.cache.as_ref(), ..Self::new(engine) }
     }
 
-    /// Starts an operation that retries without limit and shares no budget with restores.
+    /// Starts an operation that shares no budget with restores, and retries without limit, except for
+    /// the reads of an object that stays unreadable while the store answers.
     pub(crate) fn for_upload(engine: &'a Shared) -> Self {
-        Self { class: IoClass::Upload, stall_timeout: Duration::MAX, ..Self::new(engine) }
+        Self {
+            class: IoClass::Upload,
+            stall_timeout: Duration::MAX,
+            rejects_unreadable_objects: true,
+            ..Self::new(engine)
+        }
     }
 
     /// Makes the operation read through the cache.

@@ -289,6 +289,64 @@ fn read_back_finds_each_damage_to_an_inherited_pack_whose_pages_the_vm_holds() {
 }
 
 #[test]
+fn read_back_rejects_a_pack_that_stays_unreadable_while_the_store_answers() {
+    let fault_sources: [fn(usize) -> Fault; 4] = [
+        |_| Fault::LoseResponse,
+        |_| Fault::Fail,
+        |_| Fault::Truncate,
+        |count| Fault::FlipBit(count * 8),
+    ];
+    for create_fault in fault_sources {
+        run_test(0, async |fixture| {
+            let (_, snapshot) = save_two_generations(&fixture).await;
+            let mut read_count = 0;
+            fixture.store.set_faults(move |_, key| {
+                read_count += 1;
+                (key.contains("/1-1-1/") && key.ends_with(".pack"))
+                    .then(|| create_fault(read_count))
+            });
+            let result = read_back(&fixture, snapshot, 0..0, &Default::default()).await;
+            assert!(matches!(result, Err(RestoreError::Corrupt(_))), "{result:?}");
+        });
+    }
+}
+
+#[test]
+fn rewrite_ends_although_each_read_of_a_reusable_pack_is_corrupt() {
+    run_test(0, async |fixture| {
+        let mut session = Session::with_packs("alice", 1);
+        fixture.engine.upload(session.create_request(false)).await.unwrap();
+        let mut read_count = 0;
+        fixture.store.set_faults(move |method, key| {
+            read_count += 1;
+            (method == Method::Get && key.ends_with(".pack")).then_some(Fault::FlipBit(read_count))
+        });
+        let mut request = session.create_request(false);
+        request.reuse_stored_packs = true;
+        let options = UploadOptions { rewrite: Some(Rewrite::default()), ..Default::default() };
+        let snapshot = fixture.engine.upload_with_options(request, options).await.unwrap();
+        fixture.store.set_faults(|_, _| None);
+        fixture.check_restore(&snapshot, &session.vm).await.unwrap();
+    });
+}
+
+#[test]
+fn read_back_finds_no_damage_in_a_store_outage_or_while_its_packs_are_throttled() {
+    let outages = [(Fault::LoseResponse, "", 600), (Fault::Fail, "", 600)];
+    for (fault, key_suffix, seconds) in outages.into_iter().chain([(Fault::Fail, ".pack", 100)]) {
+        run_test(0, async |fixture| {
+            let (_, snapshot) = save_two_generations(&fixture).await;
+            let runtime = fixture.runtime.clone();
+            let end_time = runtime.now() + std::time::Duration::from_secs(seconds);
+            fixture.store.set_faults(move |_, key| {
+                (key.ends_with(key_suffix) && runtime.now() < end_time).then_some(fault)
+            });
+            read_back(&fixture, snapshot, 0..0, &Default::default()).await.unwrap();
+        });
+    }
+}
+
+#[test]
 fn read_back_omits_its_own_packs_and_the_pages_that_are_missing_or_verified() {
     run_test(0, async |fixture| {
         let (_, snapshot) = save_two_generations(&fixture).await;

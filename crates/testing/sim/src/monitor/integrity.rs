@@ -176,7 +176,7 @@ impl Monitor {
         let is_final = record.state() == SessionState::Idle
             && previous.is_some_and(|previous| {
                 previous.state() == SessionState::Evicting
-                    && previous.saved_id() != record.saved_id()
+                    && (previous.saved_id() != record.saved_id() || !record.is_rollback_required())
             });
         let find_truth = || {
             let (saved, (_, start_time)) = record.saved().zip(truth.eviction_start)?;

@@ -160,11 +160,98 @@ fn final_snapshot_is_reported_only_after_its_read_back() {
     agent.observe(Observation::Uploaded(MANIFEST));
     for is_final in [false, true] {
         agent.advance_time(LEASE_DURATION / 3);
-        assert_eq!(agent.get_stored_purpose(), None);
+        assert_eq!(agent.get_stored_purpose(), Some(SnapshotPurpose::Checkpoint));
         agent.end_read_back(is_final);
     }
     agent.send_report();
     assert!(matches!(agent.next_action(), Action::Destroy(_)));
+}
+
+/// Returns an agent whose final upload is recorded as a checkpoint, and is not read back yet.
+fn save_before_read_back() -> Agent {
+    let mut agent = Agent::with_second_upload();
+    let parent_id = agent.cluster.get_session().saved_id();
+    agent.record_upload(true);
+    assert!(agent.cluster.get_session().saved_id() > parent_id);
+    agent.cluster.assert_state(SessionState::Evicting, 1);
+    agent
+}
+
+#[test]
+fn stored_snapshot_is_saved_during_its_read_back_and_then_ends_the_eviction() {
+    let mut agent = save_before_read_back();
+    let saved_id = agent.cluster.get_session().saved_id();
+    assert_eq!(agent.machine.get_unsaved_since(), None);
+    assert_eq!(agent.get_stored_purpose(), None);
+    assert_eq!(agent.next_action(), Action::Wait(None));
+    agent.end_read_back(true);
+    agent.send_report();
+    agent.cluster.assert_state(SessionState::Idle, 1);
+    assert_eq!(agent.cluster.get_session().saved_id(), saved_id);
+    assert!(matches!(agent.next_action(), Action::Destroy(_)));
+}
+
+#[test]
+fn damage_to_a_snapshot_that_is_saved_during_its_read_back_causes_a_rewrite() {
+    let mut agent = save_before_read_back();
+    agent.observe(Observation::DamageFound);
+    agent.send_report();
+    agent.restart_as_rewrite();
+    assert_eq!(agent.record_upload(false), SnapshotBasis::Full);
+    agent.cluster.assert_state(SessionState::Idle, 1);
+}
+
+#[test]
+fn saved_snapshot_does_not_become_final_once_it_is_suspect() {
+    let mut agent = save_before_read_back();
+    agent.end_read_back(true);
+    let report = agent.machine.get_pending_report(&agent.view).unwrap();
+    agent.commit(Command::RequestVerification(get_session_id()));
+    agent.commit(agent.cluster.wrap_report("a", report));
+    agent.cluster.assert_state(SessionState::Evicting, 1);
+}
+
+#[test]
+fn exit_during_the_read_back_requires_no_rollback() {
+    let mut agent = save_before_read_back();
+    agent.observe(Observation::Exited);
+    agent.send_report();
+    agent.cluster.assert_state(SessionState::Idle, 1);
+    assert!(!agent.cluster.get_session().is_rollback_required());
+}
+
+#[test]
+fn checkpoints_of_a_frozen_vm_do_not_restart_its_read_back() {
+    let mut agent = save_before_read_back();
+    let plan = agent.machine.get_read_back_plan();
+    for _ in 0..3 {
+        agent.commit(Command::Checkpoint(get_session_id(), Epoch(1)));
+        assert_eq!(agent.next_action(), Action::Wait(None));
+        agent.send_report();
+        assert_eq!(agent.machine.assignment().unwrap().pending_checkpoint, None);
+        assert_eq!(agent.machine.get_read_back_plan(), plan);
+    }
+}
+
+#[test]
+fn checkpoints_of_a_drained_vm_neither_restart_a_read_back_nor_prevent_the_freeze() {
+    let mut agent = Agent::with_running_vm();
+    let save_checkpoint = |agent: &mut Agent| {
+        agent.commit(Command::Checkpoint(get_session_id(), Epoch(1)));
+        agent.start_upload();
+        agent.record_upload(true);
+    };
+    save_checkpoint(&mut agent);
+    let generation = agent.cluster.get_host("a").generation();
+    agent.commit(Command::SetDraining { host: parse_name("a"), generation, is_draining: true });
+    let mut plan = None;
+    for _ in 0..3 {
+        plan = agent.machine.select_read_back_plan(plan.as_ref());
+        save_checkpoint(&mut agent);
+        assert_eq!(agent.machine.select_read_back_plan(plan.as_ref()), plan);
+        agent.observe(Observation::ReadBackEnded(plan.clone().unwrap()));
+    }
+    assert_eq!(agent.next_action(), Action::Freeze);
 }
 
 #[test]

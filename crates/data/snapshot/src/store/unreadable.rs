@@ -1,0 +1,47 @@
+//! Separating an object that cannot be read from a store that is down or congested.
+//!
+//! A store that detects bit rot cuts the response or answers 503, and a host can corrupt each response
+//! differently. Neither gives a verdict on the object, but no snapshot may rely on it.
+
+use sandplane_runtime::Instant;
+
+use super::requests::Operation;
+
+/// Number of consecutive failures after each of which the store must supply the cluster's marker.
+const REQUIRED_MARKER_READS: u32 = 5;
+/// Failures count once they have lasted for `stall_timeout` divided by this.
+const FAILURE_TIMEOUT_DIVISOR: u32 = 3;
+/// A congested store throttles some prefixes only, so a 503 counts after this many `stall_timeout`s.
+const THROTTLING_TIMEOUT_FACTOR: u32 = 4;
+
+/// The consecutive failed reads of one byte range.
+#[derive(Default)]
+pub(crate) struct FailedReads {
+    /// Time of the first one since the marker was last unreadable.
+    start_time: Option<Instant>,
+    marker_read_count: u32,
+}
+
+impl FailedReads {
+    /// Records a failed read, and returns whether the range is unreadable although the store answers.
+    pub(crate) async fn record_failure(
+        &mut self,
+        operation: &Operation<'_>,
+        is_throttled: bool,
+    ) -> bool {
+        let (now, stall_timeout) =
+            (operation.engine.runtime.now(), operation.engine.config.stall_timeout);
+        let timeout = match is_throttled {
+            true => stall_timeout.saturating_mul(THROTTLING_TIMEOUT_FACTOR),
+            false => stall_timeout / FAILURE_TIMEOUT_DIVISOR,
+        };
+        if now - *self.start_time.get_or_insert(now) < timeout {
+            self.marker_read_count = 0;
+        } else if operation.probe_marker().await == Ok(true) {
+            self.marker_read_count += 1;
+        } else {
+            *self = Self::default();
+        }
+        self.marker_read_count >= REQUIRED_MARKER_READS
+    }
+}
