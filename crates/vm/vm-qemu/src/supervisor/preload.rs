@@ -37,11 +37,51 @@ pub(super) fn record_mapped_pages(
     qemu_pid: u32,
     pages: &mut RoaringBitmap,
 ) -> io::Result<()> {
-    let mapped = select_mapped_pages(qemu_pid, "/memory", pages)?;
+    // SAFETY: `select_mapped_pages` uses only descriptors that it opens and closes itself.
+    let mapped =
+        unsafe { run_without_descriptors(|| select_mapped_pages(qemu_pid, "/memory", pages)) }?;
     for page in &mapped {
         // The page is not missing, so the read completes at once.
         vm.guest.read_device(Device::Memory, u64::from(page) * PAGE, &mut [0]).now_or_never();
     }
     *pages -= mapped;
     Ok(())
+}
+
+/// Runs `operation` on a thread that shares none of this process's descriptors.
+///
+/// A read of `/proc` can hold the last reference to the memory of a killed QEMU, and then waits for
+/// its writeback through FUSE. If this process is killed too, only the close of `/dev/fuse` ends that
+/// wait, so the reading thread must not keep it open. Before Linux 5.9 the descriptors stay shared.
+///
+/// # Safety
+///
+/// `operation` must neither use a descriptor of another thread nor pass one to it.
+unsafe fn run_without_descriptors<T: Send>(
+    operation: impl FnOnce() -> io::Result<T> + Send,
+) -> io::Result<T> {
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().spawn_scoped(scope, || {
+            // SAFETY: the call takes no pointer, and closes only this thread's copies.
+            unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
+            operation()
+        })?;
+        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsRawFd;
+
+    use super::*;
+
+    #[test]
+    fn thread_that_reads_page_tables_keeps_no_file_open() {
+        let file = tempfile::tempfile().unwrap();
+        let path = format!("/proc/thread-self/fd/{}", file.as_raw_fd());
+        // SAFETY: `exists` uses no descriptor.
+        let is_open = unsafe { run_without_descriptors(|| std::fs::exists(&path)) }.unwrap();
+        assert!(!is_open && std::fs::exists(&path).unwrap());
+    }
 }
