@@ -105,7 +105,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r12_trust_unverified_dirty_tracking", P1, "saved_contents_differ", 3000),
     expect_test("r13_campaigns_below_floor", CONSENSUS_TEST),
     expect_test("r13_ignores_term_floor", CONSENSUS_TEST),
-    expect_swarm("r13_skips_silent_peer", Process, "panic", 1000),
+    expect_swarm("r13_skips_silent_peer", Invariant::Consensus, "log_diverged", 1000),
     expect_test("r13_votes_below_log_floor", CONSENSUS_TEST),
     expect_test("r14_accepts_foreign_replica", CONSENSUS_TEST),
     expect_swarm("r14_adopts_foreign_vms", P2, "foreign_vm_changed", 500),

@@ -114,7 +114,7 @@ fn each_assignment_of_a_cycle_is_sent_once() {
                 ReplicaMessage::Reply(_, Ok(HostReply::Heartbeat(reply))) => reply.update,
                 _ => return None,
             };
-            recorded.lock().extend(update.assignments.iter().map(|it| it.intent));
+            recorded.lock().extend(update.assignments.iter().map(|it| (it.intent, it.saved_id())));
             None
         });
         let client = create_client(cluster, Node::Follower(1));
@@ -123,8 +123,13 @@ fn each_assignment_of_a_cycle_is_sent_once() {
         cluster.world().sleep(20 * SECOND).await;
         let intents = intents.lock();
         use Intent::{Evict, Restore, Retire, Serve};
+        // The snapshot is saved before its read-back ends, which changes the assignment.
         assert!(
-            matches!(intents[..], [Restore, Serve { .. }, Evict { .. }, Retire]),
+            matches!(
+                intents[..],
+                [(Restore, _), (Serve { .. }, _), (Evict { .. }, parent), (Evict { .. }, saved), (Retire, _)]
+                    if parent < saved
+            ),
             "{intents:?}"
         );
     });
