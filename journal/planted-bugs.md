@@ -35,8 +35,8 @@ The first measurement ran 120 to 300 seeds for each bug. These were missed or ra
 
 ## Bugs that `swarm` catches weakly or not at all
 
-- `r13_skips_silent_peer` fails a debug assertion of openraft (4 of 152) before any of our checks can,
-  so its expected invariant is `Process`. The consensus crate also has a scripted test for it.
+- `r13_skips_silent_peer` first failed a debug assertion of openraft (4 of 152) before any of our checks could. It now
+  diverges the log in 88 of 1,600 seeds and panics in one; why that changed was not traced. The consensus crate also has a scripted test for it.
 - `r13_votes_below_log_floor` diverged the log in 1 of 300 seeds. `raft_log_skips_fsync` makes a
   replica exit in 4 of 11. Both stay with the scripted tests of the consensus crate.
   Its other five bugs were not measured under `swarm`.

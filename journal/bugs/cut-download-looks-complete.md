@@ -16,10 +16,9 @@ Every server sets `SO_LINGER` to 0 when it receives an HTTP/1.0 request, and cle
 response. Any other end resets the connection, including the death of the process. This covers guest ports, native requests and
 older guest agents.
 
-The guest agent also sends `Content-Length` ([how it is determined](read-of-shorter-file-fails.md)). Cost: a download
-ends at the size that the file had at its start, and one of 1 MiB or more fails if the file shrinks.
+A `Content-Length` from the guest agent was tried too, and [taken out](read-of-shorter-file-fails.md).
 
 ## Tests
 
-`only_a_complete_http_1_0_response_ends_with_a_normal_close`, `download_declares_its_length_unless_the_file_reports_none`, and the
+`only_a_complete_http_1_0_response_ends_with_a_normal_close` and the
 case `e2b/truncated_download_looks_complete`.

@@ -12,11 +12,12 @@ Found by a model that wrote none of the code, testing recent changes to the E2B 
 
 ## Fix
 
-The agent reads the first 1 MiB before it sends the head. If the file ends there, the length is that of the contents. Otherwise it is
-the size after that read. A larger file that shrinks later still fails, because a client could not tell it from a cut download.
-Cost: up to 1 MiB of memory for each download.
+The agent declares no length. The reset of a cut HTTP/1.0 response already shows a client that a download is incomplete.
+
+A first fix read 1 MiB before the head, to declare the real length of a small file. Another model that wrote none of it showed that larger
+files still failed, and that 100 concurrent downloads made the guest's kernel kill a command for that memory.
 
 ## Tests
 
-`download_of_a_truncated_file_has_its_declared_length`,
-`download_above_the_buffered_size_is_complete_and_declares_its_length`, and the case `e2b/read_of_shorter_file_fails`.
+`download_declares_no_length_that_a_shrinking_file_could_miss`, and the cases `e2b/read_of_shorter_file_fails`,
+`e2b/read_of_large_shrinking_file_fails` and `e2b/concurrent_downloads_kill_process`.

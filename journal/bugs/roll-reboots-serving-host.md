@@ -25,7 +25,8 @@ Forwarding signals to the command was rejected: killing an `ssh` does not stop t
 That work remains out of reach, and the manual says so.
 
 At first the commands inherited the roll's own lock. A model that wrote none of it, testing the fix, showed that an agent started by a
-finished command then kept an interrupted roll from continuing. A command's lock is now released when it ends.
+finished command then kept an interrupted roll from continuing. A command's lock is now released when it ends. A second model showed
+that concurrent commands inherited each other's locks (`operator/batch_daemon_keeps_command_lock`), so only the child clears `FD_CLOEXEC`.
 
 Cost: a new command in the log, `ClaimDrain`, and two lock files that stay. A roll raises the generation of a host that was already drained.
 

@@ -1,7 +1,6 @@
 //! Downloads, and the query that they share with uploads.
 
 use std::fs::File;
-use std::io::{Cursor, Read};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -11,7 +10,6 @@ use axum::extract::{Query, State};
 use axum::response::{IntoResponse, Response};
 use http::header;
 use serde::Deserialize;
-use tokio::io::AsyncReadExt;
 use tokio_util::io::ReaderStream;
 
 use super::run_blocking;
@@ -20,8 +18,6 @@ use crate::account::{Account, Accounts};
 use crate::error::{AgentError, IoContext, reject_argument};
 
 const READ_CHUNK_BYTES: usize = 128 << 10;
-/// This much of a file is read before the response head is sent.
-const PREFIX_BYTES: u64 = 1 << 20;
 
 #[derive(Deserialize)]
 pub(super) struct FileQuery {
@@ -44,26 +40,10 @@ pub(super) async fn read_file(
     Query(query): Query<FileQuery>,
 ) -> Result<Response, AgentError> {
     let path = query.find_account(&agent)?.resolve_path(query.require_path()?);
-    let (prefix, file, length) = run_blocking(move || read_prefix(&path)).await?;
-    let reader = AsyncReadExt::chain(Cursor::new(prefix), tokio::fs::File::from_std(file));
-    let reader = reader.take(length.unwrap_or(u64::MAX));
-    let body = Body::from_stream(ReaderStream::with_capacity(reader, READ_CHUNK_BYTES));
-    // With the length, a client detects a cut download behind any proxy.
-    let length_header = length.map(|length| [(header::CONTENT_LENGTH, length)]);
-    Ok((length_header, [(header::CONTENT_TYPE, "application/octet-stream")], body).into_response())
-}
-
-/// Returns the start of the file, the file, and its length if that is known. The size of a file in
-/// `/proc` or `/sys`, or of one that is being rewritten, can differ from the length of its contents.
-fn read_prefix(path: &Path) -> Result<(Vec<u8>, File, Option<u64>), AgentError> {
-    let (file, mut prefix) = (open_regular_file(path)?, Vec::with_capacity(READ_CHUNK_BYTES));
-    let prefix_bytes =
-        (&file).take(PREFIX_BYTES).read_to_end(&mut prefix).with_path("read", path)? as u64;
-    if prefix_bytes < PREFIX_BYTES {
-        return Ok((prefix, file, Some(prefix_bytes)));
-    }
-    let size = file.metadata().with_path("read", path)?.len();
-    Ok((prefix, file, (size >= prefix_bytes).then_some(size)))
+    let file = run_blocking(move || open_regular_file(&path)).await?;
+    let chunks = ReaderStream::with_capacity(tokio::fs::File::from_std(file), READ_CHUNK_BYTES);
+    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], Body::from_stream(chunks))
+        .into_response())
 }
 
 /// Refuses a FIFO or a device, which could block a thread or never end.
@@ -73,8 +53,7 @@ fn open_regular_file(path: &Path) -> Result<File, AgentError> {
         .custom_flags(libc::O_NONBLOCK | libc::O_NOCTTY)
         .open(path)
         .with_path("open", path)?;
-    let metadata = file.metadata().with_path("open", path)?;
-    if !metadata.is_file() {
+    if !file.metadata().with_path("open", path)?.is_file() {
         return Err(reject_argument(format_args!("{} is not a regular file", path.display())));
     }
     Ok(file)

@@ -79,11 +79,8 @@ async fn wrong_file_types_and_missing_paths_are_refused() {
 }
 
 #[tokio::test]
-async fn download_declares_its_length_unless_the_file_reports_none() {
+async fn download_of_a_file_without_a_size_is_complete() {
     let agent = TestAgent::new();
-    std::fs::write(agent.home.join("large"), vec![0; 300_000]).unwrap();
-    let response = agent.open_response(Request::get("/files?path=large"), "").await;
-    assert_eq!(response.headers()["content-length"], "300000");
     let (_, contents) = agent.send_request(Request::get("/files?path=/proc/version"), "").await;
     assert_eq!(contents, std::fs::read("/proc/version").unwrap());
 }
@@ -99,25 +96,21 @@ async fn removal_of_a_listed_name_that_is_not_utf8_is_refused() {
 }
 
 #[tokio::test]
-async fn download_of_a_truncated_file_has_its_declared_length() {
+async fn download_declares_no_length_that_a_shrinking_file_could_miss() {
     let agent = TestAgent::new();
-    std::fs::write(agent.home.join("report"), vec![1; 300_000]).unwrap();
+    std::fs::write(agent.home.join("report"), vec![1; 3 << 20]).unwrap();
     let response = agent.open_response(Request::get("/files?path=report"), "").await;
-    std::fs::write(agent.home.join("report"), "").unwrap();
-    let (parts, body) = response.into_parts();
-    let contents = axum::body::to_bytes(body, usize::MAX).await.unwrap();
-    assert_eq!(parts.headers["content-length"], contents.len().to_string());
+    std::fs::write(agent.home.join("report"), "short").unwrap();
+    assert_eq!(response.headers().get("content-length"), None);
+    assert_eq!(axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap(), "short");
 }
 
 #[tokio::test]
-async fn download_above_the_buffered_size_is_complete_and_declares_its_length() {
+async fn download_of_several_chunks_is_complete() {
     let agent = TestAgent::new();
-    for length in [(1 << 20) - 1, 1 << 20, (1 << 20) + 1, 3 << 20] {
-        let expected = Vec::from_iter((0..length).map(|index| (index % 251) as u8));
-        std::fs::write(agent.home.join("large"), &expected).unwrap();
-        let response = agent.open_response(Request::get("/files?path=large"), "").await;
-        assert_eq!(response.headers()["content-length"], length.to_string());
-        let contents = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap();
-        assert!(contents == expected, "{} of {length} bytes", contents.len());
-    }
+    let expected = Vec::from_iter((0..(3 << 20) + 1).map(|index| (index % 251) as u8));
+    std::fs::write(agent.home.join("large"), &expected).unwrap();
+    let response = agent.open_response(Request::get("/files?path=large"), "").await;
+    let contents = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap();
+    assert!(contents == expected, "{} of {} bytes", contents.len(), expected.len());
 }

@@ -6,17 +6,17 @@
 use std::fs::{File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
 
 use anyhow::{Context, bail};
 use rustix::io::{FdFlags, fcntl_setfd};
+use tokio::process::Command;
 
 pub(super) struct RollLock {
     _file: File,
     command_lock_path: PathBuf,
 }
 
-/// A shared lock, which child processes inherit until it is dropped.
+/// A shared lock, which lasts until it is dropped, or else as long as a process has inherited it.
 pub(super) struct CommandLock(File);
 
 /// Locks the empty file at `path` exclusively. `holder` describes who else can have it.
@@ -45,7 +45,6 @@ impl RollLock {
         let lock = || {
             let file = File::open(&self.command_lock_path)?;
             file.lock_shared()?;
-            fcntl_setfd(&file, FdFlags::empty())?;
             io::Result::Ok(CommandLock(file))
         };
         lock().with_context(|| format!("cannot lock {}", self.command_lock_path.display()))
@@ -53,10 +52,14 @@ impl RollLock {
 }
 
 impl CommandLock {
-    /// Returns an empty input that holds the lock too, for programs such as `ssh` and `sudo` that
-    /// close every other inherited descriptor.
-    pub(super) fn create_standard_input(&self) -> io::Result<Stdio> {
-        Ok(self.0.try_clone()?.into())
+    /// Makes `command`, and no other child, inherit the lock: as a descriptor, and as its empty input
+    /// for programs such as `ssh` and `sudo` that close every other descriptor.
+    pub(super) fn share_with(&self, command: &mut Command) -> io::Result<()> {
+        let file = self.0.try_clone()?;
+        command.stdin(self.0.try_clone()?);
+        // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
+        unsafe { command.pre_exec(move || Ok(fcntl_setfd(&file, FdFlags::empty())?)) };
+        Ok(())
     }
 }
 

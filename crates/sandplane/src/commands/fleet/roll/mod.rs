@@ -221,10 +221,11 @@ impl Roll<'_> {
     async fn run_command(&self, id: &HostId) -> anyhow::Result<()> {
         let (program, arguments) = self.arguments.program.split_first().context("no command")?;
         let lock = self.lock.lock_for_command()?;
-        let status = tokio::process::Command::new(program)
+        let mut command = tokio::process::Command::new(program);
+        lock.share_with(&mut command)?;
+        let status = command
             .args(arguments)
             .env("ROLL_HOST", id.as_str())
-            .stdin(lock.create_standard_input()?)
             .stdout(io::stderr())
             .status()
             .await

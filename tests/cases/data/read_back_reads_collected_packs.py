@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+"""An eviction without any fault must not report invalid reads, which raise the alert SandplaneInvalidReads.
+
+Steps: write 48 MiB, checkpoint, and overwrite them. Limit the store's download bandwidth to 4 MB/s. Drain the host.
+Expected: sandplane_host_invalid_reads_total stays 0, because no object is damaged.
+With --control only 3 bytes are overwritten, so no pack is collected. --evict sends `evict` instead of the drain.
+"""
+
+import os
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from harness import MIB, Cluster, check_equal, run_case
+from harness.data_support import IS_CONTROL
+
+
+def check_invalid_reads():
+    cluster = Cluster(2)
+    session = cluster.create_session("s1", os.urandom(48 * MIB))
+    host = cluster.hosts[session["host"]]
+    cluster.checkpoint_session("s1")
+    cluster.write_disk(session, os.urandom(3 if IS_CONTROL else 48 * MIB))
+    cluster.set_store_profile(download_bandwidth="4MB")
+    if "--evict" in sys.argv:
+        cluster.send_command("s1", "evict")
+    else:
+        cluster.set_draining(host.name, True)
+    assert cluster.wait_for_state("s1", ["idle"], 45), "the session is not idle after 45 s"
+    invalid_read_count = cluster.get_metrics(host)["sandplane_host_invalid_reads_total"]
+    if not check_equal(invalid_read_count, 0, "sandplane_host_invalid_reads_total"):
+        print(host.log_path.read_text().splitlines()[-1], cluster.get_host(host.name), sep="\n")
+    return f"{invalid_read_count:.0f} invalid reads"
+
+
+run_case(check_invalid_reads)
