@@ -37,7 +37,6 @@ impl<M: StateMachine> Node<M> {
             term: self.log.get_term(),
             last_position: self.log.get_last_position(),
             group_id: self.log.get_metadata().group_id,
-            members: self.config.get_member_ids(),
             backup_hash: self.backup_hash,
         }
     }
@@ -139,10 +138,6 @@ impl<M: StateMachine> Node<M> {
 
     /// Checks that the members agree on what cluster they form.
     fn check_replies(&self, replies: &[FloorReply]) -> Result<(), String> {
-        let members = self.config.get_member_ids();
-        if let Some(reply) = replies.iter().find(|reply| reply.members != members) {
-            return Err(format!("the members are {members:?}, but a peer has {:?}", reply.members));
-        }
         let group_ids = || replies.iter().filter_map(|reply| reply.group_id);
         if group_ids().min() != group_ids().max() && !is_bug_planted("r14_accepts_foreign_replica")
         {
@@ -151,7 +146,7 @@ impl<M: StateMachine> Node<M> {
         if get_log_floor(replies).is_some() {
             return Ok(());
         }
-        if replies.len() < members.len() {
+        if replies.len() < self.config.peers.len() {
             return Err("no reachable member holds data, and a new cluster needs all".to_owned());
         }
         if replies.iter().any(|reply| reply.backup_hash != self.backup_hash) {

@@ -20,7 +20,8 @@ fn fuzz_request<R: Rpc>(request: R) {
 
 /// Also decodes each input as the reply to `request`.
 fn fuzz_exchange<R: Serialize + DeserializeOwned, Reply: DeserializeOwned>(request: R) {
-    let sample = encode_message(&Envelope { receiver_id: 1, group_id: Some(2), request });
+    let envelope = Envelope { receiver_id: 1, group_id: Some(2), members: [1, 3].into(), request };
+    let sample = encode_message(&envelope);
     fuzz_decoder(&sample, 5000, |bytes| {
         decode_message::<Reply>(bytes).ok();
         decode_message::<Envelope<R>>(bytes).is_ok()

@@ -20,6 +20,8 @@ pub(crate) struct Envelope<T> {
     pub(crate) receiver_id: u64,
     /// The id of the sender's Raft group, once it knows it.
     pub(crate) group_id: Option<u64>,
+    /// The ids of the sender's configured peers. They tell clusters apart before a group id exists.
+    pub(crate) members: BTreeSet<u64>,
     pub(crate) request: T,
 }
 
@@ -40,7 +42,6 @@ pub(crate) struct FloorReply {
     /// `None` if the replica is empty.
     pub(crate) last_position: Option<Position>,
     pub(crate) group_id: Option<u64>,
-    pub(crate) members: BTreeSet<u64>,
     /// The hash of the configured backup.
     pub(crate) backup_hash: Option<[u8; 32]>,
 }

@@ -115,7 +115,8 @@ impl<M: StateMachine> Node<M> {
     }
 
     pub(crate) fn create_envelope<R>(&self, receiver_id: u64, request: R) -> Envelope<R> {
-        Envelope { receiver_id, group_id: self.log.get_metadata().group_id, request }
+        let (group_id, members) = (self.log.get_metadata().group_id, self.config.get_member_ids());
+        Envelope { receiver_id, group_id, members, request }
     }
 
     /// Sends `request` to the member `leader_id`, with retries and hedges, until it gets a reply.

@@ -68,11 +68,17 @@ pub(crate) fn open_envelope<M: StateMachine, R>(
     node: &Node<M>,
     envelope: Envelope<R>,
 ) -> Result<R, ApiError> {
-    let Envelope { receiver_id, group_id, request } = envelope;
+    let Envelope { receiver_id, group_id, members, request } = envelope;
     let id = node.config.id;
     if receiver_id != id {
         return Err(ErrorCode::InvalidRequest
             .with_message(format_args!("the URL of replica {receiver_id} leads to replica {id}")));
+    }
+    if !members.iter().eq(node.config.peers.keys()) {
+        return Err(ErrorCode::InvalidRequest.with_message(format_args!(
+            "replica {id} is configured with the members {:?}, and the sender with {members:?}",
+            node.config.get_member_ids()
+        )));
     }
     if let Some((sender_group, own_group)) = group_id.zip(node.log.get_metadata().group_id)
         && sender_group != own_group

@@ -184,6 +184,31 @@ pub(crate) fn a_replica_of_another_cluster_is_refused() {
     cluster.check_convergence();
 }
 
+/// The slow syncs let the leader's appends arrive before the replacement has a group id.
+#[test]
+fn a_replacement_that_lists_only_itself_gets_no_entry_of_the_cluster() {
+    for seed in 0..20 {
+        let mut hardware = MachineConfig::default();
+        hardware.disk.sync_latency = 100 * MILLISECOND;
+        let mut cluster = Cluster::new(seed, 3, &Tuning::default(), &hardware);
+        cluster.start_all();
+        cluster.wait_until_ready();
+        // The replacement follows only a leader with a higher term than its own.
+        cluster.start_all();
+        cluster.check_convergence();
+        let [leader, follower, _] = cluster.get_roles();
+        cluster.kill(follower);
+        cluster.machines[follower].disk().erase();
+        cluster.configs[follower].peers.retain(|&id, _| id == follower as u64);
+        cluster.start(follower);
+        cluster.append(leader, 5);
+        cluster.simulation.run_for(5 * SECOND);
+        let replacement = cluster.get_replica(follower);
+        assert_eq!(replacement.read(|list| list.0.len()), 0, "violation in seed {seed}");
+        assert!(replacement.is_ready(), "seed {seed}");
+    }
+}
+
 #[test]
 fn a_new_cluster_continues_from_a_backup() {
     let original = Cluster::start_three(10, &create_small_tuning());
