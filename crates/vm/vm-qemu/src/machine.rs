@@ -27,14 +27,15 @@ use crate::channel::Ports;
 use crate::console::Console;
 use crate::migration_stream::has_pending_output;
 use crate::qmp::QmpClient;
-use crate::registers::{have_all_cpus_halted, may_have_halted};
+use crate::registers::{CpuState, is_apic_disabled, may_have_halted, parse_cpu_states};
 use crate::serial_port::{SerialPort, create_socket_pair};
 
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// QEMU continues blocked output within two iterations of its main loop after a socket has been
 /// emptied. Each command takes at least one, and the first can have begun earlier.
 const OUTPUT_FLUSH_COMMAND_COUNT: u32 = 3;
-/// A guest is stopped and examined after this many consecutive polls find interrupts disabled.
+/// A guest is stopped and examined after this many consecutive polls find that CPU 0 accepts
+/// no interrupt.
 const HALT_SAMPLE_COUNT: u32 = 3;
 
 /// What a poll of a resumed guest has found.
@@ -193,9 +194,9 @@ impl Machine {
             _ => {}
         }
         // `info registers` writes MXCSR, so it must not be used while the guest executes.
-        let flags = self.execute_text("print /x $eflags").await?;
-        self.halt_sample_count =
-            if may_have_halted(&flags) { self.halt_sample_count + 1 } else { 0 };
+        let is_suspect = may_have_halted(&self.execute_text("print /x $eflags", 0).await?)
+            || self.has_disabled_apic(0).await?;
+        self.halt_sample_count = if is_suspect { self.halt_sample_count + 1 } else { 0 };
         if self.halt_sample_count < HALT_SAMPLE_COUNT {
             return Ok(GuestCondition::Running);
         }
@@ -220,10 +221,25 @@ impl Machine {
         }
     }
 
-    /// If the stopped guest has halted for good, powers it off and fails.
+    /// Returns `false` for a booting guest, whose kernel enables interrupts before its APIC.
+    async fn has_disabled_apic(&mut self, cpu_index: usize) -> io::Result<bool> {
+        Ok(!self.is_booting()
+            && is_apic_disabled(&self.execute_text("info lapic", cpu_index).await?))
+    }
+
+    /// If each CPU of the stopped guest has halted for good, or is in the endless loop of a panic,
+    /// powers the guest off and fails.
     pub(crate) async fn quit_if_halted(&mut self) -> io::Result<()> {
-        if !have_all_cpus_halted(&self.execute_text("info registers -a").await?) {
+        let states = parse_cpu_states(&self.execute_text("info registers -a", 0).await?);
+        if states.is_empty() {
             return Ok(());
+        }
+        for (cpu_index, state) in states.into_iter().enumerate() {
+            match state {
+                CpuState::Halted => {}
+                CpuState::InterruptibleKernel if self.has_disabled_apic(cpu_index).await? => {}
+                _ => return Ok(()),
+            }
         }
         self.power_off().await;
         Err(io::Error::other("the guest has halted"))
@@ -335,8 +351,8 @@ impl Machine {
         self.add_diagnostics(result).await
     }
 
-    async fn execute_text(&mut self, command_line: &str) -> io::Result<String> {
-        let result = self.qmp.execute_text(command_line).await;
+    async fn execute_text(&mut self, command_line: &str, cpu_index: usize) -> io::Result<String> {
+        let result = self.qmp.execute_text(command_line, cpu_index).await;
         self.add_diagnostics(result).await
     }
 

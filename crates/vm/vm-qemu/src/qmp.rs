@@ -67,9 +67,13 @@ impl QmpClient {
         Self { events, socket, replies, _reader: AbortOnDropHandle::new(task) }
     }
 
-    /// Runs a command of the human monitor on CPU 0, and returns its output.
-    pub(crate) async fn execute_text(&mut self, command_line: &str) -> io::Result<String> {
-        let arguments = json!({ "command-line": command_line, "cpu-index": 0 });
+    /// Runs a command of the human monitor on CPU `cpu_index`, and returns its output.
+    pub(crate) async fn execute_text(
+        &mut self,
+        command_line: &str,
+        cpu_index: usize,
+    ) -> io::Result<String> {
+        let arguments = json!({ "command-line": command_line, "cpu-index": cpu_index });
         Ok(serde_json::from_value(self.execute("human-monitor-command", arguments).await?)?)
     }
 

@@ -13,7 +13,7 @@ use serde_json::Value;
 use crate::guests::{run_shell, serve_faults, wait_for_guest};
 use crate::machines::QemuMachine;
 use crate::support::*;
-use crate::template::{GUEST_SIZE, Snapshot, get_settings, get_template};
+use crate::template::{GUEST_SIZE, Snapshot, build_snapshot, get_settings, get_template};
 
 test_both_modes!(
     guest_boots_from_its_disk_after_a_power_off => check_power_off(Mode::default()),
@@ -21,12 +21,14 @@ test_both_modes!(
     guest_without_boot_files_exits => check_missing_boot_files(Mode::default()),
     exit_reason_names_the_failure_of_qemu => check_killed_qemu(Mode::default()),
     terminated_qemu_is_not_a_reboot => check_terminated_qemu(Mode::default()),
-    halted_guest_boots_from_its_disk => check_halt(Mode::default()),
+    halted_guest_boots_from_its_disk => check_halt(Mode::default(), HALT),
+    panicked_guest_without_a_reboot_timeout_boots => check_halt(Mode::default(), PANIC_FOR_EVER),
     suspended_guest_is_woken => check_suspension(Mode::default()),
 );
 
 const REBOOT: &str = "echo b > /proc/sysrq-trigger";
 const PANIC: &str = "echo c > /proc/sysrq-trigger";
+const PANIC_FOR_EVER: &str = "echo 0 > /proc/sys/kernel/panic; echo c > /proc/sysrq-trigger";
 const POWER_OFF: &str = "python3 -c 'import ctypes; ctypes.CDLL(None).reboot(0x4321fedc)'";
 const HALT: &str =
     "python3 -c 'import ctypes; ctypes.CDLL(None).reboot(ctypes.c_uint(0xcdef0123))'";
@@ -171,10 +173,10 @@ async fn check_terminated_qemu<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY
     }
 }
 
-async fn check_halt<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
+async fn check_halt<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>, command: &str) {
     let driver = machine.open_qemu_driver().await;
     let vm = get_template().await.start_vm(&*driver, &create_key(1)).await;
-    shut_down_guest(&*vm, HALT).await;
+    shut_down_guest(&*vm, command).await;
     assert_eq!(wait_for_reboot(&*vm, 0).await, 1);
     assert_eq!(run_shell(&*vm, READ_FILES).await, "disk");
 }
@@ -230,6 +232,28 @@ async fn retry_shell(vm: &dyn Vm, command: &str) -> Bytes {
         }
     })
     .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU; .ci/qemu runs it"]
+async fn guest_keeps_its_memory_until_one_of_its_cpus_panics() {
+    let machine = QemuMachine::<false>::default();
+    let driver = machine.open_qemu_driver().await;
+    let snapshot = build_snapshot(QemuSettings { cpu_count: 2, ..get_settings() }).await;
+    let vm = snapshot.start_vm(&*driver, &create_key(1)).await;
+    // Each capture examines a CPU that executes kernel code, and one whose APIC is disabled.
+    let load = "cat /dev/urandom > /dev/null 2>&1 & echo 0 > /sys/devices/system/cpu/cpu1/online";
+    run_shell(&*vm, &format!("{WRITE_FILES}; {load}")).await;
+    for sequence in 1..=5 {
+        capture(&*vm, sequence, None).await;
+    }
+    assert_eq!(run_shell(&*vm, READ_FILES).await, "disk\nmemory");
+    run_shell(&*vm, "pkill --exact cat; echo 1 > /sys/devices/system/cpu/cpu1/online").await;
+    for cpu_index in [0, 1] {
+        shut_down_guest(&*vm, &format!("taskset -c {cpu_index} sh -c '{PANIC_FOR_EVER}'")).await;
+        assert_eq!(wait_for_reboot(&*vm, cpu_index).await, cpu_index + 1);
+        assert_eq!(run_shell(&*vm, READ_FILES).await, "disk");
+    }
 }
 
 /// A capture of it would replace the only snapshot that can run.
