@@ -21,9 +21,23 @@ The log is a sparse memory file, because process 1 can keep a descriptor for the
 of guest memory for each running command and 16 MiB for the ended ones, and a copy of each chunk. Output that a slower
 stream has yet to read costs up to 64 MiB more ([why](bugs/slow-second-client-loses-output.md)).
 
+## Streams that only look open, and closes that only look like a disconnect
+
+At first a new stream also skipped what an open stream had been sent, and every disconnect was confirmed. Both lost output
+[silently](bugs/unreceived-output-counts-as-delivered.md).
+
+| Option | Result |
+|---|---|
+| A new stream asks the adapters of the open ones what they have passed on | An adapter passes output on to a client that has vanished, so that answer proves nothing. |
+| **An open stream confirms nothing** | A second client gets old output. It waits up to 1 s for a confirmation through another adapter, so that plain use repeats nothing. |
+| Confirm only output that is older than some seconds | A proxy holds output for as long as its client is gone. |
+| Confirm only without forwarding headers | A TCP proxy adds none, and a program would read old answers in production but not in development. |
+| A notice on every stream that follows a disconnect | It recovers nothing, and adds a line to stderr or the terminal in plain use. |
+| **Confirm only a command with input** | Only there can old output pass for the answer to new input. Any other stream has the whole output. |
+
 ## What remains
 
-- A close by a proxy in front of the adapter looks like a disconnect, so the output that the proxy held is not repeated.
-- A `connect` that reaches another adapter before the confirmation has arrived finds an open stream, and starts at its offset.
-- If the adapter's machine vanishes, its stream looks open until the host's `--client-timeout`. A `connect` in that time starts at that
-  stream's offset. Starting every second client at the confirmed offset would close this, but repeats output in plain use.
+For a command with input, a close by a proxy that held output still counts as a disconnect. No rule can mend that. Take a client that
+reads answer A and disconnects, and one whose proxy reads A and closes. Each then connects and sends more input. The adapter receives the
+same bytes at the same times. The first client must not get A again, because it would take A for the next answer, and the second
+must. The first is plain use, and the second needs a fault and sees an error on its first stream.

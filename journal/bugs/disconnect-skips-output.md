@@ -17,7 +17,7 @@ The adapter counts the complete events that it passes on, and sends that number.
 65,536 events; an older count confirms nothing, so output is repeated. The adapter delays a `connect` until the sandbox's pending
 confirmations are answered, for at most 5 s. Cost: up to 512 KiB for each open stream.
 
-A `connect` through another adapter can still arrive before the confirmation.
+A `connect` through another adapter is [a separate bug](unreceived-output-counts-as-delivered.md).
 
 ## Tests
 

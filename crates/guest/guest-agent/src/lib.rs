@@ -61,7 +61,7 @@ pub const FORWARDED_AUTHORIZATION: HeaderName =
 pub const FORWARDED_HOST: HeaderName = HeaderName::from_static("x-forwarded-host");
 /// Carries the caller's own `X-Forwarded-Host`.
 pub const CALLER_FORWARDED_HOST: HeaderName = HeaderName::from_static("sandplane-forwarded-host");
-/// Set on a command's stream: the path to `POST` to before closing the stream, with the number of
+/// Set on the stream of a command with input: the path to `POST` to before closing the stream, with the number of
 /// received events in the query parameter `event_count`. Otherwise the command's next stream repeats
 /// the output.
 pub const CONFIRMATION_HEADER: HeaderName = HeaderName::from_static("sandplane-confirmation-path");

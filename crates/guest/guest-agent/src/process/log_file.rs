@@ -14,6 +14,7 @@ use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 
 const HEADER_BYTES: u64 = 24;
 const ENTRY_HEADER_BYTES: usize = 5;
+const MERGE_BYTES: u64 = 32 << 10;
 pub(super) const PAGE_BYTES: u64 = 4096;
 
 /// What an entry contains.
@@ -46,6 +47,12 @@ pub(super) struct Entry {
     pub(super) source: Source,
     pub(super) data: Vec<u8>,
     pub(super) end_offset: u64,
+}
+
+/// Returns the source and the length of the data.
+fn decode_entry_header(bytes: &[u8; ENTRY_HEADER_BYTES]) -> io::Result<(Source, u32)> {
+    let source = Source::ALL.get(usize::from(bytes[0])).ok_or(io::ErrorKind::InvalidData)?;
+    Ok((*source, (&bytes[1..]).get_u32()))
 }
 
 pub(super) struct LogFile {
@@ -86,16 +93,27 @@ impl LogFile {
     fn read_entry_header(&self, offset: u64) -> io::Result<(Source, u64)> {
         let mut bytes = [0; ENTRY_HEADER_BYTES];
         self.file.read_exact_at(&mut bytes, offset)?;
-        let source = Source::ALL.get(usize::from(bytes[0])).ok_or(io::ErrorKind::InvalidData)?;
-        Ok((*source, offset + ENTRY_HEADER_BYTES as u64 + u64::from((&bytes[1..]).get_u32())))
+        let (source, length) = decode_entry_header(&bytes)?;
+        Ok((source, offset + ENTRY_HEADER_BYTES as u64 + u64::from(length)))
     }
 
-    pub(super) fn read_entry(&self, offset: u64) -> io::Result<Entry> {
-        let (source, end_offset) = self.read_entry_header(offset)?;
-        let data_offset = offset + ENTRY_HEADER_BYTES as u64;
-        let mut data = vec![0; (end_offset - data_offset) as usize];
-        self.file.read_exact_at(&mut data, data_offset)?;
-        Ok(Entry { source, data, end_offset })
+    /// Returns the entry at `offset`, merged with the following ones of its source that end
+    /// within [`MERGE_BYTES`]. Otherwise repeating many small writes takes as long as making them.
+    pub(super) fn read_entries(&self, offset: u64) -> io::Result<Entry> {
+        let (source, first_end_offset) = self.read_entry_header(offset)?;
+        let end_offset = first_end_offset.max(self.header.end_offset.min(offset + MERGE_BYTES));
+        let mut buffer = vec![0; (end_offset - offset) as usize];
+        self.file.read_exact_at(&mut buffer, offset)?;
+        let (mut remainder, mut data) = (&buffer[..], Vec::new());
+        while let Some((header, body)) = remainder.split_first_chunk()
+            && let (next_source, length) = decode_entry_header(header)?
+            && let Some((next_data, rest)) = body.split_at_checked(length as usize)
+            && next_source == source
+        {
+            data.extend_from_slice(next_data);
+            remainder = rest;
+        }
+        Ok(Entry { source, data, end_offset: end_offset - remainder.len() as u64 })
     }
 
     /// Discards the entries that end at or before `offset`.

@@ -32,6 +32,12 @@ pub(super) struct StartRequest {
     pub(super) stdin: Option<bool>,
 }
 
+impl StartRequest {
+    pub(super) fn has_input(&self) -> bool {
+        self.pty.is_some() || self.stdin.unwrap_or(true)
+    }
+}
+
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(super) struct Terminal {

@@ -18,7 +18,7 @@ use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
-use futures::{Stream, stream};
+use futures::stream;
 use http::{HeaderMap, StatusCode};
 use rustix::process::Signal;
 use serde::Deserialize;
@@ -28,7 +28,7 @@ use self::descriptors::Record;
 use self::messages::{
     InputEvent, InputRequest, ProcessRequest, SignalName, SignalRequest, UpdateRequest,
 };
-use self::output::Event;
+use self::output::OutputStream;
 pub(crate) use self::table::ProcessTable;
 use crate::account::Account;
 use crate::connect::{FrameReader, Message, encode_stream};
@@ -63,11 +63,10 @@ async fn start_process(
     encode_output(start.await)
 }
 
-fn encode_output(
-    stream: Result<(u64, impl Stream<Item = Event> + Send + 'static), AgentError>,
-) -> Response {
-    let path = stream.as_ref().ok().map(|(id, _)| format!("/streams/{id}/confirm"));
-    let response = encode_stream(stream.map(|(_, events)| events));
+fn encode_output(stream: Result<OutputStream, AgentError>) -> Response {
+    let id = stream.as_ref().ok().and_then(|it| it.confirmation_id);
+    let path = id.map(|id| format!("/streams/{id}/confirm"));
+    let response = encode_stream(stream.map(|it| it.events));
     (path.map(|path| [(CONFIRMATION_HEADER, path)]), response).into_response()
 }
 

@@ -2,21 +2,25 @@
 //!
 //! The SDKs acknowledge nothing, and a stream that breaks loses what was in transit. Output
 //! therefore counts as received only when its stream is confirmed, which the adapter does after a
-//! client's disconnect. A new stream starts at the first output that is neither confirmed nor sent
-//! on a stream that is still open.
+//! client's disconnect. A new stream starts at the first output that is not confirmed, because a
+//! stream that looks open can have lost its client.
+//!
+//! A close by a proxy looks like a disconnect too. Only a command with input is confirmed, whose
+//! client would take repeated output for the answer to its next input.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::Duration;
 
-use futures::{Stream, StreamExt, stream};
+use futures::stream::BoxStream;
+use futures::{StreamExt, stream};
 use serde_json::Value;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::backlog::BacklogBudget;
 use super::log_file::{Header, LogFile, Source};
-use super::messages::{self, Outcome};
+use super::messages::{self, Outcome, StartRequest};
 use crate::error::{AgentError, Code};
 
 /// A command keeps at least this much of its latest output, counting 5 bytes for each read.
@@ -27,9 +31,12 @@ const BUDGET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_EVENT_OFFSET_COUNT: usize = 1 << 16;
 /// Keeps proxies and clients from closing the stream of a silent command.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
+/// How long a new stream waits for the confirmation of an earlier one, which can come through another
+/// adapter. After that it repeats the earlier stream's output.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 const GAP_MESSAGE: &str = "sandplane: output was discarded, because no client read it in time";
 
-pub(super) type Event = Result<Value, AgentError>;
+type Event = Result<Value, AgentError>;
 
 struct Cursor {
     offset: u64,
@@ -61,6 +68,7 @@ struct State {
     cursors: BTreeMap<u64, Cursor>,
     outcome: Option<Outcome>,
     is_outcome_sent: bool,
+    has_input: bool,
     /// The output beyond [`RETAINED_BYTES`] that a stream has yet to read.
     backlog_bytes: u64,
     budget: BacklogBudget,
@@ -90,6 +98,18 @@ impl State {
         self.file.discard_entries(offset)
     }
 
+    fn release_backlog(&mut self) {
+        if let Err(error) = self.trim_log() {
+            eprintln!("cannot discard a command's output: {error}");
+        }
+    }
+
+    /// Returns the offset up to which the open streams before stream `id` can still be confirmed.
+    fn find_confirmable_offset(&self, id: u64) -> Option<u64> {
+        let offset = self.cursors.range(..id).map(|(_, cursor)| cursor.offset).max();
+        offset.filter(|&it| self.has_input && it > self.file.header.confirmed_offset)
+    }
+
     /// Returns the next event of stream `id`, or `None` after its last.
     fn read_event(&mut self, id: u64, gap_source: Source) -> Option<Event> {
         let cursor = self.cursors.get_mut(&id)?;
@@ -99,7 +119,7 @@ impl State {
             return Some(Ok(messages::create_data_event(gap_source, text.as_bytes())));
         }
         if cursor.offset < self.file.header.end_offset {
-            let event = self.file.read_entry(cursor.offset).map(|entry| {
+            let event = self.file.read_entries(cursor.offset).map(|entry| {
                 cursor.offset = entry.end_offset;
                 messages::create_data_event(entry.source, &entry.data)
             });
@@ -124,16 +144,19 @@ pub(super) struct Output {
 }
 
 impl Output {
-    pub(super) fn new(file: LogFile, has_terminal: bool, budget: BacklogBudget) -> Self {
-        let state = State {
+    pub(super) fn new(file: LogFile, request: &StartRequest, budget: BacklogBudget) -> Self {
+        let mut state = State {
             file,
             cursors: BTreeMap::new(),
             outcome: None,
             is_outcome_sent: false,
+            has_input: request.has_input(),
             backlog_bytes: 0,
             budget,
         };
-        let gap_source = if has_terminal { Source::Terminal } else { Source::Stderr };
+        // An adopted log can have the backlog of a stream that ended with the previous agent.
+        state.release_backlog();
+        let gap_source = if request.pty.is_some() { Source::Terminal } else { Source::Stderr };
         Self { state: watch::Sender::new(state), gap_source }
     }
 
@@ -143,10 +166,8 @@ impl Output {
         let mut result = None;
         self.state.send_modify(|state| {
             result = Some(operation(state));
-            if state.backlog_bytes > 0
-                && let Err(error) = state.trim_log()
-            {
-                eprintln!("cannot discard a command's output: {error}");
+            if state.backlog_bytes > 0 {
+                state.release_backlog();
             }
         });
         result.expect("send_modify calls its argument")
@@ -198,19 +219,31 @@ impl Output {
         })
     }
 
-    /// Returns the start event, the output that no client has, and the last event.
-    pub(super) fn open_stream(&self, id: u64, pid: u32) -> impl Stream<Item = Event> + use<> {
-        self.update_state(|state| {
-            let offsets = state.cursors.values().map(|cursor| cursor.offset);
-            let offset = offsets.fold(state.file.header.confirmed_offset, u64::max);
+    /// Opens a stream of the start event, the output that is not confirmed, and the last event.
+    pub(super) fn open_stream(&self, id: u64, pid: u32) -> OutputStream {
+        let (has_input, confirmable_offset) = self.update_state(|state| {
+            let offset = state.file.header.confirmed_offset;
             let cursor =
                 Cursor { offset, has_gap: false, event_count: 1, event_offsets: [offset].into() };
             state.cursors.insert(id, cursor);
+            (state.has_input, state.find_confirmable_offset(id))
         });
         let reader = Reader { output: self.clone(), id };
-        let events = stream::unfold(reader, async |it| Some((it.read_event().await?, it)));
-        stream::iter([Ok(messages::create_start_event(pid))]).chain(events)
+        let events = stream::once(async move {
+            if let Some(offset) = confirmable_offset {
+                reader.skip_confirmed_output(offset).await;
+            }
+            stream::unfold(reader, async |it| Some((it.read_event().await?, it)))
+        });
+        let events = stream::iter([Ok(messages::create_start_event(pid))]).chain(events.flatten());
+        OutputStream { confirmation_id: has_input.then_some(id), events: events.boxed() }
     }
+}
+
+pub(super) struct OutputStream {
+    /// The id for [`Output::confirm_stream`], or `None` if every stream repeats the output.
+    pub(super) confirmation_id: Option<u64>,
+    pub(super) events: BoxStream<'static, Event>,
 }
 
 struct Reader {
@@ -219,6 +252,18 @@ struct Reader {
 }
 
 impl Reader {
+    /// Waits for the earlier streams, and skips the output before `max_offset` that they confirm.
+    async fn skip_confirmed_output(&self, max_offset: u64) {
+        let mut changes = self.output.state.subscribe();
+        let is_settled = |state: &State| state.find_confirmable_offset(self.id).is_none();
+        timeout(CONFIRMATION_TIMEOUT, changes.wait_for(is_settled)).await.ok();
+        self.output.update_state(|state| {
+            if let Some(cursor) = state.cursors.get_mut(&self.id) {
+                cursor.offset = state.file.header.confirmed_offset.min(max_offset);
+            }
+        });
+    }
+
     async fn read_event(&self) -> Option<Event> {
         let Self { output, id } = self;
         let mut changes = output.state.subscribe();
@@ -254,9 +299,10 @@ mod tests {
     async fn backlog_delays_the_command_at_its_budget_and_is_released_with_its_stream() {
         let (budget, chunk) = (BacklogBudget::new(2 << 20), vec![0; 64 << 10]);
         let file = LogFile::from_descriptor(LogFile::create_descriptor().unwrap()).unwrap();
-        let output = Output::new(file, false, budget.clone());
+        let request = serde_json::from_str(r#"{ "process": {} }"#).unwrap();
+        let output = Output::new(file, &request, budget.clone());
         let unread_events = output.open_stream(1, 1);
-        let mut events = std::pin::pin!(output.open_stream(2, 1).skip(1));
+        let mut events = std::pin::pin!(output.open_stream(2, 1).events.skip(1));
         let mut chunk_count = 0;
         while chunk_count < 100 && output.wait_for_capacity().now_or_never().is_some() {
             output.append_data(Source::Stdout, &chunk).unwrap();

@@ -64,9 +64,7 @@ pub(super) fn spawn_command(
     let mut descriptors = vec![record.write_file()?, LogFile::create_descriptor()?];
     match request.pty {
         Some(terminal) => descriptors.push(attach_terminal(&mut command, terminal.size, &account)?),
-        None => {
-            descriptors.extend(attach_pipes(&mut command, request.stdin.unwrap_or(true), &account)?)
-        }
+        None => descriptors.extend(attach_pipes(&mut command, request.has_input(), &account)?),
     }
     let copies = descriptors.iter().map(OwnedFd::try_clone).collect::<io::Result<Vec<_>>>()?;
     let mut copies = copies.into_iter();

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::Stream;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use sandplane_guest_init::{CommandStore, StoredCommand};
@@ -21,7 +20,7 @@ use super::descriptors::{
 };
 use super::log_file::{LogFile, Source};
 use super::messages::{Outcome, Selector};
-use super::output::{Event, Output};
+use super::output::{Output, OutputStream};
 use super::running::{Process, StatusSource};
 use super::spawn::{create_command, spawn_command};
 use crate::account::Account;
@@ -88,13 +87,13 @@ impl ProcessTable {
         Ok(table)
     }
 
-    /// Starts a command, and returns the id and the events of a stream with all of its output.
+    /// Starts a command, and returns a stream with all of its output.
     pub(super) fn start_process(
         self: &Arc<Self>,
         record: Record,
         account: Account,
         environment: &Variables,
-    ) -> Result<(u64, impl Stream<Item = Event> + use<>), AgentError> {
+    ) -> Result<OutputStream, AgentError> {
         // The next agent must be able to receive the descriptors of all commands at once.
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / MAX_COUNT_PER_COMMAND;
         if self.entries.lock().len() as u64 >= limit {
@@ -135,7 +134,7 @@ impl ProcessTable {
     }
 
     fn add_entry(&self, key: u64, pid: u32, record: &Record, log: LogFile) -> Output {
-        let output = Output::new(log, record.request.pty.is_some(), self.backlog_budget.clone());
+        let output = Output::new(log, &record.request, self.backlog_budget.clone());
         let tag = record.request.tag.clone();
         let entry =
             Entry { pid, tag, output: output.clone(), process: None, end_time: Duration::ZERO };
@@ -195,16 +194,13 @@ impl ProcessTable {
         }
     }
 
-    fn open_stream(&self, output: &Output, pid: u32) -> (u64, impl Stream<Item = Event> + use<>) {
+    fn open_stream(&self, output: &Output, pid: u32) -> OutputStream {
         let id = self.next_stream_id.fetch_add(1, Ordering::Relaxed);
-        (id, output.open_stream(id, pid))
+        output.open_stream(id, pid)
     }
 
     /// Opens a stream of the newest command that matches, and prefers a running one.
-    pub(super) fn connect_process(
-        &self,
-        selector: &Selector,
-    ) -> Result<(u64, impl Stream<Item = Event> + use<>), AgentError> {
+    pub(super) fn connect_process(&self, selector: &Selector) -> Result<OutputStream, AgentError> {
         let entries = self.entries.lock();
         let matches = entries.values().filter(|entry| entry.is_selected(selector));
         let entry = matches.max_by_key(|entry| entry.process.is_some()).ok_or_else(|| {

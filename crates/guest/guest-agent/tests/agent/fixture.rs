@@ -91,7 +91,7 @@ impl TestAgent {
 
     /// Closes a stream as the adapter does after a client's disconnect.
     pub(crate) async fn confirm_stream(&self, events: Events) {
-        let path = events.get_confirmation_path();
+        let path = events.get_confirmation_path().unwrap();
         assert_eq!(self.send_request(Request::post(path), "").await.0, 204);
     }
 
@@ -131,8 +131,8 @@ pub(crate) struct Output {
 }
 
 impl Events {
-    pub(crate) fn get_confirmation_path(&self) -> &str {
-        self.headers["sandplane-confirmation-path"].to_str().unwrap()
+    pub(crate) fn get_confirmation_path(&self) -> Option<&str> {
+        self.headers.get("sandplane-confirmation-path").map(|it| it.to_str().unwrap())
     }
 
     async fn read_bytes(&mut self, length: usize) -> BytesMut {

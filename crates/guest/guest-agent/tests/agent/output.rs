@@ -74,9 +74,54 @@ async fn confirmation_covers_only_the_events_that_it_counts() {
     agent.call_method("process.Process/SendInput", create_input(&process, "\n")).await;
     events.read_until(|output| output.stdout == "two\n").await;
     // The start event and the first line.
-    let uri = format!("{}?event_count=2", events.get_confirmation_path());
+    let uri = format!("{}?event_count=2", events.get_confirmation_path().unwrap());
     assert_eq!(agent.send_request(http::Request::post(uri), "").await.0, 204);
 
     agent.call_method("process.Process/SendInput", create_input(&process, "\n")).await;
     assert_eq!(agent.connect_process(&process).await.read_to_end().await.stdout, "two\n");
+}
+
+/// The first stream's client, or an adapter on the way, can have vanished.
+#[tokio::test]
+async fn output_of_a_stream_that_is_still_open_is_repeated() {
+    let agent = TestAgent::new();
+    let mut open_events = agent.start_script("echo one; read line; echo two", json!({})).await;
+    let process = open_events.read_selector().await;
+    open_events.read_until(|output| output.stdout == "one\n").await;
+    let events = agent.connect_process(&process).await;
+    agent.call_method("process.Process/SendInput", create_input(&process, "\n")).await;
+    assert_eq!(events.read_to_end().await.stdout, "one\ntwo\n");
+}
+
+#[tokio::test]
+async fn confirmation_that_follows_the_next_connect_sets_its_start() {
+    let agent = TestAgent::new();
+    let script = "echo one; read line; echo two; read line";
+    let mut closed_events = agent.start_script(script, json!({})).await;
+    let process = closed_events.read_selector().await;
+    closed_events.read_until(|output| output.stdout == "one\n").await;
+    agent.call_method("process.Process/SendInput", create_input(&process, "\n")).await;
+    closed_events.read_until(|output| output.stdout == "two\n").await;
+
+    let events = agent.connect_process(&process).await;
+    let uri = format!("{}?event_count=2", closed_events.get_confirmation_path().unwrap());
+    assert_eq!(agent.send_request(http::Request::post(uri), "").await.0, 204);
+    agent.call_method("process.Process/SendInput", create_input(&process, "\n")).await;
+    assert_eq!(events.read_to_end().await.stdout, "two\n");
+}
+
+/// The adapter would also confirm a stream that a proxy has closed.
+#[tokio::test]
+async fn every_stream_of_a_command_without_input_has_all_output() {
+    let agent = TestAgent::new();
+    let script = "for i in $(seq 20000); do echo $i; [ $((i % 7)) != 0 ] || echo $i >&2; done";
+    let mut events = agent.start_script(script, json!({ "stdin": false })).await;
+    assert_eq!(events.get_confirmation_path(), None);
+    let process = events.read_selector().await;
+    let expected = events.read_to_end().await;
+    assert_eq!((expected.stdout.lines().count(), expected.stderr.lines().count()), (20000, 2857));
+    let events = agent.connect_process(&process).await;
+    assert_eq!(events.get_confirmation_path(), None);
+    let output = events.read_to_end().await;
+    assert!((output.stdout, output.stderr) == (expected.stdout, expected.stderr));
 }

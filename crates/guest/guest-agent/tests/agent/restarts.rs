@@ -143,6 +143,22 @@ async fn output_and_exit_code_that_no_client_has_survive_a_restart() {
 }
 
 #[tokio::test]
+async fn ended_command_with_a_backlog_survives_a_restart() {
+    run_supervised(async |mut agent| {
+        let script = "read line; head -c 40M /dev/zero; exit 7";
+        let mut unread_events = agent.client.start_script(script, json!({})).await;
+        let process = unread_events.read_selector().await;
+        let events = agent.client.connect_process(&process).await;
+        agent.call_method("SendInput", create_input(&process, "\n")).await;
+        events.read_to_end().await;
+        agent.restart_agent().await;
+        let output = agent.client.connect_process(&process).await.read_to_end().await;
+        assert_eq!(output.end["exitCode"], 7, "{}", output.error);
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn next_agent_adopts_more_commands_than_the_initial_limit_on_open_files_allows() {
     run_supervised(async |mut agent| {
         for _ in 0..300 {
