@@ -3,7 +3,8 @@
 Found by CI, in which `replica_that_forms_its_own_cluster_neither_stops_nor_takes_a_host` failed once after it had
 passed in every earlier run. On a loaded machine it then failed in about one run of ten.
 
-**How it showed.** The replacement never became ready. In the simulator it held the real cluster's commands.
+**How it showed.** The replacement never became ready. In other runs it answered an agent with the real cluster's id, claimed
+that the log was lost, and the agent exited. In the simulator it held the real cluster's commands.
 
 **Cause.** Replicas told clusters apart by a group id, which a new cluster has only after its first election and commit.
 Until then the replacement accepted the real leader's appends if their term was higher. It became that leader's

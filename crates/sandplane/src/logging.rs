@@ -4,6 +4,8 @@ use std::io::{self, IsTerminal};
 
 use clap::{Args, ValueEnum};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::filter_fn;
+use tracing_subscriber::prelude::*;
 
 #[derive(Clone, Copy, ValueEnum)]
 enum LogFormat {
@@ -22,7 +24,7 @@ pub(crate) struct LogArguments {
         global = true,
         env = "SANDPLANE_LOG",
         value_name = "FILTER",
-        default_value = "info,openraft=error,s3s=off",
+        default_value = "info,openraft=error",
         value_parser = |text: &str| EnvFilter::try_new(text).map(|_| text.to_owned())
     )]
     log: String,
@@ -43,9 +45,15 @@ impl LogArguments {
             .with_env_filter(&self.log)
             .with_writer(io::stderr)
             .log_internal_errors(false);
+        // The local store's library logs signed request headers, so no filter may enable it.
+        let guard = filter_fn(|metadata| !metadata.target().starts_with("s3s"));
         match self.log_format {
-            LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).init(),
-            LogFormat::Json => builder.json().flatten_event(true).with_span_list(false).init(),
+            LogFormat::Text => {
+                builder.with_ansi(io::stderr().is_terminal()).finish().with(guard).init()
+            }
+            LogFormat::Json => {
+                builder.json().flatten_event(true).with_span_list(false).finish().with(guard).init()
+            }
         }
     }
 

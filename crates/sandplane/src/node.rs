@@ -6,7 +6,8 @@ use std::sync::Arc;
 use axum::Router;
 use sandplane_runtime::Runtime;
 use sandplane_runtime_tokio::{
-    ServerOptions, bind_socket, create_runtime_with_transport, serve_with_options, start_listening,
+    S3Store, ServerOptions, bind_socket, create_runtime_with_transport, serve_with_options,
+    start_listening,
 };
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -62,6 +63,11 @@ impl NodeProcess {
     pub(crate) fn with_reload(mut self, reload: impl Fn() -> anyhow::Result<()> + 'static) -> Self {
         self.reloads.push(Box::new(reload));
         self
+    }
+
+    /// Reads the CA certificates of `store` again on each SIGHUP.
+    pub(crate) fn with_store_reload(self, store: Arc<S3Store>) -> Self {
+        self.with_reload(move || Ok(store.reload_roots()?))
     }
 
     pub(crate) fn get_address(&self) -> std::io::Result<SocketAddr> {

@@ -14,6 +14,7 @@ mod request_body;
 mod s3;
 mod s3_http;
 mod s3_response;
+mod s3_upload;
 mod scheduler;
 mod server;
 mod socket;

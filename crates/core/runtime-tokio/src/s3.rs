@@ -4,11 +4,12 @@
 use std::fmt;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use http::Uri;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
@@ -18,7 +19,8 @@ use sandplane_runtime::{ObjectBody, ObjectInfo, ObjectPage, ObjectStore, StoreEr
 use url::Url;
 
 use crate::s3_http::S3HttpClient;
-use crate::tls::TrustRoots;
+use crate::s3_upload::{RepeatPacer, upload_with_repeats};
+use crate::tls::TlsError;
 use crate::transport::{format_causes, list_causes};
 
 /// Servers parse offsets as signed 64-bit integers.
@@ -65,7 +67,7 @@ pub struct S3Config {
     pub credentials: S3Credentials,
     /// PEM file with the CA certificates that verify `endpoint`; `None` uses the system's.
     pub ca_file: Option<PathBuf>,
-    /// A request fails after its connection has moved no data for this long.
+    /// A request whose connection has moved no data for this long fails, or an upload is repeated.
     pub stall_timeout: Duration,
     /// Limit on the unused connections that are kept established for bursts of requests.
     pub spare_connections: usize,
@@ -129,34 +131,40 @@ pub struct InvalidS3Config(String);
 
 /// A client for one bucket. It must be used inside a tokio runtime.
 #[derive(Clone)]
-pub struct S3Store(AmazonS3);
+pub struct S3Store {
+    bucket: AmazonS3,
+    http_client: S3HttpClient,
+    pacer: Arc<RepeatPacer>,
+    config: Arc<S3Config>,
+}
 
 impl S3Store {
     /// Creates a client. It sends no request.
     pub fn new(config: S3Config) -> Result<Self, InvalidS3Config> {
         config.validate()?;
-        let uses_tls = config.endpoint.as_ref().is_none_or(|url| !url.starts_with("http://"));
-        let roots = match &config.ca_file {
-            Some(path) => TrustRoots::File(path),
-            None if uses_tls => TrustRoots::System,
-            None => TrustRoots::Empty,
-        };
-        let http_client = S3HttpClient::new(roots, &config)
+        let http_client = S3HttpClient::new(&config)
             .map_err(|error| InvalidS3Config(format!("cannot set up TLS: {error}")))?;
+        let saved_config = Arc::new(config.clone());
         let mut builder = AmazonS3Builder::new()
             .with_bucket_name(config.bucket)
             .with_region(config.region)
             .with_access_key_id(config.credentials.access_key_id)
             .with_secret_access_key(config.credentials.secret_access_key)
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            .with_http_connector(http_client);
+            .with_http_connector(http_client.clone());
         if let Some(endpoint) = config.endpoint {
             builder = builder.with_endpoint(endpoint);
         }
         if let Some(session_token) = config.credentials.session_token {
             builder = builder.with_token(session_token);
         }
-        builder.build().map(Self).map_err(|error| InvalidS3Config(error.to_string()))
+        let bucket = builder.build().map_err(|error| InvalidS3Config(error.to_string()))?;
+        Ok(Self { bucket, http_client, pacer: Arc::default(), config: saved_config })
+    }
+
+    /// Reads the CA certificates again for later requests. After an error nothing has changed.
+    pub fn reload_roots(&self) -> Result<(), TlsError> {
+        self.http_client.replace_pool(&self.config)
     }
 }
 
@@ -164,8 +172,14 @@ impl S3Store {
 impl ObjectStore for S3Store {
     async fn put(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
         let path = parse_key(key)?;
-        self.0.put_opts(&path, data.into(), PutOptions::default()).await.map_err(convert_error)?;
-        Ok(())
+        let create_attempt = |watch| {
+            let (bucket, path, data) = (self.bucket.clone(), path.clone(), data.clone());
+            let mut options = PutOptions::default();
+            options.extensions.insert(watch);
+            let attempt = async move { bucket.put_opts(&path, data.into(), options).await };
+            attempt.map_ok(drop).map_err(convert_error).boxed()
+        };
+        upload_with_repeats(&self.http_client, &self.pacer, data.len(), create_attempt).await
     }
 
     async fn start_get(
@@ -178,13 +192,15 @@ impl ObjectStore for S3Store {
         }
         let range = range.map(|range| range.start..range.end.min(MAX_OFFSET));
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
-        let object = self.0.get_opts(&parse_key(key)?, options).await.map_err(convert_error)?;
+        let object =
+            self.bucket.get_opts(&parse_key(key)?, options).await.map_err(convert_error)?;
         Ok(Box::pin(async { object.bytes().await.map_err(convert_error) }))
     }
 
     async fn list(&self, prefix: &str, token: Option<String>) -> Result<ObjectPage, StoreError> {
         let options = PaginatedListOptions { page_token: token, ..PaginatedListOptions::default() };
-        let page = self.0.list_paginated(Some(prefix), options).await.map_err(convert_error)?;
+        let page =
+            self.bucket.list_paginated(Some(prefix), options).await.map_err(convert_error)?;
         let objects = page.result.objects.into_iter();
         Ok(ObjectPage {
             objects: objects
@@ -196,7 +212,7 @@ impl ObjectStore for S3Store {
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         let paths = keys.iter().map(|key| parse_key(key)).collect::<Result<Vec<_>, _>>()?;
-        let results = self.0.delete_stream(stream::iter(paths).map(Ok).boxed());
+        let results = self.bucket.delete_stream(stream::iter(paths).map(Ok).boxed());
         results.map_ok(drop).try_collect().await.map_err(convert_error)
     }
 }

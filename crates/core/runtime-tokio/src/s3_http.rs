@@ -4,13 +4,11 @@
 //! What the peer does with bytes in its receive buffer is invisible, so uploads need more:
 //!
 //! - They ask for `102 Processing` reports, which `sandplane store` sends while it consumes them.
-//! - For other servers, a stalled upload doubles the stall timeout of later uploads, so that a
-//!   retry eventually outlasts the buffer. A successful upload lowers it again.
-//! - It doubles only if the server answers a probe. Otherwise the timeout would grow with the length
-//!   of an outage, and a connection that the outage broke would delay the recovery by as much.
+//! - For other servers, [`crate::s3_upload`] keeps a stalled upload open and repeats it.
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -26,11 +24,11 @@ use object_store::client::{
     self, HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse,
     HttpResponseBody, HttpService,
 };
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 use sandplane_runtime::StoreError;
 
 use crate::S3Config;
-use crate::s3_response::{check_response, classify_error_response};
+use crate::s3_response::{check_content_range, check_response, classify_error_response};
 use crate::server::PROGRESS_HEADER;
 use crate::spare_connections::SpareConnector;
 use crate::tls::{TlsError, TrustRoots, create_client_config, find_tls_error};
@@ -43,34 +41,75 @@ use crate::transport::{
 pub(crate) const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Progress is sampled this many times per `stall_timeout`. Stalls are counted in samples, so a
 /// pause of this process does not fail its requests.
-const SAMPLES_PER_TIMEOUT: u32 = 8;
-/// The stall timeout of uploads grows to at most 64 times `stall_timeout`.
-const MAX_UPLOAD_STALL_SAMPLES: u32 = 64 * SAMPLES_PER_TIMEOUT;
+pub(crate) const SAMPLES_PER_TIMEOUT: u32 = 8;
 
-/// The outcome of a request, or of its first or second half.
-struct Exchange<T> {
-    result: Result<T, StoreError>,
-    /// The most consecutive samples in which its connection made no progress.
-    longest_idle_samples: u32,
+/// The limit on a request's stalls, and their current length. An upload has it as an extension.
+#[derive(Clone)]
+pub(crate) struct StallWatch(Arc<StallState>);
+
+struct StallState {
+    /// Applies once the request has a connection.
+    max_idle_samples: u32,
+    /// Consecutive samples without progress.
+    idle_samples: AtomicU32,
+    uri: OnceLock<Uri>,
 }
+
+impl StallWatch {
+    /// Lets a request be idle for `timeout_factor` stall timeouts.
+    pub(crate) fn new(timeout_factor: u32) -> Self {
+        let max_idle_samples = timeout_factor * SAMPLES_PER_TIMEOUT;
+        Self(Arc::new(StallState {
+            max_idle_samples,
+            idle_samples: 0.into(),
+            uri: OnceLock::new(),
+        }))
+    }
+
+    /// Returns whether the upload has failed, or has made no progress for a stall timeout.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.0.idle_samples.load(Ordering::Relaxed) >= SAMPLES_PER_TIMEOUT
+    }
+}
+
+impl Default for StallWatch {
+    fn default() -> Self {
+        Self::new(1)
+    }
+}
+
+type Pool = Client<SpareConnector, HttpRequestBody>;
 
 #[derive(Clone, Debug)]
 pub(crate) struct S3HttpClient {
-    client: Client<SpareConnector, HttpRequestBody>,
-    sample_interval: Duration,
-    /// Consecutive samples without progress after which an upload fails.
-    upload_stall_samples: Arc<Mutex<u32>>,
+    pool: Arc<RwLock<Pool>>,
+    pub(crate) sample_interval: Duration,
+}
+
+fn create_pool(config: &S3Config) -> Result<Pool, TlsError> {
+    let uses_tls = config.endpoint.as_ref().is_none_or(|url| !url.starts_with("http://"));
+    let roots = match &config.ca_file {
+        Some(path) => TrustRoots::File(path),
+        None if uses_tls => TrustRoots::System,
+        None => TrustRoots::Empty,
+    };
+    let connector = create_tls_connector(create_client_config(roots)?);
+    let connector = SpareConnector::new(connector, config.spare_connections);
+    Ok(create_client_builder().pool_idle_timeout(POOL_IDLE_TIMEOUT).build(connector))
 }
 
 impl S3HttpClient {
-    pub(crate) fn new(roots: TrustRoots<'_>, config: &S3Config) -> Result<Self, TlsError> {
-        let connector = create_tls_connector(create_client_config(roots)?);
-        let connector = SpareConnector::new(connector, config.spare_connections);
+    pub(crate) fn new(config: &S3Config) -> Result<Self, TlsError> {
         Ok(Self {
-            client: create_client_builder().pool_idle_timeout(POOL_IDLE_TIMEOUT).build(connector),
+            pool: Arc::new(RwLock::new(create_pool(config)?)),
             sample_interval: config.stall_timeout / SAMPLES_PER_TIMEOUT,
-            upload_stall_samples: Arc::new(Mutex::new(SAMPLES_PER_TIMEOUT)),
         })
+    }
+
+    /// Gives later requests new connections, which the current CA certificates of `config` verify.
+    pub(crate) fn replace_pool(&self, config: &S3Config) -> Result<(), TlsError> {
+        *self.pool.write() = create_pool(config)?;
+        Ok(())
     }
 
     async fn send_request(&self, request: HttpRequest) -> Result<HttpResponse, StoreError> {
@@ -79,7 +118,7 @@ impl S3HttpClient {
             Method::PUT => self.send_upload(request).await?,
             // Of the GETs, only a listing has a query.
             Method::GET if uri.query().is_none() => return self.start_download(request).await,
-            _ => self.send_until_stalled(request, SAMPLES_PER_TIMEOUT).await.result?,
+            _ => self.send_until_stalled(request, &StallWatch::default()).await?,
         };
         check_response(&method, &uri, &response)?;
         Ok(response.map(Into::into))
@@ -90,10 +129,11 @@ impl S3HttpClient {
         let connection = capture_connection(&mut request);
         let head = self.read_head(request, &connection);
         let (parts, body) =
-            self.await_progress(head, &connection, SAMPLES_PER_TIMEOUT).await.result?.into_parts();
+            self.await_progress(head, &connection, &StallWatch::default()).await?.into_parts();
+        check_content_range(&parts.headers)?;
         let client = self.clone();
         let body = async move {
-            client.await_progress(read_body(body), &connection, SAMPLES_PER_TIMEOUT).await.result
+            client.await_progress(read_body(body), &connection, &StallWatch::default()).await
         };
         if !parts.status.is_success() {
             return Err(classify_error_response(&Response::from_parts(parts, body.await?)));
@@ -105,73 +145,60 @@ impl S3HttpClient {
 
     async fn send_upload(&self, mut request: HttpRequest) -> Result<Response<Bytes>, StoreError> {
         request.headers_mut().insert(PROGRESS_HEADER, HeaderValue::from(1));
-        let uri = request.uri().clone();
-        let max_idle_samples = *self.upload_stall_samples.lock();
-        let Exchange { result, longest_idle_samples } =
-            self.send_until_stalled(request, max_idle_samples).await;
-        if longest_idle_samples >= max_idle_samples {
-            let is_responsive = self.probe_server(uri).await;
-            self.adapt_upload_timeout(if is_responsive { longest_idle_samples } else { 0 });
-        } else if result.as_ref().is_ok_and(|response| response.status().is_success()) {
-            self.adapt_upload_timeout(longest_idle_samples);
+        let watch: StallWatch = request.extensions_mut().remove().unwrap_or_default();
+        watch.0.uri.get_or_init(|| request.uri().clone());
+        let result = self.send_until_stalled(request, &watch).await;
+        if !result.as_ref().is_ok_and(|response| response.status().is_success()) {
+            watch.0.idle_samples.store(u32::MAX, Ordering::Relaxed);
         }
         result
     }
 
-    /// Returns whether the server answers an unsigned `HEAD` of `uri`, with any status.
-    async fn probe_server(&self, uri: Uri) -> bool {
+    /// Returns whether the server answers an unsigned `HEAD` of the object of `upload`, with any
+    /// status.
+    pub(crate) async fn probe_server(&self, upload: &StallWatch) -> bool {
+        let Some(uri) = upload.0.uri.get() else { return false };
         let mut request = HttpRequest::new(HttpRequestBody::empty());
-        (*request.method_mut(), *request.uri_mut()) = (Method::HEAD, uri);
-        self.send_until_stalled(request, SAMPLES_PER_TIMEOUT).await.result.is_ok()
+        (*request.method_mut(), *request.uri_mut()) = (Method::HEAD, uri.clone());
+        self.send_until_stalled(request, &StallWatch::default()).await.is_ok()
     }
 
     /// Returns the whole response, whatever its status.
     async fn send_until_stalled(
         &self,
         mut request: HttpRequest,
-        max_idle_samples: u32,
-    ) -> Exchange<Response<Bytes>> {
+        watch: &StallWatch,
+    ) -> Result<Response<Bytes>, StoreError> {
         let connection = capture_connection(&mut request);
         let response = async {
             let (parts, body) = self.read_head(request, &connection).await?.into_parts();
             Ok(Response::from_parts(parts, read_body(body).await?))
         };
-        self.await_progress(response, &connection, max_idle_samples).await
+        self.await_progress(response, &connection, watch).await
     }
 
-    /// Awaits `response` while `connection` makes progress. `max_idle_samples` applies once the
-    /// request has a connection.
+    /// Awaits `response` while `connection` makes progress.
     async fn await_progress<T>(
         &self,
         response: impl Future<Output = Result<T, StoreError>>,
         connection: &CaptureConnection,
-        max_idle_samples: u32,
-    ) -> Exchange<T> {
+        watch: &StallWatch,
+    ) -> Result<T, StoreError> {
         let mut response = pin!(response);
-        let (mut last_progress, mut idle_samples, mut longest_idle_samples) = (None, 0, 0);
+        let (mut last_progress, mut idle_samples) = (None, 0);
         loop {
             if let Ok(result) = tokio::time::timeout(self.sample_interval, &mut response).await {
-                return Exchange { result, longest_idle_samples };
+                return result;
             }
             let progress = get_socket(connection).and_then(|socket| socket.read_progress());
             idle_samples = if progress == last_progress { idle_samples + 1 } else { 0 };
             last_progress = progress;
-            let is_connected = progress.is_some();
-            if is_connected {
-                longest_idle_samples = longest_idle_samples.max(idle_samples);
-            }
-            if idle_samples >= if is_connected { max_idle_samples } else { SAMPLES_PER_TIMEOUT } {
-                let idle_time = self.sample_interval * idle_samples;
-                let error = StoreError::Failed(format!("no data transferred for {idle_time:?}"));
-                return Exchange { result: Err(error), longest_idle_samples };
+            watch.0.idle_samples.store(idle_samples, Ordering::Relaxed);
+            let limit = progress.map_or(SAMPLES_PER_TIMEOUT, |_| watch.0.max_idle_samples);
+            if idle_samples >= limit {
+                return Err(create_stall_error(self.sample_interval * idle_samples));
             }
         }
-    }
-
-    /// Lets later uploads be idle for twice as long as one just was.
-    fn adapt_upload_timeout(&self, idle_samples: u32) {
-        *self.upload_stall_samples.lock() =
-            (2 * idle_samples).clamp(SAMPLES_PER_TIMEOUT, MAX_UPLOAD_STALL_SAMPLES);
     }
 
     async fn read_head(
@@ -179,7 +206,8 @@ impl S3HttpClient {
         request: HttpRequest,
         connection: &CaptureConnection,
     ) -> Result<Response<Incoming>, StoreError> {
-        await_response(self.client.request(request), connection).await.map_err(|error| {
+        let response = self.pool.read().request(request);
+        await_response(response, connection).await.map_err(|error| {
             if error.is_connect() && find_tls_error(&error).is_some() {
                 StoreError::Denied(format_causes(&error))
             } else {
@@ -191,6 +219,10 @@ impl S3HttpClient {
 
 async fn read_body(body: Incoming) -> Result<Bytes, StoreError> {
     Ok(body.collect().await.map_err(|error| StoreError::Failed(format_causes(&error)))?.to_bytes())
+}
+
+pub(crate) fn create_stall_error(idle_time: Duration) -> StoreError {
+    StoreError::Failed(format!("no data transferred for {idle_time:?}"))
 }
 
 fn convert_error(error: StoreError) -> HttpError {

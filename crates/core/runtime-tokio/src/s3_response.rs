@@ -3,7 +3,7 @@
 //! XML escapes `<` in text, so a search for a tag cannot match a key.
 
 use bytes::Bytes;
-use http::{Method, Response, StatusCode, Uri};
+use http::{HeaderMap, Method, Response, StatusCode, Uri, header};
 use sandplane_runtime::StoreError;
 
 const MAX_ERROR_BODY_BYTES: usize = 512;
@@ -58,6 +58,16 @@ fn format_excerpt(body: &[u8]) -> String {
         String::from_utf8_lossy(&body[..body.len().min(MAX_ERROR_BODY_BYTES)]).into_owned();
     text.truncate(text.find("</Message>").unwrap_or(text.len()));
     text
+}
+
+/// `object_store` adds 1 to the last offset of a range, which must not overflow.
+pub(crate) fn check_content_range(headers: &HeaderMap) -> Result<(), StoreError> {
+    let Some(value) = headers.get(header::CONTENT_RANGE) else { return Ok(()) };
+    let mut numbers = value.to_str().unwrap_or_default().split(|it: char| !it.is_ascii_digit());
+    if numbers.any(|number| number.parse() == Ok(u64::MAX)) {
+        return Err(StoreError::Failed(format!("the Content-Range {value:?} is invalid")));
+    }
+    Ok(())
 }
 
 /// `object_store` panics on an error for a key that was not sent, so it must see no error at all.

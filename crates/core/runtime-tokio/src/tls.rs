@@ -80,9 +80,18 @@ fn create_provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
+/// Removes byte order marks, which make the parser skip the section after them. A concatenation of
+/// files can have one before each section.
+fn read_pem_file(path: &Path) -> Result<String, pem::Error> {
+    let bytes = std::fs::read(path).map_err(pem::Error::Io)?;
+    Ok(String::from_utf8_lossy(&bytes).replace('\u{feff}', ""))
+}
+
 fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
-    CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect::<Result<Vec<_>, _>>)
+    read_pem_file(path)
+        .and_then(|text| {
+            CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>()
+        })
         .and_then(|chain| if chain.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(chain) })
         .map_err(|cause| TlsError::File { expected: "certificates", path: path.into(), cause })
 }
@@ -92,7 +101,9 @@ fn create_server_config(
     key_file: &Path,
 ) -> Result<Arc<ServerConfig>, TlsError> {
     let chain = read_certificates(certificate_file)?;
-    let key = PrivateKeyDer::from_pem_file(key_file).map_err(|cause| TlsError::File {
+    let key =
+        read_pem_file(key_file).and_then(|text| PrivateKeyDer::from_pem_slice(text.as_bytes()));
+    let key = key.map_err(|cause| TlsError::File {
         expected: "a private key",
         path: key_file.into(),
         cause,

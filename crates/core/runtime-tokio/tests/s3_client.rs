@@ -55,20 +55,54 @@ async fn download_that_stops_midway_fails() {
     assert!(is_stalled(&start_server(router, Duration::from_millis(200)).get("key", None).await));
 }
 
-#[tokio::test]
-async fn retried_upload_outlasts_a_server_that_reports_no_progress() {
-    let router = Router::new().fallback(put(async |_: Bytes| {
-        tokio::time::sleep(Duration::from_secs(1)).await;
+/// Starts a server that answers probes. It answers the PUT with each index once the number of PUTs
+/// has reached `get_required_count(index)`, and reports no progress before.
+#[allow(clippy::disallowed_types, reason = "the order of wakes is irrelevant on real sockets")]
+fn start_silent_upload_server(get_required_count: fn(usize) -> usize) -> S3Store {
+    let request_count = Arc::new(tokio::sync::watch::Sender::new(0));
+    let router = Router::new().fallback(put(async move |_: Bytes| {
+        let mut index = 0;
+        request_count.send_modify(|count| index = std::mem::replace(count, *count + 1));
+        let mut receiver = request_count.subscribe();
+        receiver.wait_for(|&count| count >= get_required_count(index)).await.unwrap();
         [(header::ETAG, "\"1\"")]
     }));
-    let client = start_server(router, Duration::from_millis(200));
-    for _ in 0..7 {
-        let result = client.put("key", "data".into()).await;
-        if !is_stalled(&result) {
-            return result.unwrap();
-        }
+    start_server(router, Duration::from_millis(400))
+}
+
+/// The server shares this thread, so a loaded machine delays its answers and the timeouts alike.
+async fn upload_object(client: &S3Store, length: usize) {
+    assert_eq!(client.put("key", vec![0; length].into()).await, Ok(()));
+}
+
+#[tokio::test]
+async fn stalled_upload_stays_open_while_it_is_repeated() {
+    let client = start_silent_upload_server(|index| if index == 0 { 3 } else { usize::MAX });
+    upload_object(&client, 4).await;
+}
+
+#[tokio::test]
+async fn repeat_replaces_an_upload_whose_reply_is_lost() {
+    for length in [4, 1 << 20] {
+        let client = start_silent_upload_server(|index| if index < 2 { usize::MAX } else { 0 });
+        upload_object(&client, length).await;
     }
-    panic!("7 attempts stalled");
+}
+
+#[tokio::test]
+async fn repeat_outlasts_a_slow_server_that_has_lost_the_original() {
+    // Each repeat stays unanswered until the next has arrived.
+    let client =
+        start_silent_upload_server(|index| if index == 0 { usize::MAX } else { index + 2 });
+    upload_object(&client, 4).await;
+}
+
+#[tokio::test]
+async fn content_range_that_overflows_fails_the_request() {
+    let headers = [(header::CONTENT_RANGE, "bytes 0-18446744073709551615/0")];
+    let router = Router::new().fallback(async move || (StatusCode::PARTIAL_CONTENT, headers, "x"));
+    let result = start_server(router, Duration::from_secs(60)).get("key", Some(0..1)).await;
+    assert!(result.unwrap_err().to_string().contains("Content-Range"));
 }
 
 #[tokio::test]

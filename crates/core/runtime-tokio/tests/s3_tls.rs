@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods, clippy::unwrap_used, reason = "this test uses real sockets")]
 
 use std::convert::Infallible;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use hyper_util::rt::TokioIo;
 use rcgen::{CertifiedKey, KeyPair, generate_simple_self_signed};
 use rustls::ServerConfig;
 use rustls::pki_types::PrivatePkcs8KeyDer;
-use sandplane_runtime::ObjectStore;
+use sandplane_runtime::{ObjectStore, StoreError};
 use sandplane_runtime_tokio::{S3Config, S3Credentials, S3Store, bind_listener};
 use tokio_rustls::TlsAcceptor;
 
@@ -40,7 +41,7 @@ async fn handle_request(request: Request<Incoming>) -> Result<Response<Body>, In
     Ok(response.body(Body::from_stream(chunks)).unwrap())
 }
 
-fn start_server(identity: &CertifiedKey<KeyPair>) -> S3Store {
+fn start_server(identity: &CertifiedKey<KeyPair>, ca_file: Option<PathBuf>) -> S3Store {
     let key = PrivatePkcs8KeyDer::from(identity.signing_key.serialize_der());
     let chain = vec![identity.cert.der().clone()];
     #[allow(deprecated, reason = "the client uses ring too")]
@@ -60,7 +61,7 @@ fn start_server(identity: &CertifiedKey<KeyPair>) -> S3Store {
         }
     });
     let config = S3Config::new(Some(endpoint), "bucket", S3Credentials::new("key", "secret"));
-    S3Store::new(S3Config { stall_timeout: STALL_TIMEOUT, ..config }).unwrap()
+    S3Store::new(S3Config { stall_timeout: STALL_TIMEOUT, ca_file, ..config }).unwrap()
 }
 
 #[tokio::test]
@@ -72,12 +73,23 @@ async fn https_transfers_data_only_with_a_trusted_server() {
     // SAFETY: no other thread of this process uses the environment.
     unsafe { std::env::set_var("SSL_CERT_FILE", roots.path()) };
 
-    let client = start_server(&trusted);
+    let client = start_server(&trusted, None);
     client.put("key", vec![7; UPLOAD_BYTES].into()).await.unwrap();
     assert_eq!(client.get("key", None).await, Ok(Bytes::from("x".repeat(DOWNLOAD_BYTES))));
 
     for identity in [misnamed, untrusted] {
-        let error = start_server(&identity).get("key", None).await.unwrap_err().to_string();
+        let error = start_server(&identity, None).get("key", None).await.unwrap_err().to_string();
         assert!(error.contains("invalid peer certificate"), "{error}");
     }
+
+    // A rotation appends a CA, and an editor saves the file with a byte order mark and CRLF.
+    let rotated = generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let client = start_server(&rotated, Some(roots.path().into()));
+    assert!(matches!(client.get("key", None).await, Err(StoreError::Denied(_))));
+    let text = format!("\u{feff}{}{}", rotated.cert.pem(), trusted.cert.pem());
+    std::fs::write(&roots, text.replace('\n', "\r\n")).unwrap();
+    client.reload_roots().unwrap();
+    std::fs::write(&roots, "").unwrap();
+    client.reload_roots().unwrap_err();
+    client.put("key", vec![7; UPLOAD_BYTES].into()).await.unwrap();
 }

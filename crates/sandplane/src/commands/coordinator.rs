@@ -135,6 +135,7 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
         &arguments.network.server,
         &arguments.network.transport,
     )?
+    .with_store_reload(store.clone())
     .with_reload(move || {
         let (new_api_tokens, new_node_tokens) = arguments.tokens.read_tokens()?;
         api_tokens.replace(&new_api_tokens);

@@ -162,7 +162,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         cache_purge_interval: DEFAULT_CACHE_PURGE_INTERVAL,
         max_requests: arguments.max_requests.min(get_connection_limit()),
     };
-    let process = process.with_reload(move || {
+    let process = process.with_store_reload(store.clone()).with_reload(move || {
         let (new_host_tokens, new_metrics_tokens) = arguments.tokens.read_tokens(&arguments.id)?;
         host_tokens.replace(&new_host_tokens);
         metrics_tokens.replace(&new_metrics_tokens);

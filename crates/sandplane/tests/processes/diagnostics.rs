@@ -47,6 +47,17 @@ async fn json_logs_name_the_session_and_epoch_but_no_token_or_guest_data() {
 }
 
 #[tokio::test]
+async fn the_store_logs_no_signature_at_any_level() {
+    let cluster = TestCluster::start_with(|options| options.host_count = 1).await;
+    cluster.kill_node("store").await.unwrap();
+    cluster.set_node_setting("store", "log", "trace,s3s::service=trace");
+    cluster.restart_and_wait("store").await;
+    Sandbox::create(&cluster.client, "logged").await.evict().await;
+    let log = cluster.read_log("store");
+    assert!(!log.contains("Signature="));
+}
+
+#[tokio::test]
 async fn a_host_that_the_store_rejects_is_not_ready_and_says_why() {
     let cluster = TestCluster::start_with(|options| options.host_count = 1).await;
     cluster.kill_node("host-1").await.unwrap();
