@@ -72,6 +72,7 @@ pub(crate) async fn grant_lease(
             _ => node.replica.confirm_leadership().await.map_err(ApiError::from)?,
         };
         check_log_loss(node, &heartbeat.sender, heartbeat.applied_index).await?;
+        node.log_check.record_heartbeat(&heartbeat.sender.host);
         let decide = |timers: &mut LeaseTimers, state: &ClusterState| {
             let host = find_sender(state, &heartbeat.sender)?;
             let update = host.get_assignment_update(heartbeat.applied_index);

@@ -12,6 +12,7 @@ mod history;
 mod hosts;
 mod initialization;
 mod leases;
+mod log_check;
 mod metrics;
 mod node;
 mod peers;
@@ -170,10 +171,12 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         store_binding::follow_store_id(&node, &engines),
         store_binding::maintain_store_binding(&node, &engine),
         recovery::run_recovery(&node, &engine),
+        log_check::run_log_check(&node, &engine),
         verifier.verify_pending_snapshots(),
         verifier.verify_reported_templates(),
         collector::run_collector(&node, &engine),
         tombstones::remove_deleted_records(&node, &engine),
+        tombstones::note_unlisted_sessions(&node, &engine),
         tombstones::look_up_reported_sessions(&node),
     );
 }

@@ -21,6 +21,7 @@ use crate::CoordinatorConfig;
 use crate::api::admission::Admission;
 use crate::changes::Changes;
 use crate::hosts::HostStreams;
+use crate::log_check::LogCheck;
 use crate::recovery::mark_backup_restored;
 use crate::resume_times::ResumeTimes;
 
@@ -77,6 +78,7 @@ pub(crate) struct Node {
     /// Set once the cluster has an id.
     pub(crate) engine: OnceLock<SnapshotEngine>,
     pub(crate) host_streams: HostStreams,
+    pub(crate) log_check: LogCheck,
     pub(crate) resume_times: ResumeTimes,
     /// The timers of the latest term that this replica led. Lock order: this, then the state.
     pub(crate) lease_timers: Mutex<LeaseTimers>,
@@ -106,6 +108,7 @@ impl Node {
             changes,
             engine: OnceLock::new(),
             host_streams: HostStreams::new(),
+            log_check: LogCheck::default(),
             resume_times: ResumeTimes::default(),
         })
     }

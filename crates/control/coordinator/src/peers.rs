@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::history::TimedEvent;
 use crate::hosts::batches::Batch;
 use crate::hosts::bindings::GetAppliedEpoch;
+use crate::log_check::GetCheckStage;
 use crate::node::Node;
 
 /// Time after which a node counts as silent in an answer that covers many nodes.
@@ -67,6 +68,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
     Router::new()
         .route(ListEvents::PATH, post(answer_query::<ListEvents>))
         .route(GetAppliedEpoch::PATH, post(answer_query::<Batch<GetAppliedEpoch>>))
+        .route(GetCheckStage::PATH, post(answer_query::<GetCheckStage>))
         .route(GetStatus::PATH, post(answer_query::<GetStatus>))
         .route_layer(from_fn_with_state(node.config.replica.node_tokens.clone(), require_token))
         .with_state(node.clone())

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use sandplane_consensus::{Backup, FormatError};
 use sandplane_lifecycle::{
-    ClusterState, Command, LeaseState, RecoveryPhase, RecoveryStep, Refusal, SearchResult,
-    SessionId,
+    ClusterState, Command, DeadReason, LeaseState, RecoveryPhase, RecoveryStep, Refusal,
+    ResumeOptions, SearchResult, Session, SessionId,
 };
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::Backoff;
@@ -19,18 +19,23 @@ use sandplane_snapshot::{
 use sandplane_testpoint::is_bug_planted;
 
 use crate::node::{Node, ReplicatedState};
+use crate::store_binding::wait_for_store_id;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Covers the retry delay of a host that has yet to register.
 const MIN_ADOPTION_PERIOD: Duration = Duration::from_secs(2);
+/// Limit on a request to the store for which a client waits.
+const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_SEARCHES: usize = 64;
 const MAX_SESSIONS_PER_COMMAND: usize = 256;
 
 #[derive(Debug, thiserror::Error)]
-enum RecoveryError {
+pub(crate) enum RecoveryError {
     #[error("the object store has no marker of this cluster; check its endpoint and bucket")]
     MarkerMissing,
+    #[error("the object store has not answered within {STORE_TIMEOUT:?}")]
+    Timeout,
     #[error(transparent)]
     List(#[from] StallError),
     #[error(transparent)]
@@ -128,14 +133,14 @@ async fn finish_phase(
     Ok(())
 }
 
-async fn check_marker(engine: &SnapshotEngine) -> Result<(), RecoveryError> {
+pub(crate) async fn check_marker(engine: &SnapshotEngine) -> Result<(), RecoveryError> {
     engine.read_cluster_marker().await?.then_some(()).ok_or(RecoveryError::MarkerMissing)
 }
 
 /// Returns a value above every counter of the cluster, once later restores can see it.
 async fn reserve_counter_floor(node: &Node, engine: &SnapshotEngine) -> Result<u64, RecoveryError> {
     check_marker(engine).await?;
-    let stored_floor = engine.read_counter_floor().await?;
+    let stored_floor = engine.list_counter_floors().await?.pop_last().unwrap_or(0);
     let unix_micros = node.runtime.wall_time().as_microsecond().try_into().unwrap_or(0);
     let floor = node.read(Clone::clone).choose_counter_floor(unix_micros, stored_floor);
     engine.write_counter_floor(floor).await?;
@@ -148,6 +153,7 @@ async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), Recove
     let state = node.read(Clone::clone);
     let mut unlisted_ids: BTreeSet<_> =
         state.list_sessions(None, None, None).map(|session| session.id().clone()).collect();
+    let floors = &engine.list_counter_floors().await?;
     let mut groups = pin!(engine.list_stored_sessions());
     while let Some(mut group) = groups.try_next().await? {
         // A tombstone alone needs no record: it is looked up when its id is used.
@@ -155,13 +161,13 @@ async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), Recove
         for session in &group {
             unlisted_ids.remove(&session.id);
         }
-        let searches = stream::iter(group).map(|session| search_session(engine, session));
+        let searches = stream::iter(group).map(|session| search_session(engine, session, floors));
         let results = searches.buffered(MAX_CONCURRENT_SEARCHES).try_collect().await?;
         record_results(node, results).await?;
     }
     let search_unlisted = async |id: SessionId| match check_listable_name(id.as_str()) {
         Ok(()) => Ok((id, SearchResult::NoManifest)),
-        Err(_) => search_session(engine, engine.list_stored_session(id).await?).await,
+        Err(_) => search_session(engine, engine.list_stored_session(id).await?, floors).await,
     };
     let searches = stream::iter(unlisted_ids).map(search_unlisted);
     let results = searches.buffered(MAX_CONCURRENT_SEARCHES).try_collect().await?;
@@ -172,8 +178,9 @@ async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), Recove
 async fn search_session(
     engine: &SnapshotEngine,
     session: ListedSession,
+    counter_floors: &BTreeSet<u64>,
 ) -> Result<(SessionId, SearchResult), RestoreError> {
-    let result = engine.find_newest_snapshot(&session).await?;
+    let result = engine.find_newest_snapshot(&session, counter_floors).await?;
     Ok((session.id, result))
 }
 
@@ -185,6 +192,79 @@ async fn record_results(
     for batch in results.chunks(MAX_SESSIONS_PER_COMMAND) {
         let step = RecoveryStep::RecordSearch { unix_millis, sessions: batch.to_vec() };
         node.propose(Command::Recover(step)).await??;
+    }
+    Ok(())
+}
+
+async fn wait_for_engine(node: &Node) -> &SnapshotEngine {
+    loop {
+        if let Some(engine) = node.engine.get() {
+            return engine;
+        }
+        node.runtime.sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Lists the objects of `id` in the cluster's store.
+pub(crate) async fn list_session(
+    node: &Node,
+    id: &SessionId,
+) -> Result<ListedSession, RecoveryError> {
+    let list = async {
+        let engine = wait_for_engine(node).await;
+        // The first start after an upgrade binds the store.
+        engine.set_store_id(wait_for_store_id(node).await);
+        let listing = async { Ok(engine.list_stored_session(id.clone()).await?) };
+        Ok(futures::try_join!(listing, check_marker(engine))?.0)
+    };
+    node.runtime.timeout(STORE_TIMEOUT, list).await.map_err(|_| RecoveryError::Timeout)?
+}
+
+/// Lists a recovered session again if a resume with `options` would accept its state or find it dead.
+/// A manifest that the recovery's listing omitted would otherwise be collected after the rollback.
+/// Before an acceptance it also voids the tombstones that may still arrive from the lost cluster.
+pub(crate) async fn prepare_recovered_session(
+    node: &Node,
+    id: &SessionId,
+    options: &ResumeOptions,
+) -> Result<(), ApiError> {
+    let session = match options.allow_rollback {
+        true => read_recovered_state(node).await?.get_session(id),
+        false => node.read(|state| state.get_session(id)),
+    };
+    let Some(session) = session.filter(|it| it.is_unverified()) else { return Ok(()) };
+    let is_accepted = options.allow_rollback && options.epoch == Some(session.epoch());
+    let prepare = async {
+        if (is_accepted || session.dead_reason() == Some(DeadReason::HostLost))
+            && !is_bug_planted("r14_rollback_trusts_first_listing")
+        {
+            search_recovered_session(node, &session).await?;
+        }
+        if is_accepted {
+            let (engine, floor) =
+                (wait_for_engine(node).await, node.read(ClusterState::get_counter_floor));
+            let write = node.runtime.timeout(STORE_TIMEOUT, engine.write_live_note(id, floor));
+            write.await.map_err(|_| RecoveryError::Timeout)??;
+        }
+        Ok::<_, RecoveryError>(())
+    };
+    prepare.await.map_err(|error| {
+        ErrorCode::Unavailable
+            .with_message(format_args!("cannot continue the recovered session {id}: {error}"))
+    })
+}
+
+async fn search_recovered_session(node: &Node, session: &Session) -> Result<(), RecoveryError> {
+    let mut listed = list_session(node, session.id()).await?;
+    let (engine, state) = (wait_for_engine(node).await, node.read(Clone::clone));
+    // This cluster's own uploads are recorded by their hosts.
+    listed.retain_manifests(|id| {
+        session.is_newer_capture(id) && state.is_incarnation_before_restore(id.incarnation)
+    });
+    let result = engine.find_newest_manifest(&listed).await?;
+    if result != SearchResult::NoManifest {
+        let (session, unix_millis) = (listed.id, node.runtime.wall_time().as_millisecond());
+        node.propose(Command::RecordLateSearch { session, unix_millis, result }).await??;
     }
     Ok(())
 }

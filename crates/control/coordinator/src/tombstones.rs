@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use sandplane_lifecycle::{
-    Command, DeadReason, NewSession, Outcome, Refusal, SessionId, SessionState, VmEvent, VmReport,
+    ClusterState, Command, DeadReason, NewSession, Outcome, Refusal, SessionId, SessionState,
+    VmEvent, VmReport,
 };
 use sandplane_protocol::{ApiError, ErrorCode};
-use sandplane_snapshot::SnapshotEngine;
+use sandplane_snapshot::{SnapshotEngine, check_listable_name};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use crate::node::Node;
@@ -18,6 +19,7 @@ const MAX_SESSIONS_PER_REMOVAL: usize = 4096;
 const MAX_CONCURRENT_REQUESTS: usize = 16;
 const MAX_LOOKUP_COUNT: usize = 3;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+const NOTE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// As the leader, removes the records that have been removable for `deleted_retention`. Until then
@@ -64,8 +66,27 @@ pub(crate) async fn write_tombstone(node: &Node, id: &SessionId) -> Result<(), A
         ))
     };
     let engine = node.engine.get().ok_or_else(|| to_error(&"the replica is starting"))?;
-    let write = node.runtime.timeout(WRITE_TIMEOUT, engine.write_tombstone(id));
+    let write = engine.write_tombstone(id, node.read(ClusterState::get_counter_floor));
+    let write = node.runtime.timeout(WRITE_TIMEOUT, write);
     write.await.map_err(|it| to_error(&it))?.map_err(|it| to_error(&it))
+}
+
+/// Writes a note for each session whose objects from earlier releases some stores omit from listings,
+/// so that the restore of a backup which lacks the session finds it. No such id is created any more.
+pub(crate) async fn note_unlisted_sessions(node: &Node, engine: &SnapshotEngine) {
+    while !node.is_ready() {
+        node.runtime.sleep(NOTE_RETRY_DELAY).await;
+    }
+    let state = node.read(Clone::clone);
+    let is_unlisted = |id: &&SessionId| check_listable_name(id.as_str()).is_err();
+    let ids: Vec<_> = state.list_session_ids().filter(is_unlisted).cloned().collect();
+    drop(state);
+    for id in ids {
+        // The floor 0 voids no tombstone.
+        while engine.write_live_note(&id, 0).await.is_err() {
+            node.runtime.sleep(NOTE_RETRY_DELAY).await;
+        }
+    }
 }
 
 /// Commits the creation of a session, unless its id belonged to one whose record was removed.

@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use sandplane_lifecycle::{
-    AssignmentUpdate, Capacity, ClusterId, HostHealth, HostId, Incarnation, SessionId, Timeouts,
-    VmId, VmKey, VmPlatform,
+    AssignmentUpdate, Capacity, ClusterId, HostHealth, HostId, Incarnation, LogIndex, SessionId,
+    Timeouts, VmId, VmKey, VmPlatform,
 };
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,15 @@ pub struct HostIdentity {
     pub host: HostId,
     /// The agent's start.
     pub incarnation: Incarnation,
+}
+
+/// The newest committed state that an agent has seen.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPosition {
+    /// The agent.
+    pub identity: HostIdentity,
+    /// Log index of the latest assignment update that it has applied.
+    pub applied_index: LogIndex,
 }
 
 /// Committed state shows that the sender's identity is not valid, and never will be again.
@@ -56,6 +65,8 @@ pub struct Register {
     pub platform: Option<VmPlatform>,
     /// Number of coordinator URLs that the agent has.
     pub coordinator_count: usize,
+    /// The latest position that an earlier agent has written to the host's disk.
+    pub log_position: Option<LogPosition>,
 }
 
 /// Reply to [`Register`].

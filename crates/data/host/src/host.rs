@@ -46,6 +46,8 @@ pub(crate) struct Host {
     pub(crate) changed_vms: ChangedVms,
     /// Signals that a new lease period has started.
     pub(crate) lease_signal: Notify,
+    /// Signals that an assignment update was applied.
+    pub(crate) assignment_signal: Notify,
     pub(crate) eviction_pauses: Histogram,
     pub(crate) health_monitor: HealthMonitor,
     /// Completes when the agent's record is durable or has failed. No VM is created before that.
@@ -110,6 +112,7 @@ impl Host {
             state: Mutex::new(state),
             changed_vms: ChangedVms::default(),
             lease_signal: Notify::new(),
+            assignment_signal: Notify::new(),
             eviction_pauses: create_pause_histogram(),
             agent_record: runtime
                 .spawn(record_agent(driver.clone(), registration.identity.clone()))
@@ -138,6 +141,7 @@ impl Host {
             return;
         }
         state.applied_index = update.index;
+        self.assignment_signal.notify_one();
         let now = self.runtime.now();
         for assignment in update.assignments {
             let (session, vm) = (assignment.session.clone(), assignment.vm);

@@ -29,7 +29,7 @@ use sandplane_snapshot::{EngineConfig, ObjectCache};
 use sandplane_vm::{VmDriver, VmError};
 
 pub use crate::coordinator::link;
-use crate::coordinator::{handler, registration, reporter};
+use crate::coordinator::{handler, log_position, registration, reporter};
 use crate::host::Host;
 
 /// Default of [`HostConfig::eviction_grace_period`].
@@ -161,10 +161,19 @@ async fn run_agent(
     registered: Arc<OnceLock<Arc<Host>>>,
 ) -> AgentError {
     let health_monitor = health::HealthMonitor::new(cache_disk.clone());
-    let cache = ObjectCache::open(runtime.clone(), cache_disk, config.cache_bytes).await;
+    let cache = ObjectCache::open(runtime.clone(), cache_disk.clone(), config.cache_bytes).await;
     let _space_task = runtime.spawn(cache.clone().watch_free_space());
-    let registration =
-        registration::register_host(config, runtime, driver, store, cache.clone(), health_monitor);
+    let read_position = log_position::read_log_position(&*cache_disk);
+    let position = runtime.timeout(log_position::READ_TIMEOUT, read_position).await.ok().flatten();
+    let registration = registration::register_host(
+        config,
+        runtime,
+        driver,
+        store,
+        cache.clone(),
+        health_monitor,
+        position,
+    );
     let host = match registration.await {
         Ok(host) => registered.get_or_init(|| host),
         Err(error) => return error,
@@ -172,6 +181,8 @@ async fn run_agent(
     let _report_task = host.runtime.spawn(reporter::examine_vms(host.clone()));
     let _lease_task = host.runtime.spawn(handler::watch_lease(host.clone()));
     let _health_task = host.runtime.spawn(health::watch_health(host.clone()));
+    let _position_task =
+        host.runtime.spawn(log_position::write_log_positions(host.clone(), cache_disk));
     let _purge_task = host.runtime.spawn(cache_purge::run_cache_purges(host.clone(), cache));
     host.link.clone().run().await.into()
 }

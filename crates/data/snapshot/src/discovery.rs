@@ -1,21 +1,23 @@
 //! Finding snapshots by listing, for coordinators that have lost their records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{Stream, StreamExt, stream};
 use sandplane_lifecycle::{
-    FoundManifest, FoundSnapshot, ManifestDigest, SearchResult, SessionId, SnapshotOrigin,
-    SnapshotRef,
+    FoundManifest, FoundSnapshot, ManifestDigest, SearchResult, SessionId, SnapshotId,
+    SnapshotOrigin, SnapshotRef,
 };
 use sandplane_runtime::CpuWork;
+use sandplane_testpoint::is_bug_planted;
 
 use crate::corruption::ReadTarget;
-use crate::format::keys::parse_object_name;
+use crate::format::keys::{parse_object_name, parse_writer};
 use crate::format::manifest::Manifest;
 use crate::format::{FormatError, MAX_MANIFEST_BYTES, ensure};
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
-use crate::{RestoreError, SnapshotEngine, StallError};
+use crate::tombstones::TombstoneFloors;
+use crate::{RestoreError, SnapshotEngine, StallError, check_listable_name};
 
 /// Limits the memory of listings, each of which covers 1/32 of the sessions.
 const MAX_CONCURRENT_LISTINGS: usize = 4;
@@ -27,7 +29,7 @@ const REQUIRED_STALLS: u32 = 2;
 pub struct ListedSession {
     /// The session's id.
     pub id: SessionId,
-    has_tombstone: bool,
+    floors: TombstoneFloors,
     /// The length of each of its objects, by key.
     lengths: BTreeMap<String, u64>,
 }
@@ -36,6 +38,29 @@ impl ListedSession {
     /// Returns whether it has a pack or a manifest.
     pub fn has_objects(&self) -> bool {
         !self.lengths.is_empty()
+    }
+
+    /// Returns the newest capture that has stored an object.
+    pub fn get_newest_writer(&self) -> Option<SnapshotId> {
+        self.lengths.keys().filter_map(|key| parse_writer(key)).max()
+    }
+
+    /// Returns whether it has a tombstone, and no later cluster has continued it or uploaded to it.
+    fn is_deleted(&self, counter_floors: &BTreeSet<u64>) -> bool {
+        let writers = self.lengths.keys().filter_map(|key| parse_writer(key));
+        let incarnation = writers.map(|id| id.incarnation.0).max().unwrap_or(0);
+        let upload_floor = counter_floors.range(..incarnation).next_back().copied().unwrap_or(0);
+        let is_late = |floor| {
+            floor < self.floors.live.max(upload_floor)
+                && !is_bug_planted("r14_late_tombstone_applies")
+        };
+        self.floors.deleted.is_some_and(|floor| !is_late(floor))
+    }
+
+    /// Drops the manifests of the captures for which `is_kept` returns `false`.
+    pub fn retain_manifests(&mut self, is_kept: impl Fn(SnapshotId) -> bool) {
+        self.lengths
+            .retain(|key, _| key.ends_with(".pack") || parse_writer(key).is_some_and(&is_kept));
     }
 }
 
@@ -53,41 +78,64 @@ impl SnapshotEngine {
         [object_root, tombstone_root]: [String; 2],
     ) -> Result<Vec<ListedSession>, StallError> {
         let (operation, keys) = (Operation::new(&self.shared), &self.shared.keys);
-        let mut sessions = BTreeMap::<SessionId, (bool, BTreeMap<_, _>)>::new();
+        let mut sessions = BTreeMap::<SessionId, (TombstoneFloors, BTreeMap<_, _>)>::new();
         for (key, length) in operation.list_objects(&object_root).await? {
             if let Some(parts) = keys.parse_session_key(&key) {
                 sessions.entry(parts.session).or_default().1.insert(key, length);
             }
         }
         for key in operation.list_objects(&tombstone_root).await?.into_keys() {
-            let id = key.strip_prefix(&tombstone_root).and_then(|id| id.parse().ok());
-            if let Some(id) = id.filter(|id| keys.format_tombstone_key(id) == key) {
-                sessions.entry(id).or_default().0 = true;
+            let parts = key.strip_prefix(&tombstone_root).and_then(TombstoneFloors::parse_name);
+            if let Some((id, floors)) =
+                parts.filter(|it| key.starts_with(&keys.format_tombstone_key(&it.0)))
+            {
+                sessions.entry(id).or_default().0.merge(floors);
             }
         }
-        let to_session =
-            |(id, (has_tombstone, lengths))| ListedSession { id, has_tombstone, lengths };
-        Ok(sessions.into_iter().map(to_session).collect())
+        let mut listed_sessions = Vec::with_capacity(sessions.len());
+        for (id, (floors, lengths)) in sessions {
+            let mut session = match check_listable_name(id.as_str()) {
+                Ok(()) => ListedSession { id, floors, lengths },
+                Err(_) => self.list_stored_session(id).await?,
+            };
+            session.floors.merge(floors);
+            listed_sessions.push(session);
+        }
+        Ok(listed_sessions)
     }
 
-    /// Lists one session by its own prefix, which shows an id that [`crate::check_listable_name`] refuses.
+    /// Lists one session by its own prefix, which shows an id that [`check_listable_name`] refuses.
+    /// It omits the notes.
     pub async fn list_stored_session(&self, id: SessionId) -> Result<ListedSession, StallError> {
         let (operation, keys) = (Operation::new(&self.shared), &self.shared.keys);
-        let lengths = operation.list_objects(&keys.format_session_prefix(&id)).await?;
-        let key = keys.format_tombstone_key(&id);
-        let has_tombstone = operation.retry(&key, || self.has_tombstone(&id)).await?;
-        Ok(ListedSession { id, has_tombstone, lengths })
+        let (prefix, key) = (keys.format_session_prefix(&id), keys.format_tombstone_key(&id));
+        let lookup = operation.retry(&key, || self.has_tombstone(&id));
+        let (mut lengths, has_tombstone) =
+            futures::try_join!(operation.list_objects(&prefix), lookup)?;
+        lengths.retain(|key, _| keys.parse_session_key(key).is_some());
+        let floors = TombstoneFloors { deleted: has_tombstone.then_some(0), live: 0 };
+        Ok(ListedSession { id, floors, lengths })
+    }
+
+    /// Like [`Self::find_newest_manifest`], unless the session is deleted. `counter_floors` is the result
+    /// of [`Self::list_counter_floors`].
+    pub async fn find_newest_snapshot(
+        &self,
+        session: &ListedSession,
+        counter_floors: &BTreeSet<u64>,
+    ) -> Result<SearchResult, RestoreError> {
+        if session.is_deleted(counter_floors) {
+            return Ok(SearchResult::Deleted);
+        }
+        self.find_newest_manifest(session).await
     }
 
     /// Reads the manifest of the session's newest capture, and compares its packs with the listing.
     /// The packs' contents are verified when they are restored.
-    pub async fn find_newest_snapshot(
+    pub async fn find_newest_manifest(
         &self,
         session: &ListedSession,
     ) -> Result<SearchResult, RestoreError> {
-        if session.has_tombstone {
-            return Ok(SearchResult::Deleted);
-        }
         let mut snapshots: Vec<_> = (session.lengths.iter())
             .filter_map(|(key, &length)| self.parse_manifest_key(key, length))
             .collect();

@@ -10,6 +10,7 @@ use crate::format::keys::KeySpace;
 use crate::io::IoScheduler;
 use crate::marker::StoreBinding;
 use crate::restore::TemplateTable;
+use crate::store::escaping::EscapingStore;
 use crate::store::hedging::ReadHedging;
 use crate::store::suspects::SuspectObjects;
 use crate::upload::UploadScheduler;
@@ -62,7 +63,7 @@ impl SnapshotEngine {
         let shared = Shared {
             io: IoScheduler::new(runtime.clone(), &config),
             runtime,
-            store,
+            store: Arc::new(EscapingStore(store)),
             keys: KeySpace { cluster: cluster_id },
             stats: Mutex::default(),
             store_binding: StoreBinding::default(),

@@ -1,4 +1,8 @@
 //! The objects that record deletes. They outlast a session's record and any backup.
+//!
+//! The tombstone of an unacknowledged delete can arrive after a restore has undone that delete. So a
+//! restored cluster adds a *note* with its counter floor to each delete and to each session that it
+//! continues, and the higher floor decides.
 
 use sandplane_lifecycle::SessionId;
 use sandplane_runtime::StoreError;
@@ -7,13 +11,73 @@ use crate::store::requests::Operation;
 use crate::{SnapshotEngine, StallError};
 
 const TOMBSTONE: &[u8] = b"deleted\n";
+const NOTE: &[u8] = b"note\n";
+const DELETED_NOTE: &str = "deleted";
+const LIVE_NOTE: &str = "live";
+
+/// What a listing shows of a session's tombstone and notes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct TombstoneFloors {
+    /// The highest counter floor under which it was deleted. A tombstone alone counts as 0.
+    pub(crate) deleted: Option<u64>,
+    /// The highest counter floor under which it was continued.
+    pub(crate) live: u64,
+}
+
+impl TombstoneFloors {
+    /// Parses the last segment of a tombstone's or note's key.
+    pub(crate) fn parse_name(name: &str) -> Option<(SessionId, Self)> {
+        let (id, note) = name.split_once('@').unwrap_or((name, "deleted-0"));
+        let (kind, floor) = note.split_once('-')?;
+        let floors = match (kind, floor.parse().ok()?) {
+            (DELETED_NOTE, floor) => Self { deleted: Some(floor), live: 0 },
+            (LIVE_NOTE, live) => Self { deleted: None, live },
+            _ => return None,
+        };
+        Some((id.parse().ok()?, floors))
+    }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        *self = Self { deleted: self.deleted.max(other.deleted), live: self.live.max(other.live) };
+    }
+}
 
 impl SnapshotEngine {
     /// Writes the object that keeps the deleted `session` from returning, and its id from being used
-    /// again.
-    pub async fn write_tombstone(&self, session: &SessionId) -> Result<(), StallError> {
-        let key = self.shared.keys.format_tombstone_key(session);
-        Operation::new(&self.shared).put_in_cluster_store(&key, TOMBSTONE).await
+    /// again. `counter_floor` is the cluster's.
+    pub async fn write_tombstone(
+        &self,
+        session: &SessionId,
+        counter_floor: u64,
+    ) -> Result<(), StallError> {
+        let (key, operation) =
+            (self.shared.keys.format_tombstone_key(session), Operation::new(&self.shared));
+        let write_note = async {
+            match counter_floor {
+                0 => Ok(()),
+                floor => self.write_note(session, DELETED_NOTE, floor).await,
+            }
+        };
+        futures::try_join!(operation.put_in_cluster_store(&key, TOMBSTONE), write_note).map(drop)
+    }
+
+    /// Records that `session` exists under `counter_floor`, which voids the deletes under lower ones.
+    pub async fn write_live_note(
+        &self,
+        session: &SessionId,
+        counter_floor: u64,
+    ) -> Result<(), StallError> {
+        self.write_note(session, LIVE_NOTE, counter_floor).await
+    }
+
+    async fn write_note(
+        &self,
+        session: &SessionId,
+        note: &str,
+        floor: u64,
+    ) -> Result<(), StallError> {
+        let key = self.shared.keys.format_note_key(session, note, floor);
+        Operation::new(&self.shared).put_in_cluster_store(&key, NOTE).await
     }
 
     /// Returns whether `session` has a tombstone. Sends one request, without retries.

@@ -120,6 +120,7 @@ async fn a_host_token_cannot_act_for_another_host() {
         capacity: Capacity { max_vms: 1, memory_bytes: 1 << 30, disk_bytes: 1 << 30 },
         platform: None,
         coordinator_count: 1,
+        log_position: None,
     };
     let denied = ErrorCode::PermissionDenied;
     assert_rpc_refused(other.call(&url, &register, WAIT_TIMEOUT).await, denied);

@@ -181,6 +181,7 @@ fn small_population_and_cluster_with_a_real_host_are_refused() {
         capacity: Capacity { max_vms: 1, memory_bytes: 1 << 30, disk_bytes: 1 << 30 },
         platform: None,
         coordinator_count: 1,
+        log_position: None,
     };
     let token = create_token("node").derive_host_token(&registration.host);
     let rpc = RpcClient::new(fixture.runtime.clone(), token);

@@ -37,6 +37,7 @@ const CONSENSUS_TEST: &str = "control/consensus/tests/simulated/planted.rs";
 const IO_TEST: &str = "data/snapshot/tests/engine/lazy/io_scheduler.rs";
 const PAGING_TEST: &str = "vm/vm-stand-in/src/tests/paging.rs";
 const RECOVERY_TEST: &str = "core/lifecycle/tests/machines/recovery.rs";
+const BACKUPS_TEST: &str = "testing/sim/tests/recovery/backups.rs";
 const RESTORE_TEST: &str = "testing/sim/tests/restore.rs";
 
 const fn expect_swarm(
@@ -114,7 +115,10 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("r12_drained_without_grant", "testing/sim/tests/heartbeats.rs"),
     expect_test("r12_drained_without_inventory", RESTORE_TEST),
     expect_test("r14_adoption_ends_by_timer", ADOPTION_TEST),
+    expect_test("r14_late_tombstone_applies", BACKUPS_TEST),
     expect_test("r14_lost_log_is_ignored", RECOVERY_TEST),
+    expect_test("r14_resume_precedes_log_check", "testing/sim/tests/recovery/lost_log.rs"),
+    expect_test("r14_rollback_trusts_first_listing", BACKUPS_TEST),
     expect_test("r16_collects_newest_capture", RESTORE_TEST),
     expect_test("r14_restore_ignores_lineage", RESTORE_TEST),
     expect_test("r14_restore_ignores_tombstones", RESTORE_TEST),

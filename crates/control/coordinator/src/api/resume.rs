@@ -28,8 +28,9 @@ use super::conversions::{describe_death, to_api_error, to_api_session};
 use super::verification::{verify_saved_snapshot, wait_for_verification};
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
 use crate::hosts::bindings::BindingWatch;
+use crate::log_check::check_before_resume;
 use crate::node::{Node, ReturnedBinding};
-use crate::recovery::read_recovered_state;
+use crate::recovery::{prepare_recovered_session, read_recovered_state};
 
 /// Number of times that one request resumes a session that others keep evicting.
 const MAX_RESUME_ROUNDS: usize = 8;
@@ -169,6 +170,8 @@ async fn make_active(
     id: &SessionId,
     mut request: ResumeRequest,
 ) -> Result<(api::Session, Attempt), ResumeError> {
+    check_before_resume(node, id).await?;
+    prepare_recovered_session(node, id, &request.options).await?;
     let mut was_applied = false;
     let mut was_verified = is_bug_planted("r20_resume_skips_verification");
     for _ in 0..MAX_RESUME_ROUNDS {

@@ -61,7 +61,7 @@ pub(crate) fn find_sender<'a>(
 }
 
 /// Commits the loss of the log if `sender` shows one. The local state must be linearizable. The agent
-/// is fenced only afterwards, because its successor knows nothing of the lost commands.
+/// is fenced only afterwards, because its successor may know nothing of the lost commands.
 pub(crate) async fn check_log_loss(
     node: &Node,
     sender: &HostIdentity,

@@ -10,7 +10,7 @@ use sandplane_protocol::node::{Register, RegisterReply};
 use sandplane_protocol::rpc::Message;
 use sandplane_protocol::{ApiError, AuthenticatedHost, ErrorCode};
 
-use super::{get_host_timeouts, get_identity, propose_host_command};
+use super::{check_log_loss, get_host_timeouts, get_identity, propose_host_command};
 use crate::node::{Node, get_cluster_id};
 use crate::store_binding::wait_for_store_id;
 
@@ -31,6 +31,12 @@ pub(super) async fn register_host(
         )));
     }
     node.read(|state| get_cluster_id(state).map(drop))?;
+    if let Some(position) =
+        request.log_position.as_ref().filter(|it| it.identity.host == request.host)
+    {
+        node.replica.read_barrier().await.map_err(ApiError::from)?;
+        check_log_loss(&node, &position.identity, position.applied_index).await?;
+    }
     // The first heartbeat of a new cluster's host then carries the id, and no upload waits for another.
     node.runtime.timeout(STORE_ID_TIMEOUT, wait_for_store_id(&node)).await.ok();
     let Register { host: id, previous_incarnation, start_nonce, url, capacity, platform, .. } =

@@ -155,9 +155,18 @@ pub enum Command {
     /// Drains a host at the given generation. Only a repeat with the same id is accepted, so that
     /// two clients never both believe that a drain is theirs.
     ClaimDrain(HostId, Generation, crate::CallId),
-    /// Records that a host knows of commands that the log lacks. The number is the state's
+    /// Records that a host or the store knows of commands that the log lacks. The number is the state's
     /// [`crate::ClusterState::get_counter_floor`], so that no duplicate applies after a restore.
     RecordLostLog(u64),
+    /// Records a snapshot of the lost cluster that the recovery's search did not see.
+    RecordLateSearch {
+        /// A session whose recovered state no client has accepted.
+        session: SessionId,
+        /// The proposer's wall time, for display.
+        unix_millis: i64,
+        /// The result of a listing of the session's objects.
+        result: crate::SearchResult,
+    },
 }
 
 impl Command {

@@ -50,7 +50,7 @@ impl Command {
             Self::DegradeLease { .. } => EventCause::HostSuspect,
             Self::MoveRestore { .. } => EventCause::RestoreMoved,
             Self::RenewLease(_) => EventCause::HostReturned,
-            Self::Recover(_) => EventCause::BackupRestored,
+            Self::Recover(_) | Self::RecordLateSearch { .. } => EventCause::BackupRestored,
             Self::RequestVerification(_) => EventCause::VerificationRequested,
             Self::RecordVerification { damage: None, .. } => EventCause::SnapshotIntact,
             Self::RecordVerification { .. } => EventCause::SnapshotCorrupt,

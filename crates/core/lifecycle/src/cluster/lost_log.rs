@@ -7,10 +7,10 @@ use sandplane_testpoint::is_bug_planted;
 
 use super::transaction::Transaction;
 use super::{ClusterState, Command, Host, RecoveryPhase, Refusal};
-use crate::{HostId, Incarnation, LogIndex};
+use crate::{HostId, Incarnation, LogIndex, SessionId, VmId};
 
 impl ClusterState {
-    /// Returns whether a host has shown that the log lacks committed commands.
+    /// Returns whether a host or the store has shown that the log lacks committed commands.
     pub fn is_log_lost(&self) -> bool {
         self.version4.lost_log_index.is_some()
     }
@@ -38,6 +38,18 @@ impl ClusterState {
         });
         let is_new = !self.is_log_lost() && !self.is_incarnation_before_restore(incarnation);
         (is_ahead && is_new && !is_bug_planted("r14_lost_log_is_ignored"))
+            .then_some(Command::RecordLostLog(self.counter_floor))
+    }
+
+    /// Returns the command to commit if this state never assigned `vm`, which has stored an object of
+    /// session `id`. The state must have been read linearizably after that object was listed.
+    pub fn detect_unissued_vm(&self, id: &SessionId, vm: VmId) -> Option<Command> {
+        let record = self.get_record(id);
+        let epoch = record.map(|it| it.epoch.max(it.alarm_epoch.unwrap_or_default()));
+        // A record that is not visible may replace a removed one.
+        let removed_epoch = self.get_session(id).is_none().then_some(self.removals.max_epoch);
+        let max_epoch = epoch.max(removed_epoch).unwrap_or_default().0.max(self.counter_floor);
+        (vm.0 > max_epoch && !self.is_log_lost() && self.recovery_phase.is_none())
             .then_some(Command::RecordLostLog(self.counter_floor))
     }
 

@@ -161,6 +161,9 @@ impl ClusterState {
                 transaction.record_inventory(&host, incarnation, inventory)
             }
             Command::RecordManifest(id, manifest) => transaction.record_manifest(&id, &manifest),
+            Command::RecordLateSearch { session, unix_millis, result } => {
+                transaction.record_late_search(&session, result, unix_millis)
+            }
             Command::SetDraining { host, generation, is_draining } => {
                 transaction.set_draining(&host, generation, is_draining)
             }
@@ -230,6 +233,11 @@ impl ClusterState {
                 && state.is_none_or(|state| session.state() == state)
                 && host.is_none_or(|host| session.host() == Some(host))
         })
+    }
+
+    /// Returns the id of every record in ascending order. Failed creates count.
+    pub fn list_session_ids(&self) -> impl Iterator<Item = &SessionId> {
+        self.sessions.ids()
     }
 
     /// Returns the id at `position` in ascending order. Failed creates count.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use serde::{Deserialize, Serialize};
 
+use super::session::Contact;
 use super::session_commands::validate_size;
 use super::transaction::Transaction;
 use super::{FoundSnapshot, Integrity, Refusal, SavedSnapshot, Session};
@@ -48,6 +49,18 @@ impl SearchResult {
     }
 }
 
+impl Session {
+    /// Returns whether it was recovered from a backup, and no client has accepted its state since.
+    pub fn is_unverified(&self) -> bool {
+        self.is_unverified
+    }
+
+    /// Returns whether the capture `id` is of this session, and newer than its saved snapshot.
+    pub fn is_newer_capture(&self, id: SnapshotId) -> bool {
+        id.vm.0 >= self.first_epoch.0 && Some(id) > self.saved_id()
+    }
+}
+
 impl Transaction<'_> {
     pub(super) fn record_search(&mut self, id: &SessionId, result: SearchResult, unix_millis: i64) {
         let mut session = self.get_recovered_session(id, VmSize::DEFAULT);
@@ -64,10 +77,7 @@ impl Transaction<'_> {
             _ => None,
         };
         let newest = result.get_snapshot().and_then(|it| Some((it.snapshot_id()?, it.clone())));
-        let is_newer = |(id, _): &(SnapshotId, _)| {
-            id.vm.0 >= session.first_epoch.0 && Some(*id) > session.saved_id()
-        };
-        if let Some((id, snapshot)) = newest.filter(is_newer) {
+        if let Some((id, snapshot)) = newest.filter(|(id, _)| session.is_newer_capture(*id)) {
             if id.vm.0 > session.epoch.0 {
                 self.raise_epoch_alarm(&mut session, Epoch(id.vm.0));
             }
@@ -83,6 +93,40 @@ impl Transaction<'_> {
             session.request_verification(self.index());
         }
         self.store_session(session);
+    }
+
+    /// Replaces the saved snapshot of an unverified session with a newer one of the lost cluster.
+    pub(super) fn record_late_search(
+        &mut self,
+        id: &SessionId,
+        result: SearchResult,
+        unix_millis: i64,
+    ) -> Result<(), Refusal> {
+        let mut session = Arc::unwrap_or_clone(self.state.require_session(id)?);
+        let found_id = result.get_snapshot().and_then(SnapshotRef::snapshot_id).filter(|found| {
+            session.is_unverified
+                && session.starting.is_none()
+                && session.is_newer_capture(*found)
+                && self.state.is_incarnation_before_restore(found.incarnation)
+        });
+        let Some(found_id) = found_id else { return Ok(()) };
+        let lineage = match &result {
+            SearchResult::Manifest(manifest) => manifest.lineage.as_ref(),
+            _ => None,
+        };
+        let first_epoch = lineage.map(|it| it.first_epoch).unwrap_or_default();
+        match session.activated.as_deref().map(|vm| (vm.placement.clone(), vm.contact)) {
+            // The adopted VM holds all that the snapshot does.
+            Some((placement, Contact::Leased)) if placement.vm >= found_id.vm => return Ok(()),
+            Some((placement, Contact::Leased)) => return Err(Refusal::AwaitingVm(placement.host)),
+            Some((placement, _)) if placement.vm.0 < first_epoch.0 => session.activated = None,
+            Some((placement, _)) if placement.vm < found_id.vm => session.retire_activated_vm(),
+            _ => {}
+        }
+        record_coverage("unlisted_snapshot_recovered");
+        self.store_session(session);
+        self.record_search(id, result, unix_millis);
+        Ok(())
     }
 
     /// Completes the record of a saved snapshot whose manifest the search could not read.

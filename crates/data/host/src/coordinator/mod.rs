@@ -3,6 +3,7 @@
 pub(crate) mod handler;
 mod inventory;
 pub mod link;
+pub(crate) mod log_position;
 pub(crate) mod registration;
 pub(crate) mod report_schedule;
 pub(crate) mod reporter;

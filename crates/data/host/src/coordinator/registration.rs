@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use sandplane_lifecycle::Incarnation;
-use sandplane_protocol::node::Register;
+use sandplane_protocol::node::{LogPosition, Register};
 use sandplane_runtime::{ObjectStore, Runtime};
 use sandplane_snapshot::{ObjectCache, SnapshotEngine};
 use sandplane_testpoint::is_bug_planted;
@@ -21,6 +21,7 @@ pub(crate) async fn register_host(
     store: Arc<dyn ObjectStore>,
     cache: Arc<ObjectCache>,
     health_monitor: HealthMonitor,
+    log_position: Option<LogPosition>,
 ) -> Result<Arc<Host>, AgentError> {
     let listed_vms = driver.list_vms().await.map_err(AgentError::ListVms)?;
     let request = Register {
@@ -31,6 +32,7 @@ pub(crate) async fn register_host(
         capacity: config.capacity,
         platform: config.platform.clone(),
         coordinator_count: config.coordinator_urls.len(),
+        log_position,
     };
     let (tokens, urls) = (config.host_tokens.clone(), config.coordinator_urls.clone());
     let registration = register_incarnation(&runtime, tokens, urls, request).await?;

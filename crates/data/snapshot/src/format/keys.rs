@@ -45,6 +45,13 @@ pub(crate) fn parse_object_name(key: &str) -> Option<(Hash, &str)> {
     Some((hex::FromHex::from_hex(id).ok()?, extension))
 }
 
+/// Returns the capture in the last but one segment of `key`.
+pub(crate) fn parse_writer(key: &str) -> Option<SnapshotId> {
+    let numbers = key.rsplit('/').nth(1)?.split('-').map(|it| it.parse().ok());
+    let [vm, incarnation, sequence] = numbers.collect::<Option<Vec<u64>>>()?.try_into().ok()?;
+    Some(SnapshotId { vm: VmId(vm), incarnation: Incarnation(incarnation), sequence })
+}
+
 /// The keys of one cluster.
 pub(crate) struct KeySpace {
     pub(crate) cluster: ClusterId,
@@ -80,6 +87,11 @@ impl KeySpace {
 
     pub(crate) fn format_tombstone_key(&self, session: &SessionId) -> String {
         format!("{}/tombstones/{session}", self.format_root(session.as_str()))
+    }
+
+    /// Returns the key of an object of kind `note` beside the tombstone. No id contains `@`.
+    pub(crate) fn format_note_key(&self, session: &SessionId, note: &str, floor: u64) -> String {
+        format!("{}@{note}-{floor}", self.format_tombstone_key(session))
     }
 
     /// Returns the prefix of the objects that record the counter floor of each restore.
@@ -131,11 +143,8 @@ impl KeySpace {
     /// Returns `None` unless `key` is that of a pack or manifest of one of this cluster's sessions.
     pub(crate) fn parse_session_key(&self, key: &str) -> Option<SessionKey> {
         let session = key.split('/').nth(3)?.parse().ok()?;
-        let (writer, name) =
-            key.strip_prefix(&self.format_session_prefix(&session))?.split_once('/')?;
-        let numbers: Option<Vec<u64>> = writer.split('-').map(|it| it.parse().ok()).collect();
-        let [vm, incarnation, sequence] = numbers?.try_into().ok()?;
-        let writer = SnapshotId { vm: VmId(vm), incarnation: Incarnation(incarnation), sequence };
+        let (_, name) = key.strip_prefix(&self.format_session_prefix(&session))?.split_once('/')?;
+        let writer = parse_writer(key)?;
         let (id, extension) = parse_object_name(name).filter(|_| !name.contains('/'))?;
         match extension {
             "pack" => Some(SessionKey { session, writer, pack_id: Some(id) }),

@@ -1,5 +1,6 @@
 //! Requests to the object store.
 
+pub(crate) mod escaping;
 pub(crate) mod hedging;
 pub(crate) mod page_hashes;
 pub(crate) mod reader;

@@ -13,10 +13,11 @@ use crate::store::Fault;
 /// Returns the result of the search for the only session in the store.
 async fn search_store(fixture: &Fixture) -> SearchResult {
     let sessions = fixture.engine.list_stored_sessions().try_concat().await.unwrap();
+    let floors = fixture.engine.list_counter_floors().await.unwrap();
     let [session] = sessions.try_into().unwrap();
-    let result = fixture.engine.find_newest_snapshot(&session).await.unwrap();
+    let result = fixture.engine.find_newest_snapshot(&session, &floors).await.unwrap();
     let listed_alone = fixture.engine.list_stored_session(session.id).await.unwrap();
-    assert_eq!(fixture.engine.find_newest_snapshot(&listed_alone).await.unwrap(), result);
+    assert_eq!(fixture.engine.find_newest_snapshot(&listed_alone, &floors).await.unwrap(), result);
     result
 }
 
@@ -44,7 +45,7 @@ fn search_reports_the_newest_manifest_although_an_older_one_is_usable() {
         let SearchResult::Manifest(damaged) = search_store(&fixture).await else { panic!() };
         assert_eq!((damaged.found.snapshot, damaged.is_complete), (newest, false));
 
-        fixture.engine.write_tombstone(&session.name).await.unwrap();
+        fixture.engine.write_tombstone(&session.name, 0).await.unwrap();
         assert_eq!(search_store(&fixture).await, SearchResult::Deleted);
     });
 }
@@ -54,7 +55,7 @@ fn body_other_than_a_tombstone_is_a_failed_read() {
     run_test(0, async |fixture| {
         let id = Session::new("alice").name;
         assert_eq!(fixture.engine.has_tombstone(&id).await, Ok(false));
-        fixture.engine.write_tombstone(&id).await.unwrap();
+        fixture.engine.write_tombstone(&id, 0).await.unwrap();
         assert_eq!(fixture.engine.has_tombstone(&id).await, Ok(true));
         let [key] = fixture.store.find_keys("/tombstones/", "").try_into().unwrap();
         fixture.store.objects.lock().insert(key, Bytes::from_static(b"<html>"));
@@ -67,7 +68,7 @@ fn counter_floor_is_the_highest_that_was_written() {
     run_test(0, async |fixture| {
         for (floor, expected) in [(9, 9), (10, 10), (5, 10)] {
             fixture.engine.write_counter_floor(floor).await.unwrap();
-            assert_eq!(fixture.engine.read_counter_floor().await, Ok(expected));
+            assert_eq!(fixture.engine.list_counter_floors().await.unwrap().last(), Some(&expected));
         }
     });
 }
@@ -82,7 +83,7 @@ fn newest_manifest_whose_reads_fail_is_unreadable_only_while_the_marker_is_reada
         let directory = format!("/{}/", session.last_id);
         let [key] = fixture.store.find_keys(&directory, ".manifest").try_into().unwrap();
         let listed = fixture.engine.list_stored_session(session.name.clone()).await.unwrap();
-        let search = || fixture.engine.find_newest_snapshot(&listed);
+        let search = || fixture.engine.find_newest_manifest(&listed);
 
         for marker_fault in [Fault::Fail, Fault::HideObject] {
             fixture.store.set_faults(move |_, key| {
@@ -106,4 +107,36 @@ fn newest_manifest_whose_reads_fail_is_unreadable_only_while_the_marker_is_reada
         fixture.store.clear_faults();
         assert_eq!(fixture.engine.reread_manifest(&unreadable).await, Ok(*intact));
     });
+}
+
+#[test]
+fn session_with_an_unlisted_id_continues_in_an_escaped_directory() {
+    for id in ["alice__XLDIR__", "alice.versions"] {
+        run_test(0, async |fixture| {
+            let (original, escaped) = (format!("/sessions/{id}/"), format!("/sessions/@{id}@/"));
+            let mut session = Session::with_packs(id, 1);
+            fixture.save_session(&mut session, true).await;
+            assert_eq!(fixture.store.find_keys(&original, ""), [""; 0]);
+            // An earlier release wrote the first snapshot.
+            for key in fixture.store.find_keys(&escaped, "") {
+                let mut objects = fixture.store.objects.lock();
+                let data = objects.remove(&key).unwrap();
+                objects.insert(key.replace(&escaped, &original), data);
+            }
+            session.vm.write(Device::Disk, 0..1, 2);
+            let newest = fixture.save_session(&mut session, true).await;
+            assert_eq!(fixture.store.find_keys(&escaped, ".manifest").len(), 1);
+            fixture.check_restore(&newest, &session.vm).await.unwrap();
+            let SearchResult::Manifest(found) = search_store(&fixture).await else { panic!() };
+            assert_eq!((found.found.snapshot, found.is_complete), (newest, true));
+
+            let objects = fixture.engine.list_session_objects(&session.name).await.unwrap();
+            let keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
+            fixture.engine.delete_objects(&keys).await.unwrap();
+            assert_eq!(fixture.store.find_keys("/sessions/", ""), [""; 0]);
+            // The note stands for a directory that the store hides.
+            fixture.engine.write_live_note(&session.name, 0).await.unwrap();
+            assert_eq!(search_store(&fixture).await, SearchResult::NoManifest);
+        });
+    }
 }

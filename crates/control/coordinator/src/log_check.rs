@@ -1,0 +1,191 @@
+//! Looking for lost commands after all replicas have restarted.
+//!
+//! A replica that restarts learns from its peers how far the log reaches. If all restart, only the
+//! hosts and the object store can show that their disks were rolled back, so no VM starts before
+//! both have been consulted.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use sandplane_lifecycle::{
+    ClusterState, Host, HostId, LeaseState, Refusal, SessionId, SessionState,
+};
+use sandplane_protocol::rpc::Rpc;
+use sandplane_protocol::{ApiError, ErrorCode};
+use sandplane_snapshot::{ListedSession, SnapshotEngine};
+use sandplane_testpoint::{is_bug_planted, record_coverage};
+use serde::{Deserialize, Serialize};
+
+use crate::node::Node;
+use crate::peers::{PeerQuery, query_replicas};
+use crate::recovery::{RecoveryError, check_marker, list_session};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const SEARCH_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What this replica or a peer has checked since its start, in ascending order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum CheckStage {
+    /// A host that holds a live lease may have applied a lost command.
+    #[default]
+    AwaitingHosts,
+    /// The store may have objects of a VM that the log lacks.
+    SearchingStore,
+    Finished,
+}
+
+#[derive(Default)]
+pub(crate) struct LogCheck {
+    stage: Mutex<CheckStage>,
+    /// The hosts whose heartbeats this replica has compared with the log.
+    checked_hosts: Mutex<BTreeSet<HostId>>,
+}
+
+impl LogCheck {
+    fn get_stage(&self) -> CheckStage {
+        *self.stage.lock()
+    }
+
+    fn advance_stage(&self, stage: CheckStage) {
+        let mut current = self.stage.lock();
+        *current = stage.max(*current);
+    }
+
+    /// Notes that a heartbeat of `host` was compared with the log.
+    pub(crate) fn record_heartbeat(&self, host: &HostId) {
+        if self.get_stage() == CheckStage::AwaitingHosts {
+            self.checked_hosts.lock().insert(host.clone());
+        }
+    }
+
+    fn are_hosts_checked(&self, state: &ClusterState) -> bool {
+        let checked_hosts = self.checked_hosts.lock();
+        let is_checked = |host: &Host| {
+            host.lease().state != LeaseState::Live || checked_hosts.contains(host.id())
+        };
+        state.hosts().all(is_checked)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetCheckStage;
+
+impl Rpc for GetCheckStage {
+    const PATH: &'static str = "/node/v4/log-check";
+    type Reply = CheckStage;
+}
+
+impl PeerQuery for GetCheckStage {
+    fn answer(&self, node: &Node) -> Self::Reply {
+        node.log_check.get_stage()
+    }
+}
+
+/// Advances the check until it is finished. A peer that has kept running ends it at once.
+pub(crate) async fn run_log_check(node: &Node, engine: &SnapshotEngine) {
+    let check = &node.log_check;
+    let follow_peers = async {
+        while check.get_stage() != CheckStage::Finished {
+            let replies = query_replicas(node, &GetCheckStage).await.into_iter();
+            check.advance_stage(replies.filter_map(|(_, it)| it.ok()).max().unwrap_or_default());
+            let is_blocking = check.get_stage() == CheckStage::AwaitingHosts;
+            let delay = if is_blocking { POLL_INTERVAL } else { SEARCH_POLL_INTERVAL };
+            node.runtime.sleep(delay).await;
+        }
+    };
+    let check_locally = async {
+        wait_for_hosts(node).await;
+        while check.get_stage() != CheckStage::Finished {
+            if node.replica.leader_term().is_some() {
+                match search_store(node, engine).await {
+                    Ok(()) => return check.advance_stage(CheckStage::Finished),
+                    Err(error) => tracing::warn!(%error, "cannot compare the store with the log"),
+                }
+            }
+            node.runtime.sleep(SEARCH_POLL_INTERVAL).await;
+        }
+    };
+    futures::join!(follow_peers, check_locally);
+}
+
+/// Ends [`CheckStage::AwaitingHosts`], at the latest when a silent host is due to be suspect.
+async fn wait_for_hosts(node: &Node) {
+    let (check, mut deadline) = (&node.log_check, None);
+    while check.get_stage() == CheckStage::AwaitingHosts {
+        if node.replica.is_ready() {
+            let (state, now) = (node.read(Clone::clone), node.runtime.now());
+            let timeout = node.config.timeouts.silence_before(LeaseState::Suspect);
+            // A recovery examines the hosts and the store itself.
+            if state.recovery_phase().is_some() || state.get_session_id_at(0).is_none() {
+                return check.advance_stage(CheckStage::Finished);
+            }
+            if check.are_hosts_checked(&state) || *deadline.get_or_insert(now + timeout) <= now {
+                return check.advance_stage(CheckStage::SearchingStore);
+            }
+        }
+        node.runtime.sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), RecoveryError> {
+    check_marker(engine).await?;
+    let mut groups = pin!(engine.list_stored_sessions());
+    while let Some(group) = groups.try_next().await? {
+        compare_with_log(node, &group).await?;
+    }
+    record_coverage("store_compared_with_log");
+    check_marker(engine).await
+}
+
+/// Commits the loss of the log if one of `sessions` has an object of a VM that was never assigned.
+async fn compare_with_log(node: &Node, sessions: &[ListedSession]) -> Result<(), ApiError> {
+    let find_loss = |state: &ClusterState| {
+        sessions.iter().find_map(|session| {
+            let vm = session.get_newest_writer()?.vm;
+            Some((&session.id, vm, state.detect_unissued_vm(&session.id, vm)?))
+        })
+    };
+    // The local state can lack a VM that was assigned just before the listing.
+    if find_loss(&node.read(Clone::clone)).is_some()
+        && let Some((id, vm, command)) = find_loss(&node.read_linearizable(Clone::clone).await?)
+    {
+        tracing::error!(session = %id, %vm, "the store has objects of a VM that the log lacks; {}", Refusal::LogLost);
+        node.propose(command).await?.ok();
+    }
+    Ok(())
+}
+
+/// Returns once a resume of `id` cannot start a VM from a record that the check could show as stale.
+pub(crate) async fn check_before_resume(node: &Node, id: &SessionId) -> Result<(), ApiError> {
+    let check = &node.log_check;
+    let has_serving_vm = || {
+        let state = node.read(|state| state.get_session(id)).map(|session| session.state());
+        matches!(state, Some(SessionState::Active | SessionState::Evicting))
+    };
+    if check.get_stage() == CheckStage::Finished
+        || has_serving_vm()
+        || is_bug_planted("r14_resume_precedes_log_check")
+    {
+        return Ok(());
+    }
+    let to_error = |cause: &dyn std::fmt::Display| {
+        ErrorCode::Unavailable.with_message(format_args!(
+            "all replicas have restarted, and session {id} cannot be checked for lost commands: {cause}"
+        ))
+    };
+    let wait = async {
+        while check.get_stage() == CheckStage::AwaitingHosts {
+            node.runtime.sleep(POLL_INTERVAL).await;
+        }
+    };
+    let timeout = 2 * node.config.timeouts.silence_before(LeaseState::Suspect);
+    node.runtime.timeout(timeout, wait).await.map_err(|error| to_error(&error))?;
+    if check.get_stage() == CheckStage::Finished {
+        return Ok(());
+    }
+    let session = list_session(node, id).await.map_err(|error| to_error(&error))?;
+    compare_with_log(node, &[session]).await
+}

@@ -1,0 +1,104 @@
+//! The disks of all replicas are rolled back.
+
+use std::time::Duration;
+
+use sandplane_lifecycle::ClusterState;
+use sandplane_runtime_sim::DiskImage;
+use sandplane_sim::Node;
+
+use crate::support::{Script, assert_result};
+
+const HOST: Node = Node::Host(1);
+const UNCHECKED_RESUME: Option<&str> = Some("r14_resume_precedes_log_check");
+
+fn copy_replica_disks(Script { cluster, .. }: &Script) -> Vec<DiskImage> {
+    cluster.list_replicas().map(|node| cluster.get_machine(node).disk().take_image()).collect()
+}
+
+async fn restart_replicas(script: &Script, images: Vec<DiskImage>) {
+    let cluster = &script.cluster;
+    cluster.list_replicas().for_each(|node| cluster.cut_power(node));
+    for (node, image) in cluster.list_replicas().zip(images) {
+        cluster.get_machine(node).disk().restore_image(image);
+    }
+    cluster.list_replicas().for_each(|node| cluster.start_node(node));
+    script.wait_for_state(|_| true).await;
+}
+
+/// Saves the value 1, copies the disks, and writes the value 2 in a VM on `HOST`.
+async fn write_after_copy(script: &Script) -> Vec<DiskImage> {
+    script.create_idle_session(1).await;
+    let images = copy_replica_disks(script);
+    script.resume_on_host(1).await.unwrap();
+    script.write_value(2).await;
+    images
+}
+
+#[test]
+fn store_shows_the_loss_before_a_resume_while_the_host_is_away() {
+    let is_resumed = async |script: &Script| {
+        let images = write_after_copy(script).await;
+        script.save_checkpoint().await;
+        script.cluster.cut_power(HOST);
+        restart_replicas(script, images).await;
+        let is_resumed = script.resume_on_host(2).await.is_ok();
+        if !is_resumed {
+            script.wait_for_state(ClusterState::is_log_lost).await;
+        }
+        is_resumed
+    };
+    assert_result(None, is_resumed, false);
+    assert_result(UNCHECKED_RESUME, is_resumed, true);
+}
+
+#[test]
+fn resume_waits_for_the_heartbeat_of_a_host_with_unsaved_writes() {
+    let is_resumed = async |script: &Script| {
+        let images = write_after_copy(script).await;
+        script.cluster.set_paused(HOST, true, false);
+        restart_replicas(script, images).await;
+        let continue_host = async {
+            script.cluster.world().sleep(Duration::from_secs(3)).await;
+            script.cluster.set_paused(HOST, false, false);
+        };
+        futures::join!(script.resume_on_host(2), continue_host).0.is_ok()
+    };
+    assert_result(None, is_resumed, false);
+    assert_result(UNCHECKED_RESUME, is_resumed, true);
+}
+
+/// The lost commands assigned no VM, so only the agent's disk shows them.
+#[test]
+fn restarted_agent_shows_the_loss_and_a_restore_recovers_the_last_save() {
+    let read_recovered_value = async |script: &Script| {
+        write_after_copy(script).await;
+        script.save_checkpoint().await;
+        let images = copy_replica_disks(script);
+        script.write_value(3).await;
+        script.evict_session().await;
+        script.cluster.world().sleep(Duration::from_secs(1)).await;
+        script.cluster.cut_power(HOST);
+        restart_replicas(script, images).await;
+        script.cluster.start_node(HOST);
+        script.wait_for_state(ClusterState::is_log_lost).await;
+        script.restore_backup(script.client.export_backup().await.unwrap()).await;
+        script.accept_rollback().await.unwrap();
+        script.read_value().await
+    };
+    assert_result(None, read_recovered_value, 3);
+}
+
+#[test]
+fn restart_of_all_nodes_without_a_rollback_raises_no_alarm_although_a_host_stays_away() {
+    let read_value = async |script: &Script| {
+        write_after_copy(script).await;
+        script.evict_session().await;
+        script.cluster.cut_power(HOST);
+        script.cluster.cut_power(Node::Host(2));
+        restart_replicas(script, Vec::new()).await;
+        script.cluster.start_node(HOST);
+        script.resume_on_host(1).await.unwrap();
+        script.read_value().await
+    };
+    assert_result(None, read_value, 2);
+}

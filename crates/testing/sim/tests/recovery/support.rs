@@ -1,0 +1,127 @@
+//! Steps that the scripts share.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use sandplane_client::{Client, ClientError};
+use sandplane_lifecycle::{ClusterState, HostState, SessionId, SessionState};
+use sandplane_protocol::api::{CreateSession, ResumeSession, Session};
+use sandplane_protocol::guest::Device;
+use sandplane_sim::{Cluster, ClusterConfig, ClusterSimulation, RunOptions};
+
+const SEED_COUNT: u64 = 3;
+const WAIT_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// A cluster of two hosts, and the session `id`.
+pub(crate) struct Script {
+    pub(crate) cluster: Cluster,
+    pub(crate) client: Client,
+    pub(crate) id: SessionId,
+}
+
+/// Returns the result of `steps` for each seed. The monitor's findings do not count, because the
+/// scripts leave its fault model.
+pub(crate) fn run_script<T>(
+    planted_bug: Option<&str>,
+    steps: impl AsyncFn(&Script) -> T,
+) -> Vec<T> {
+    let options =
+        RunOptions { planted_bug: planted_bug.map(str::to_owned), ..RunOptions::default() };
+    let config = ClusterConfig { host_count: 2, ..ClusterConfig::default() };
+    let run_seed = |seed| {
+        let mut result = None;
+        let simulation = ClusterSimulation::new(seed, config.clone(), &options).unwrap();
+        let report = simulation.run_past_violations(async |cluster| {
+            cluster.wait_until_ready(WAIT_TIMEOUT).await;
+            cluster.create_client_engine().await;
+            let client = cluster.create_client(cluster.client_runtime());
+            let script = Script { cluster: cluster.clone(), client, id: "s".parse().unwrap() };
+            result = Some(steps(&script).await);
+        });
+        result.unwrap_or_else(|| panic!("seed {seed}: {:?}", report.violations))
+    };
+    (0..SEED_COUNT).map(run_seed).collect()
+}
+
+/// Asserts that `steps` returns `expected` for each seed.
+pub(crate) fn assert_result<T: PartialEq + std::fmt::Debug>(
+    planted_bug: Option<&str>,
+    steps: impl AsyncFn(&Script) -> T,
+    expected: T,
+) {
+    for (seed, result) in run_script(planted_bug, steps).into_iter().enumerate() {
+        assert_eq!(result, expected, "seed {seed}, planted bug {planted_bug:?}");
+    }
+}
+
+impl Script {
+    /// Creates the session, and saves it with `value` in its first byte.
+    pub(crate) async fn create_idle_session(&self, value: u8) {
+        let (memory_bytes, disk_bytes) = (Some(4096), Some(4096));
+        let request =
+            CreateSession { memory_bytes, disk_bytes, ..CreateSession::new(self.id.clone()) };
+        self.client.create_session(&request).await.unwrap();
+        self.write_value(value).await;
+        self.evict_session().await;
+    }
+
+    pub(crate) async fn get_session(&self) -> Session {
+        self.client.get_session(&self.id).await.unwrap()
+    }
+
+    pub(crate) async fn resume_on_host(&self, number: usize) -> Result<Session, ClientError> {
+        let host = Some(self.cluster.get_host_id(number));
+        self.client
+            .resume_session(&self.id, &ResumeSession { host, ..ResumeSession::default() })
+            .await
+    }
+
+    pub(crate) async fn accept_rollback(&self) -> Result<Session, ClientError> {
+        let epoch = Some(self.get_session().await.epoch);
+        let request = ResumeSession { allow_rollback: true, epoch, host: None };
+        self.client.resume_session(&self.id, &request).await
+    }
+
+    pub(crate) async fn write_value(&self, value: u8) {
+        self.client.open_guest(&self.id).write(Device::Disk, 0, vec![value].into()).await.unwrap();
+    }
+
+    pub(crate) async fn read_value(&self) -> u8 {
+        self.client.open_guest(&self.id).read(Device::Disk, 0, 1).await.unwrap().data[0]
+    }
+
+    pub(crate) async fn save_checkpoint(&self) -> Session {
+        self.client.checkpoint_session(&self.id, self.get_session().await.epoch).await.unwrap()
+    }
+
+    /// Returns once the session is idle and its VM is destroyed.
+    pub(crate) async fn evict_session(&self) {
+        self.client.evict_session(&self.id, self.get_session().await.epoch).await.unwrap();
+        self.wait_for_state(|state| {
+            let session = state.get_session(&self.id).unwrap();
+            session.state() == SessionState::Idle && session.assignments().next().is_none()
+        })
+        .await;
+    }
+
+    pub(crate) async fn restore_backup(&self, backup: Bytes) {
+        self.cluster.restore_backup(backup);
+        self.wait_for_state(|state| {
+            state.recovery_phase().is_none()
+                && state.hosts().any(|it| it.state() == HostState::Ready)
+        })
+        .await;
+    }
+
+    /// Waits until all replicas are ready, and the state of each satisfies `condition`.
+    pub(crate) async fn wait_for_state(&self, condition: impl Fn(&ClusterState) -> bool) {
+        let cluster = &self.cluster;
+        let is_satisfied = |node| {
+            cluster
+                .get_coordinator(node)
+                .is_some_and(|it| it.is_ready() && it.read_state(&condition))
+        };
+        let check = || cluster.list_replicas().all(is_satisfied).then_some(()).ok_or("timed out");
+        cluster.wait_until(cluster.world().now() + WAIT_TIMEOUT, check).await.unwrap();
+    }
+}
