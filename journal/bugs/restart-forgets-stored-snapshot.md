@@ -8,9 +8,9 @@ power. The session lost all writes since its previous save, although the store h
 **Cause.** Only the agent's memory knew the snapshot.
 
 **Fix.** The agent writes it beside the VM's files, in the background. The next agent reports it before
-the exit, if no other agent has held the VM since and the saved snapshot is still its parent. The file
-can be old, so it counts as the VM's last state only while the same eviction attempt is assigned.
-Otherwise, as after an outage longer than the lease, it is recorded as a checkpoint and the session
+the exit, if the saved snapshot is still its parent (see `late-exit-discards-stored-snapshot.md`). The file
+can be old, so it counts as the VM's last state only while the same eviction attempt is in progress.
+Otherwise it is recorded as a checkpoint and the session
 needs a rollback to it. Removing the file before the VM runs again would have needed a sync on the
 path of every return, and an old disk would still bring it back.
 

@@ -51,6 +51,8 @@ pub struct Assignment {
     /// Whether the intent is a drain's eviction for which no client waits. The VM may then serve
     /// while most of its data is uploaded.
     pub is_drain: bool,
+    /// The eviction that was in progress when the VM's lease expired, if the intent is `Hold`.
+    pub suspended_eviction: Option<Attempt>,
     /// The VM's size.
     pub size: VmSize,
     /// The session's saved snapshot.

@@ -380,6 +380,9 @@ impl Session {
                 intent,
                 is_drain: intent != Intent::Hold
                     && activated.is_some_and(|vm| vm.eviction == Some(Eviction::Drain)),
+                suspended_eviction: activated
+                    .filter(|vm| intent == Intent::Hold && vm.eviction.is_some())
+                    .map(|_| self.attempt),
                 size: self.spec.size,
                 saved: self.saved().map(|saved| saved.snapshot.clone()),
                 template: self.spec.template.as_ref().map(|template| template.snapshot.clone()),

@@ -111,6 +111,7 @@ impl VmMachine {
             record_coverage("return_during_upload");
             upload.is_latest_state = is_bug_planted("r2_capture_stays_final_after_run");
         }
+        self.last_stored.iter_mut().for_each(|upload| upload.is_latest_state = false);
         Action::Run(period)
     }
 

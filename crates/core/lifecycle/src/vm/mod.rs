@@ -104,8 +104,8 @@ pub enum Observation {
     WorkStopped,
     /// The VM's process has verifiably ended.
     Exited,
-    /// `Find` learned that the VM has exited, and that an earlier agent has stored this snapshot.
-    ExitedAfterUpload(StoredSnapshot),
+    /// `Find` learned that an earlier agent has stored this snapshot, and continues.
+    EarlierUpload(StoredSnapshot),
     /// `Destroy` succeeded.
     Destroyed {
         /// Whether the driver verified that the VM's process has ended.
@@ -160,6 +160,8 @@ pub struct VmMachine {
     found_contents: VmContents,
     eviction: Option<Eviction>,
     upload: Option<Upload>,
+    /// The newest upload that was completely stored, whether it has been recorded or stopped since.
+    last_stored: Option<Upload>,
     upload_count: u64,
     checkpoints: Checkpoints,
     /// When the accepted forced eviction closed admission.
@@ -193,6 +195,7 @@ impl VmMachine {
             found_contents: VmContents::Unknown,
             eviction: None,
             upload: None,
+            last_stored: None,
             upload_count: 0,
             checkpoints: Checkpoints::new(now),
             paused_at: None,
@@ -332,6 +335,7 @@ impl VmMachine {
                 self.upload_failure_count = 0;
                 if let Some(upload) = &mut self.upload {
                     upload.manifest = Some(manifest);
+                    self.last_stored = Some(upload.clone());
                 }
             }
             Observation::UploadFailed => {
@@ -353,11 +357,9 @@ impl VmMachine {
                 self.was_found = true;
                 self.process = Process::Exited;
                 self.abort_requests();
+                self.recover_stored_snapshot();
             }
-            Observation::ExitedAfterUpload(stored) => {
-                self.adopt_stored_snapshot(stored, now);
-                self.observe(Observation::Exited, now);
-            }
+            Observation::EarlierUpload(stored) => self.adopt_stored_snapshot(stored, now),
             Observation::Destroyed { is_exit_verified } => {
                 self.was_found |= is_exit_verified;
                 self.process = Process::Destroyed;

@@ -1,7 +1,7 @@
-//! Carrying a stored snapshot that awaits its record across a restart of the agent.
+//! Keeping a VM's newest stored snapshot, also across a restart of the agent, in case the VM exits.
 //!
-//! A VM that is alive is captured again. For one that has exited, that snapshot is the only copy of
-//! its latest writes.
+//! A VM that is alive is captured again. Once it has exited, that snapshot is the only copy of its
+//! latest writes, unless an upload in flight can replace it.
 
 use sandplane_testpoint::record_coverage;
 
@@ -9,10 +9,12 @@ use super::{Process, Upload, VmMachine};
 use crate::{Instant, Intent, SnapshotPurpose, StoredSnapshot};
 
 impl VmMachine {
-    /// Returns what a later agent needs to report the upload, once it is stored.
+    /// Returns what a later agent needs to report the newest stored snapshot.
     pub fn get_stored_snapshot(&self) -> Option<StoredSnapshot> {
-        let upload = self.upload.as_ref()?;
+        let upload =
+            self.upload.iter().chain(&self.last_stored).find(|it| it.manifest.is_some())?;
         upload.describe(match self.intent()? {
+            Intent::Retire => return None,
             _ if !upload.is_latest_state => SnapshotPurpose::Checkpoint,
             _ if self.process == Process::Exited => SnapshotPurpose::Exit,
             Intent::Evict { attempt, .. } if self.is_eviction_accepted() => {
@@ -22,37 +24,55 @@ impl VmMachine {
         })
     }
 
-    /// Continues the upload `stored` of the agent that last held the VM, if it can still be recorded.
+    /// Keeps `stored`, which an earlier agent uploaded. This agent has not reported the VM yet.
     ///
     /// `stored` can come from an old disk. It is the VM's last state only if the VM had exited, or if
-    /// its eviction is still assigned, since only the end of that lets the VM run again.
+    /// its eviction is still in progress, since only the end of that lets the VM run again. Attempts
+    /// can repeat after a restore from a backup, and incarnations cannot.
     pub(super) fn adopt_stored_snapshot(&mut self, stored: StoredSnapshot, now: Instant) {
-        let Some(assignment) = self.assignment() else { return };
         let StoredSnapshot { id, manifest, parent, basis, checkpoint, purpose } = stored;
-        let is_recordable = (id.vm, id.incarnation) == (assignment.vm, assignment.incarnation)
-            && parent == assignment.saved_id();
-        let is_latest_state = match (purpose, assignment.intent) {
-            (SnapshotPurpose::Exit, _) => true,
-            (SnapshotPurpose::Eviction(stored), Intent::Evict { attempt, .. }) => stored == attempt,
-            (SnapshotPurpose::Eviction(_) | SnapshotPurpose::Checkpoint, _) => false,
+        let Some(assignment) = self.assignment().filter(|it| it.vm == id.vm) else { return };
+        let current_attempt = match assignment.intent {
+            Intent::Evict { attempt, .. } => Some(attempt),
+            _ => assignment.suspended_eviction,
         };
-        // It was recorded as a checkpoint during its read-back, and has yet to be recorded as final.
-        let awaits_final_record = is_latest_state && Some(id) == assignment.saved_id();
-        if !is_recordable && !awaits_final_record {
-            return;
-        }
-        record_coverage("stored_snapshot_of_exited_vm_adopted");
-        let manifest = Some(manifest);
-        self.upload = Some(Upload {
+        let is_latest_state = match purpose {
+            SnapshotPurpose::Exit => true,
+            SnapshotPurpose::Eviction(attempt) => {
+                Some(attempt) == current_attempt && id.incarnation == assignment.incarnation
+            }
+            SnapshotPurpose::Checkpoint => false,
+        };
+        // A repeated `Find` can follow a report of the VM, which has changed the assignment.
+        self.last_stored.get_or_insert(Upload {
             id,
             start_time: now,
             parent,
             basis,
             checkpoint,
             is_latest_state,
-            is_from_earlier_eviction_epoch: false,
-            manifest,
+            is_from_earlier_eviction_epoch: true,
+            manifest: Some(manifest),
         });
+    }
+
+    /// Makes the newest stored snapshot the upload of a VM that has exited without one, if it can still
+    /// be recorded.
+    pub(super) fn recover_stored_snapshot(&mut self) {
+        let Some(assignment) = self.assignment().filter(|it| it.intent != Intent::Retire) else {
+            return;
+        };
+        if self.process != Process::Exited || self.upload.is_some() {
+            return;
+        }
+        let saved_id = assignment.saved_id();
+        // If it is saved as a checkpoint, as during its read-back, it has yet to be recorded as final.
+        let is_recordable =
+            |it: &Upload| it.parent == saved_id || (it.is_latest_state && Some(it.id) == saved_id);
+        self.upload = self.last_stored.take().filter(is_recordable);
+        if self.upload.is_some() {
+            record_coverage("stored_snapshot_of_exited_vm_adopted");
+        }
     }
 }
 

@@ -172,6 +172,7 @@ impl VmMachine {
     pub(super) fn end_upload(&mut self) {
         self.may_have_unrecorded_packs |= self.upload.take().is_some();
         self.checkpoints.cancel_upload();
+        self.recover_stored_snapshot();
     }
 
     pub(super) fn record_damage(&mut self) {
@@ -208,8 +209,7 @@ impl VmMachine {
             && self.is_eviction_accepted()
             && !upload.is_from_earlier_eviction_epoch;
         let has_exited = self.process == Process::Exited && assignment.intent != Intent::Retire;
-        upload.is_latest_state
-            && upload.basis == SnapshotBasis::Incremental
-            && (is_same_eviction || has_exited)
+        let is_read_back = is_same_eviction && upload.basis == SnapshotBasis::Incremental;
+        upload.is_latest_state && (is_read_back || has_exited)
     }
 }

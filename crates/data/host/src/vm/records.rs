@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use sandplane_lifecycle::{DestroyPermit, Incarnation};
+use sandplane_lifecycle::{DestroyPermit, Incarnation, StoredSnapshot};
 use sandplane_protocol::node::HostIdentity;
 use sandplane_vm::{AgentKey, VmDriver, VmError};
 
@@ -40,8 +40,7 @@ pub(crate) async fn destroy_vm(
 }
 
 /// Writes the VM's stored snapshot in the background, so that its report does not wait for the disk.
-pub(crate) fn keep_stored_snapshot(host: &Host, slot: &VmSlot) {
-    let Some(snapshot) = slot.machine.lock().get_stored_snapshot() else { return };
+pub(crate) fn keep_stored_snapshot(host: &Host, slot: &VmSlot, snapshot: StoredSnapshot) {
     let (driver, vm) = (host.driver.clone(), slot.key.clone());
     host.runtime.spawn_detached(async move {
         if let Err(error) = driver.write_stored_snapshot(&vm, snapshot).await {

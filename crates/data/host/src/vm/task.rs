@@ -8,7 +8,7 @@ use futures::future::{self, BoxFuture, Fuse};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, select_biased};
 use sandplane_lifecycle::{
-    Action, DirtySizes, ExitReason, Instant, Observation, SnapshotId, VmContents,
+    Action, DirtySizes, ExitReason, Instant, Observation, SnapshotId, SnapshotPurpose, VmContents,
 };
 use sandplane_runtime::Backoff;
 use sandplane_snapshot::{VmStart, read_vm_origin};
@@ -40,6 +40,8 @@ struct VmTask {
     backoff: Option<Backoff>,
     /// The saved snapshot at the restore. `None` if an earlier agent restored the VM.
     restored_base: Option<Option<SnapshotId>>,
+    /// The purpose with which the stored snapshot was last kept for the next agent.
+    kept_purpose: SnapshotPurpose,
 }
 
 /// Drives a VM until it is destroyed.
@@ -52,6 +54,7 @@ pub(crate) async fn run_vm_task(host: Arc<Host>, slot: Arc<VmSlot>) {
         events: None,
         backoff: None,
         restored_base: None,
+        kept_purpose: SnapshotPurpose::Checkpoint,
     };
     let mut read_backs = ReadBackRunner::default();
     while !task.slot.machine.lock().is_destroyed() {
@@ -59,6 +62,7 @@ pub(crate) async fn run_vm_task(host: Arc<Host>, slot: Arc<VmSlot>) {
         task.slot.request_signal.notify_waiters();
         task.host.changed_vms.insert(&task.slot.key);
         task.update_upload_state();
+        task.update_stored_snapshot(false);
         read_backs.follow_machine(&task.host, &task.slot);
         task.perform(action).await;
     }
@@ -125,9 +129,7 @@ impl VmTask {
                 .map(|is_exit_verified| Observation::Destroyed { is_exit_verified }),
         };
         match observation {
-            Some(exit @ (Observation::Exited | Observation::ExitedAfterUpload(_))) => {
-                self.observe_exit(exit).await;
-            }
+            Some(Observation::Exited) => self.observe_exit().await,
             Some(observation) => self.observe(observation),
             None => {}
         }
@@ -175,7 +177,7 @@ impl VmTask {
                 self.backoff = None;
                 return Some(output);
             }
-            Err(VmError::Exited) => self.observe_exit(Observation::Exited).await,
+            Err(VmError::Exited) => self.observe_exit().await,
             Err(error) => {
                 tracing::warn!(vm = %self.slot.key, operation = name, %error, "VM operation failed; retrying");
             }
@@ -186,7 +188,7 @@ impl VmTask {
         None
     }
 
-    async fn observe_exit(&mut self, exit: Observation) {
+    async fn observe_exit(&mut self) {
         let (Host { runtime, driver, .. }, vm) = (&*self.host, &self.slot.key);
         if let Ok(Some(reason)) =
             runtime.timeout(CONTROL_TIMEOUT, driver.read_exit_reason(vm)).await
@@ -194,14 +196,24 @@ impl VmTask {
             tracing::error!(%vm, reason, "VM exited");
             self.observe(Observation::ExitReason(ExitReason::new(reason)));
         }
-        self.observe(exit);
+        self.observe(Observation::Exited);
     }
 
-    fn observe(&self, observation: Observation) {
+    fn observe(&mut self, observation: Observation) {
         let is_stored = matches!(observation, Observation::Uploaded(_));
         self.slot.observe(observation, self.host.runtime.now());
         if is_stored {
-            keep_stored_snapshot(&self.host, &self.slot);
+            self.update_stored_snapshot(true);
+        }
+    }
+
+    /// Keeps the stored snapshot for the next agent if it `is_new`, or is final for a new reason.
+    fn update_stored_snapshot(&mut self, is_new: bool) {
+        let Some(snapshot) = self.slot.machine.lock().get_stored_snapshot() else { return };
+        let purpose = snapshot.purpose;
+        if is_new || ![SnapshotPurpose::Checkpoint, self.kept_purpose].contains(&purpose) {
+            self.kept_purpose = purpose;
+            keep_stored_snapshot(&self.host, &self.slot, snapshot);
         }
     }
 }
@@ -234,6 +246,9 @@ async fn measure_dirty_sizes(
 }
 
 async fn find_vm(host: &Arc<Host>, slot: &Arc<VmSlot>) -> Result<Observation, VmError> {
+    if let Some(stored) = host.driver.read_stored_snapshot(&slot.key).await {
+        slot.observe(Observation::EarlierUpload(stored), host.runtime.now());
+    }
     match host.driver.find_vm(&slot.key).await? {
         VmLookup::Alive(vm) => {
             slot.machine.lock().observe(Observation::Located, host.runtime.now());
@@ -251,9 +266,6 @@ async fn find_vm(host: &Arc<Host>, slot: &Arc<VmSlot>) -> Result<Observation, Vm
             Ok(Observation::Found { is_frozen, contents })
         }
         VmLookup::Unknown if !verify_exit(host, slot).await => Ok(Observation::NotFound),
-        VmLookup::Unknown | VmLookup::Exited => {
-            let stored = host.driver.read_stored_snapshot(&slot.key).await;
-            Ok(stored.map_or(Observation::Exited, Observation::ExitedAfterUpload))
-        }
+        VmLookup::Unknown | VmLookup::Exited => Ok(Observation::Exited),
     }
 }

@@ -84,3 +84,50 @@ fn an_exit_is_reported_although_the_disk_has_lost_the_files_of_the_vm() {
         assert!(cluster.world().now() - restart_time < TIMEOUTS.lease_duration / 2);
     });
 }
+
+/// The next agent adopts the VM, which does not answer and so cannot be captured again.
+#[test]
+fn a_stored_final_snapshot_is_recorded_if_its_vm_exits_under_the_next_agent() {
+    let order = ["VM 1: Exited", "SnapshotStored(1-1-1, Exit)", "Restored from 1-1-1"];
+    run_script(&create_config(), &order, async |script| {
+        let (cluster, vms) = (&script.cluster, script.cluster.get_vms(1));
+        store_unrecorded_snapshot(script).await;
+        cluster.kill_node(FIRST_HOST);
+        script.clear_filter();
+        cluster.set_paused(FIRST_HOST, false, true);
+        cluster.start_node(FIRST_HOST);
+        script.sleep(TIMEOUTS.suspect_timeout).await;
+        vms.crash_vm(vms.get_vms()[0].key());
+        cluster.set_paused(FIRST_HOST, false, false);
+        script.check_saved_contents().await;
+    });
+}
+
+#[test]
+fn a_stored_snapshot_is_final_after_an_outage_longer_than_the_lease_unless_its_vm_has_run() {
+    for has_run in [false, true] {
+        run_script(&create_config(), &["Restored from 1-1-1"], async |script| {
+            let cluster = &script.cluster;
+            store_unrecorded_snapshot(script).await;
+            if has_run {
+                script.resume_session(None).await;
+                script.write_page(1).await;
+                script.set_store_blocked(FIRST_HOST, true);
+                script.start_eviction().await;
+            }
+            cluster.allow_lease_expiry();
+            cluster.cut_power(FIRST_HOST);
+            script.clear_filter();
+            script.set_store_blocked(FIRST_HOST, false);
+            script.wait_for_state(SessionState::Unreachable).await;
+            cluster.start_node(FIRST_HOST);
+            let idle = script.wait_for_state(SessionState::Idle).await;
+            assert_eq!(idle.rollback_required, has_run);
+            match has_run {
+                true => drop(script.session.roll_back(idle.epoch).await.unwrap()),
+                false => drop(script.resume_session(None).await),
+            }
+            script.check_contents(1).await;
+        });
+    }
+}

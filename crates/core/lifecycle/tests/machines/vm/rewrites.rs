@@ -221,6 +221,56 @@ fn exit_during_the_read_back_requires_no_rollback() {
 }
 
 #[test]
+fn exit_during_a_rewrite_falls_back_on_the_stored_final_snapshot() {
+    for is_saved in [false, true] {
+        let mut agent = Agent::with_second_upload();
+        agent.observe(Observation::Uploaded(MANIFEST));
+        if is_saved {
+            agent.send_report();
+        }
+        agent.observe(Observation::DamageFound);
+        agent.send_report();
+        agent.restart_as_rewrite();
+        agent.observe(Observation::Exited);
+        agent.observe(Observation::UploadFailed);
+        agent.send_report();
+        agent.cluster.assert_state(SessionState::Idle, 1);
+        assert!(!agent.cluster.get_session().is_rollback_required());
+    }
+}
+
+#[test]
+fn snapshot_of_an_earlier_agent_is_final_at_an_exit_unless_the_vm_has_run_since() {
+    for has_run in [false, true] {
+        let mut agent = Agent::with_second_upload();
+        agent.observe(Observation::Uploaded(MANIFEST));
+        let stored = agent.machine.get_stored_snapshot().unwrap();
+        let mut cluster = agent.cluster;
+        cluster.register_host("a");
+        let mut agent = Agent::start(cluster, true);
+        agent.perform(Action::Find, Observation::EarlierUpload(stored.clone()));
+        agent.observe(Observation::Found { is_frozen: true, contents: VmContents::Unknown });
+        agent.perform(Action::Freeze, Observation::Frozen);
+        agent.send_report();
+        agent.start_upload();
+        if has_run {
+            agent.commit(Command::Resume(get_session_id(), ResumeOptions::default()));
+            agent.perform(Action::Run(LeasePeriod(1)), Observation::Running(LeasePeriod(1)));
+        }
+        agent.observe(Observation::UploadFailed);
+        agent.observe(Observation::Exited);
+        while agent.cluster.get_session().state() != SessionState::Idle {
+            agent.send_report();
+        }
+        let session = agent.cluster.get_session();
+        assert_eq!(
+            (session.saved_id(), session.is_rollback_required()),
+            (Some(stored.id), has_run)
+        );
+    }
+}
+
+#[test]
 fn checkpoints_of_a_frozen_vm_do_not_restart_its_read_back() {
     let mut agent = save_before_read_back();
     let plan = agent.machine.get_read_back_plan();
