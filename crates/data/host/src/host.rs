@@ -78,7 +78,7 @@ pub(crate) struct VmSlot {
     pub(crate) paging: Mutex<Weak<Paging>>,
     /// Signals the VM's task that its next action may have changed.
     pub(crate) task_signal: Notify,
-    /// Signals open requests that they may have been aborted.
+    /// Signals each decision of the VM's task, which may have aborted the open requests.
     pub(crate) request_signal: Notify,
     pub(crate) access_sampler: AccessSampler,
     /// Shared by the VM's uploads, of which there is one at a time.
@@ -226,6 +226,17 @@ impl Host {
 }
 
 impl VmSlot {
+    /// Completes once `condition` holds. It is checked after each decision of the VM's task.
+    pub(crate) async fn wait_for_machine(&self, condition: impl Fn(&VmMachine) -> bool) {
+        loop {
+            let decision = self.request_signal.notified();
+            if condition(&self.machine.lock()) {
+                return;
+            }
+            decision.await;
+        }
+    }
+
     pub(crate) fn observe(&self, observation: Observation, now: Instant) {
         tracing::debug!(session = %self.key.session, vm = %self.key.vm, ?observation, "VM observed");
         self.machine.lock().observe(observation, now);

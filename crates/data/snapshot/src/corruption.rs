@@ -78,6 +78,9 @@ impl Operation<'_> {
                     }
                     Err(failure) => failure,
                 };
+            if defect == Some(Defect::Incomplete) && self.is_speculative {
+                return Err(RestoreError::from_corruption(&target.writer, &target.key, &cause));
+            }
             if let Some(defect) = defect {
                 record_coverage("snapshot_read_invalid");
                 self.record_invalid_read(&target.key);
@@ -104,9 +107,7 @@ impl Operation<'_> {
                     return Err(RestoreError::from_corruption(&target.writer, key, &cause));
                 }
             }
-            if self.rejects_unreadable_objects
-                && failed_reads.record_failure(self, is_throttled).await
-            {
+            if failed_reads.record_failure(self, &target.key, is_throttled).await {
                 record_coverage("snapshot_object_unreadable");
                 let cause = format!("it stays unreadable although the store answers: {cause}");
                 return Err(RestoreError::from_corruption(&target.writer, &target.key, &cause));

@@ -37,6 +37,8 @@ pub(crate) struct Shared {
     pub(crate) hedging: ReadHedging,
     pub(crate) cache: Option<Arc<ObjectCache>>,
     pub(crate) suspect_objects: SuspectObjects,
+    /// The objects that have stayed unreadable while the store answered.
+    pub(crate) unreadable_objects: SuspectObjects,
     pub(crate) templates: Mutex<TemplateTable>,
 }
 
@@ -71,6 +73,7 @@ impl SnapshotEngine {
             hedging: ReadHedging::new(config.hedge_percent),
             cache,
             suspect_objects: SuspectObjects::default(),
+            unreadable_objects: SuspectObjects::default(),
             templates: Mutex::default(),
             config,
         };

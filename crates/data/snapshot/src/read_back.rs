@@ -1,12 +1,15 @@
 //! Reading a snapshot's inherited packs from the store while a VM can still replace their pages.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 
+use futures::future::select;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use sandplane_lifecycle::{ReadBackPlan, SnapshotRef};
 use sandplane_vm::PageSets;
+use tokio::sync::Notify;
 
 use crate::format::address::join_devices;
 use crate::format::manifest::Manifest;
@@ -21,12 +24,31 @@ pub struct ReadBackProgress {
     /// The pages that were read intact, by the key of their pack.
     verified_pages: Mutex<BTreeMap<String, RoaringBitmap>>,
     promotion: Arc<Signal>,
+    /// The keys of the packs that a successor of the running read-back's snapshot inherits.
+    inherited_keys: Mutex<Option<BTreeSet<String>>>,
+    inherited_keys_change: Notify,
 }
 
 impl ReadBackProgress {
     /// Moves the reads ahead of the host's background loads.
     pub fn promote(&self) {
         self.promotion.set();
+    }
+
+    /// Undoes [`SnapshotEngine::narrow_read_back`], for the next read-back.
+    pub fn clear_successor(&self) {
+        self.inherited_keys.lock().take();
+    }
+
+    /// Completes once a successor of the running read-back's snapshot does not need the pack `key`.
+    async fn wait_until_obsolete(&self, key: &str) {
+        loop {
+            let change = self.inherited_keys_change.notified();
+            if self.inherited_keys.lock().as_ref().is_some_and(|keys| !keys.contains(key)) {
+                return;
+            }
+            change.await;
+        }
     }
 
     /// Returns the pages of `source` that are neither in `missing_pages` nor verified.
@@ -48,7 +70,8 @@ impl SnapshotEngine {
     /// object that stays unreadable otherwise counts as corrupt.
     ///
     /// A final read-back omits the packs that the snapshot's own upload wrote, and ends with each
-    /// other pack in which any read has shown a defect.
+    /// other pack in which any read has shown a defect. Any other read-back ignores a pack that is
+    /// corrupt or was collected.
     pub async fn read_back(
         &self,
         plan: &ReadBackPlan,
@@ -56,7 +79,8 @@ impl SnapshotEngine {
         progress: &ReadBackProgress,
     ) -> Result<(), RestoreError> {
         let ReadBackPlan { snapshot, is_final } = plan;
-        let cached_operation = Operation::for_upload(&self.shared).with_cache();
+        let mut cached_operation = Operation::for_upload(&self.shared).with_cache();
+        cached_operation.is_speculative = !is_final;
         let manifest = cached_operation.read_manifest(snapshot, None).await?;
         let mut sources = cached_operation.list_page_sources(snapshot, &manifest).await?;
         sources.retain(|it| !(it.pages.is_empty() || *is_final && it.writer == snapshot.origin));
@@ -65,14 +89,28 @@ impl SnapshotEngine {
 
         let mut operation = Operation::for_upload(&self.shared);
         (operation.class, operation.promotion) = (IoClass::Session, progress.promotion.clone());
+        operation.is_speculative = !is_final;
         let select_unverified = |source: &PackPages| {
             progress.select_unverified(&operation.format_pack_key(source), source, &missing_pages)
         };
         let unverified: Vec<_> = sources.iter().filter_map(select_unverified).collect();
-        let jobs = unverified.into_iter().map(|it| operation.read_back_pages(it, progress));
+        let jobs = unverified.into_iter().map(|it| operation.read_back_pack(it, progress));
         operation.run_concurrently(jobs).await?;
 
         operation.verify_suspect_packs(sources.iter().filter(|_| *is_final)).await
+    }
+
+    /// Makes the running read-back of `progress` skip each pack that `successor` does not inherit, if it is not
+    /// final.
+    pub async fn narrow_read_back(&self, successor: &SnapshotRef, progress: &ReadBackProgress) {
+        let mut operation = Operation::for_upload(&self.shared).with_cache();
+        operation.is_speculative = true;
+        let Ok(manifest) = operation.read_manifest(successor, None).await else { return };
+        let Ok(sources) = operation.list_page_sources(successor, &manifest).await else { return };
+        let sources = sources.iter().filter(|source| !source.pages.is_empty());
+        *progress.inherited_keys.lock() =
+            Some(sources.map(|source| operation.format_pack_key(source)).collect());
+        progress.inherited_keys_change.notify_waiters();
     }
 }
 
@@ -89,6 +127,20 @@ impl Operation<'_> {
         sources.iter_mut().for_each(|source| source.pages -= &overridden_pages);
         sources.extend(PackPages::from_manifest(manifest, &snapshot.origin));
         Ok(sources)
+    }
+
+    async fn read_back_pack(
+        &self,
+        source: PackPages,
+        progress: &ReadBackProgress,
+    ) -> Result<(), RestoreError> {
+        let key = self.format_pack_key(&source);
+        let read = pin!(self.read_back_pages(source, progress));
+        if !self.is_speculative {
+            return read.await;
+        }
+        select(pin!(progress.wait_until_obsolete(&key)), read).await;
+        Ok(())
     }
 
     async fn read_back_pages(

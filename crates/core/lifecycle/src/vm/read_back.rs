@@ -36,6 +36,11 @@ impl VmMachine {
         self.assignment().filter(|it| matches!(it.intent, Intent::Evict { .. })).map(|it| it.epoch)
     }
 
+    /// Returns whether the VM is being evicted or is retired, and so needs no page in advance.
+    pub fn is_leaving(&self) -> bool {
+        self.get_eviction_epoch().is_some() || self.intent() == Some(Intent::Retire)
+    }
+
     /// Returns the read-back that must be running, given the one that the agent has last started. The
     /// agent stops any other.
     ///
@@ -59,11 +64,7 @@ impl VmMachine {
             && !is_rewrite
             && !is_bug_planted("r22_eviction_skips_read_back");
         let parent = assignment.parent().filter(|_| is_needed)?;
-        let stored = self.upload.as_ref().filter(|it| it.is_latest_state).and_then(|upload| {
-            let origin =
-                SnapshotOrigin::Session { session: self.key.session.clone(), id: upload.id };
-            Some(SnapshotRef { origin, manifest: upload.manifest.clone()? })
-        });
+        let stored = self.get_final_snapshot();
         let is_parent_unread = stored.as_ref() != Some(parent)
             && !ended.parents.contains(parent)
             && ended.parents.len() < MAX_PARENT_READ_BACKS;
@@ -72,6 +73,18 @@ impl VmMachine {
         }
         let snapshot = stored.filter(|it| ended.final_snapshot.as_ref() != Some(it))?;
         Some(ReadBackPlan { snapshot, is_final: true })
+    }
+
+    /// Returns the stored snapshot of the VM's latest state, or else the parent. The final snapshot
+    /// inherits no pack that this one omits, except its template's.
+    pub fn get_newest_snapshot(&self) -> Option<SnapshotRef> {
+        self.get_final_snapshot().or_else(|| self.assignment()?.parent().cloned())
+    }
+
+    fn get_final_snapshot(&self) -> Option<SnapshotRef> {
+        let upload = self.upload.as_ref().filter(|it| it.is_latest_state)?;
+        let origin = SnapshotOrigin::Session { session: self.key.session.clone(), id: upload.id };
+        Some(SnapshotRef { origin, manifest: upload.manifest.clone()? })
     }
 
     pub(super) fn record_read_back(&mut self, plan: ReadBackPlan) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sandplane_lifecycle::{Epoch, Observation, ReadBackPlan, UploadPriority};
+use sandplane_lifecycle::{Epoch, Observation, ReadBackPlan, SnapshotRef, UploadPriority};
 use sandplane_runtime::Task;
 use sandplane_snapshot::ReadBackProgress;
 use sandplane_testpoint::record_coverage;
@@ -20,6 +20,8 @@ pub(crate) struct ReadBackRunner {
     eviction_epoch: Option<Epoch>,
     progress: Arc<ReadBackProgress>,
     running: Option<(ReadBackPlan, Task<()>)>,
+    /// The newest successor of the snapshot that is being read, and the task that narrows the read.
+    successor: Option<(SnapshotRef, Task<()>)>,
 }
 
 impl ReadBackRunner {
@@ -30,6 +32,7 @@ impl ReadBackRunner {
         let started = self.running.as_ref().filter(|_| self.eviction_epoch == eviction_epoch);
         let plan = machine.select_read_back_plan(started.map(|(plan, _)| plan));
         let priority = machine.get_upload_priority();
+        let newest = machine.get_newest_snapshot();
         drop(machine);
         if self.eviction_epoch != eviction_epoch {
             *self = Self { eviction_epoch, ..Self::default() };
@@ -38,10 +41,22 @@ impl ReadBackRunner {
             self.progress.promote();
         }
         if self.running.as_ref().map(|(running_plan, _)| running_plan) != plan.as_ref() {
+            self.successor = None;
+            self.progress.clear_successor();
             self.running = plan.map(|plan| {
                 let task =
                     read_back(host.clone(), slot.clone(), plan.clone(), self.progress.clone());
                 (plan, host.runtime.spawn(task))
+            });
+        }
+        let successor =
+            newest.filter(|it| self.running.as_ref().is_some_and(|(plan, _)| plan.snapshot != *it));
+        if self.successor.as_ref().map(|(snapshot, _)| snapshot) != successor.as_ref() {
+            self.successor = successor.map(|snapshot| {
+                let (engine, progress) = (host.engine.clone(), self.progress.clone());
+                let successor = snapshot.clone();
+                let task = async move { engine.narrow_read_back(&successor, &progress).await };
+                (snapshot, host.runtime.spawn(task))
             });
         }
     }

@@ -35,7 +35,8 @@ pub enum LoadScope {
     /// The session's own pages, and the template pages that it is predicted to need. The template
     /// goes to the host's cache if it is admitted there.
     Session,
-    /// Every missing page.
+    /// Every missing page, for a rewrite. It waits during a store outage, and a pack that stays
+    /// unreadable otherwise counts as corrupt.
     All,
 }
 
@@ -141,7 +142,7 @@ impl PageLoader {
             let packs = source.select_template_packs(&source.template_pages);
             tiers.push(Tier { class: IoClass::Template, packs });
         }
-        let corruption = self.load_tiers(&tiers).await?;
+        let corruption = self.load_tiers(&tiers, scope).await?;
         if corruption.is_none() {
             source.own_packs.iter().for_each(|pack| pack.hash_slot.clear_hashes());
         }
@@ -152,7 +153,11 @@ impl PageLoader {
     }
 
     /// Installs the missing pages of `tiers`. Returns the error of a corrupt range, if there is one.
-    async fn load_tiers(&self, tiers: &[Tier]) -> Result<Option<RestoreError>, RestoreError> {
+    async fn load_tiers(
+        &self,
+        tiers: &[Tier],
+        scope: LoadScope,
+    ) -> Result<Option<RestoreError>, RestoreError> {
         loop {
             // A VM that refuses pages, as it does when it is stopped or its disk is full, holds no
             // buffer and no promotion, and nothing is downloaded for it.
@@ -168,7 +173,7 @@ impl PageLoader {
             select_biased! {
                 () = pin!(self.install_queue.stall_signal.notified().fuse()) => {}
                 () = pin!(hold_promotion.fuse()) => {}
-                result = pin!(self.try_load_tiers(tiers, &promotion).fuse()) => return result,
+                result = pin!(self.try_load_tiers(tiers, scope, &promotion).fuse()) => return result,
             }
         }
     }
@@ -176,6 +181,7 @@ impl PageLoader {
     async fn try_load_tiers(
         &self,
         tiers: &[Tier],
+        scope: LoadScope,
         promotion: &Arc<Signal>,
     ) -> Result<Option<RestoreError>, RestoreError> {
         let config = &self.engine.config;
@@ -185,7 +191,10 @@ impl PageLoader {
             let mut operation = Operation::for_class(&self.engine, tier.class);
             operation.promotion = promotion.clone();
             operation.decode_limit = Some(decode_limit.clone());
-            operation
+            match scope {
+                LoadScope::Session => operation,
+                LoadScope::All => operation.with_unreadable_objects_rejected(),
+            }
         };
         let operations: Vec<_> = tiers.iter().map(create_operation).collect();
         let indexes: Vec<_> = (0..tiers.len())

@@ -1,5 +1,7 @@
 //! Installing the intact frames of a damaged range.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use sandplane_runtime::{CpuWork, StoreError};
 use sandplane_testpoint::record_coverage;
@@ -8,6 +10,7 @@ use crate::format::address::split_batches;
 use crate::format::pack::FrameRead;
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
+use crate::store::unreadable::FailedReads;
 use crate::{PageLoader, RestoreError};
 
 impl PageLoader {
@@ -26,13 +29,7 @@ impl PageLoader {
         let (key, range) = (operation.format_pack_key(source), &read.byte_range);
         let slot = operation.acquire_bulk_slot(range).await;
         let _reservation = operation.reserve_read_buffer(range.end - range.start).await;
-        let read_remainder = || async {
-            match operation.get_range(&key, range.clone()).await {
-                Err(StoreError::NotFound | StoreError::InvalidRange) => Ok(Bytes::new()),
-                result => result,
-            }
-        };
-        let stored_data = operation.retry(&key, read_remainder).await?;
+        let stored_data = operation.read_remainder(&key, range).await?;
         drop(slot);
         let to_index = |offset: u64| stored_data.len().min((offset - range.start) as usize);
         let layout = &source.pack.layout;
@@ -57,5 +54,26 @@ impl PageLoader {
             }
         }
         Ok(())
+    }
+}
+
+impl Operation<'_> {
+    /// Returns the unverified bytes of `range` that the store can still supply.
+    async fn read_remainder(&self, key: &str, range: &Range<u64>) -> Result<Bytes, RestoreError> {
+        let (mut backoff, mut failed_reads) =
+            (self.engine.create_backoff(), FailedReads::default());
+        let data = loop {
+            let error = match self.get_range(key, range.clone()).await {
+                Ok(data) => break data,
+                Err(StoreError::NotFound | StoreError::InvalidRange) => break Bytes::new(),
+                Err(error) => error,
+            };
+            if failed_reads.record_failure(self, key, error == StoreError::Throttled).await {
+                break Bytes::new();
+            }
+            self.wait_for_retry(&mut backoff, key, &error).await?;
+        };
+        self.record_progress();
+        Ok(data)
     }
 }

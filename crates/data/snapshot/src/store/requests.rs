@@ -50,6 +50,9 @@ pub(crate) struct Operation<'a> {
     /// Whether an object that stays unreadable while the store answers counts as damaged. It is set
     /// only where the result is that a VM stores its pages again.
     pub(crate) rejects_unreadable_objects: bool,
+    /// Whether its objects can be collected meanwhile. A missing one then fails its read at once, and
+    /// is not counted as invalid.
+    pub(crate) is_speculative: bool,
     /// Held while waiting for the bulk window, so that operations are served in rotation.
     window_admission: tokio::sync::Mutex<()>,
     /// The same for buffer memory.
@@ -68,6 +71,7 @@ impl<'a> Operation<'a> {
             decode_limit: None,
             cache: None,
             rejects_unreadable_objects: false,
+            is_speculative: false,
             window_admission: tokio::sync::Mutex::new(()),
             read_admission: tokio::sync::Mutex::new(()),
             stall_timeout: engine.config.stall_timeout,
@@ -83,12 +87,13 @@ impl<'a> Operation<'a> {
     /// Starts an operation that shares no budget with restores, and retries without limit, except for
     /// the reads of an object that stays unreadable while the store answers.
     pub(crate) fn for_upload(engine: &'a Shared) -> Self {
-        Self {
-            class: IoClass::Upload,
-            stall_timeout: Duration::MAX,
-            rejects_unreadable_objects: true,
-            ..Self::new(engine)
-        }
+        Self { class: IoClass::Upload, ..Self::new(engine) }.with_unreadable_objects_rejected()
+    }
+
+    /// Makes the operation wait during any store outage, and give up on an object that stays unreadable
+    /// while the store answers.
+    pub(crate) fn with_unreadable_objects_rejected(self) -> Self {
+        Self { stall_timeout: Duration::MAX, rejects_unreadable_objects: true, ..self }
     }
 
     /// Makes the operation read through the cache.

@@ -3,6 +3,8 @@
 //! A store that detects bit rot cuts the response or answers 503, and a host can corrupt each response
 //! differently. Neither gives a verdict on the object, but no snapshot may rely on it.
 
+use std::time::Duration;
+
 use sandplane_runtime::Instant;
 
 use super::requests::Operation;
@@ -23,15 +25,22 @@ pub(crate) struct FailedReads {
 }
 
 impl FailedReads {
-    /// Records a failed read, and returns whether the range is unreadable although the store answers.
+    /// Records a failed read of the object `key`, and returns whether the range is unreadable although
+    /// the store answers. The failures of an object that was found unreadable before count at once.
     pub(crate) async fn record_failure(
         &mut self,
         operation: &Operation<'_>,
+        key: &str,
         is_throttled: bool,
     ) -> bool {
+        if !operation.rejects_unreadable_objects {
+            return false;
+        }
+        let unreadable_objects = &operation.engine.unreadable_objects;
         let (now, stall_timeout) =
             (operation.engine.runtime.now(), operation.engine.config.stall_timeout);
         let timeout = match is_throttled {
+            _ if unreadable_objects.contains_object(key) => Duration::ZERO,
             true => stall_timeout.saturating_mul(THROTTLING_TIMEOUT_FACTOR),
             false => stall_timeout / FAILURE_TIMEOUT_DIVISOR,
         };
@@ -42,6 +51,10 @@ impl FailedReads {
         } else {
             *self = Self::default();
         }
-        self.marker_read_count >= REQUIRED_MARKER_READS
+        let is_unreadable = self.marker_read_count >= REQUIRED_MARKER_READS;
+        if is_unreadable {
+            unreadable_objects.add_object(key, operation.engine.stats.lock().requests);
+        }
+        is_unreadable
     }
 }

@@ -362,6 +362,35 @@ fn read_back_omits_its_own_packs_and_the_pages_that_are_missing_or_verified() {
 }
 
 #[test]
+fn read_back_of_a_former_parent_neither_counts_nor_awaits_the_packs_that_were_replaced() {
+    for is_collected in [false, true] {
+        run_test(0, async |fixture| {
+            let mut session = Session::with_packs("alice", 4);
+            let snapshot = fixture.save_session(&mut session, true).await;
+            session.vm.write(Device::Memory, 0..128, 2);
+            let successor = fixture.save_session(&mut session, true).await;
+            let (plan, progress) = (ReadBackPlan { snapshot, is_final: false }, Default::default());
+            let (engine, missing_pages) = (&fixture.engine, Default::default());
+            let read_back = engine.read_back(&plan, &missing_pages, &progress);
+            let (start_time, delay) = (fixture.runtime.now(), std::time::Duration::from_secs(60));
+            if is_collected {
+                fixture.store.objects.lock().retain(|key, _| !key.ends_with(".pack"));
+                read_back.await.unwrap();
+            } else {
+                fixture.store.set_faults(move |_, key| {
+                    key.ends_with(".pack").then_some(Fault::Delay(delay))
+                });
+                futures::join!(read_back, engine.narrow_read_back(&successor, &progress))
+                    .0
+                    .unwrap();
+            }
+            assert!(fixture.runtime.now() - start_time < delay);
+            assert_eq!(engine.stats().invalid_reads, 0);
+        });
+    }
+}
+
+#[test]
 fn read_back_repeats_a_verified_pack_in_which_a_read_has_since_seen_a_defect() {
     run_test(0, async |fixture| {
         let (session, snapshot) = save_two_generations(&fixture).await;

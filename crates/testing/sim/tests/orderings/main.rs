@@ -7,6 +7,7 @@ mod activity;
 mod cleanup;
 mod damage;
 mod duplicates;
+mod loading;
 mod moves;
 mod node_loss;
 mod refusals;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::channel::oneshot;
-use futures::future::{self, select};
+use futures::future::{self, Either, select};
 use parking_lot::Mutex;
 use sandplane_lifecycle::{Observation, SnapshotRef};
 use sandplane_runtime::Backoff;
@@ -129,11 +129,26 @@ impl Paging {
 
     async fn load_with_retries(&self, scope: LoadScope) {
         let mut backoff = Backoff::new(INITIAL_RETRY_DELAY, MAX_BACKGROUND_RETRY_DELAY);
-        while self.load_pages(scope).await.is_err() {
+        while self.load_outside_evictions(scope).await.is_err() {
             backoff.wait(&self.host.runtime).await;
         }
         let state = &mut *self.state.lock();
         (state.is_damage_observed, state.failure_count) = (false, 0);
+    }
+
+    /// Pauses the load while the VM is being evicted. Each page that it installed would have to be
+    /// read back, and the VM is about to be destroyed.
+    async fn load_outside_evictions(&self, scope: LoadScope) -> Result<(), RestoreError> {
+        let wait_for_eviction =
+            |is_evicting| self.slot.wait_for_machine(move |it| it.is_leaving() == is_evicting);
+        loop {
+            wait_for_eviction(false).await;
+            let load = pin!(self.load_pages(scope));
+            if let Either::Left((result, _)) = select(load, pin!(wait_for_eviction(true))).await {
+                return result;
+            }
+            record_coverage("background_load_paused");
+        }
     }
 
     async fn load_pages(&self, scope: LoadScope) -> Result<(), RestoreError> {

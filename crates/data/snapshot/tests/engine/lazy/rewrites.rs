@@ -106,6 +106,24 @@ fn host_whose_reads_are_all_corrupt_stores_an_intact_snapshot() {
     });
 }
 
+#[test]
+fn load_for_a_rewrite_gives_up_on_packs_that_stay_unreadable_while_the_store_answers() {
+    for fault in [Fault::LoseResponse, Fault::Fail] {
+        run_lazy_test(async |mut host| {
+            let (pager, loader) = host.restore_lazily(&host.start_engine(0, 0).await).await;
+            let key = host.fixture.store.find_keys("templates", ".pack").remove(0);
+            host.fixture.store.set_faults(move |_, it| (it == key).then_some(fault));
+            let result = loader.load_pages(LoadScope::All).await;
+            assert!(matches!(result, Err(RestoreError::Corrupt(_))), "{result:?}");
+            let [memory, disk] = pager.check_contents(&host.session);
+            assert!(memory.is_empty() && (1..=32).contains(&disk.len()), "{memory:?} {disk:?}");
+            host.rewrite_session(&pager, &loader).await;
+            host.fixture.store.clear_faults();
+            host.check_saved_snapshot().await.unwrap();
+        });
+    }
+}
+
 /// A stall would make the host retry the load without end, so that its eviction never finishes.
 #[test]
 fn load_that_confirms_damage_for_longer_than_the_stall_timeout_is_not_stalled() {
