@@ -118,6 +118,12 @@ impl SimVm {
         self.open_capture.lock().map(|(_, id)| id)
     }
 
+    /// Ends the open capture, as a broken control connection does. Its reads fail from then on.
+    pub fn end_capture(&self) {
+        let open_capture = *self.open_capture.lock();
+        open_capture.inspect(|(number, _)| self.release_capture(*number));
+    }
+
     /// Returns the number of requests that the guest has admitted and not answered.
     pub fn get_open_request_count(&self) -> usize {
         self.guest.get_open_request_count()

@@ -249,6 +249,11 @@ impl VmMachine {
         self.open_request_count > 0
     }
 
+    /// Returns whether the VM's process has verifiably ended, and its files are still kept.
+    pub fn has_exited(&self) -> bool {
+        self.process == Process::Exited
+    }
+
     /// Returns whether the VM is gone from the host.
     pub fn is_destroyed(&self) -> bool {
         self.process == Process::Destroyed

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use futures::future::{Either, select};
 use sandplane_lifecycle::{ManifestDigest, Observation, SnapshotOrigin, UploadPlan};
 use sandplane_snapshot::{Rewrite, UploadError, UploadOptions, UploadRequest};
+use sandplane_testpoint::record_coverage;
 use sandplane_vm::{Vm, VmError};
 
 use crate::host::{Host, VmSlot};
@@ -71,7 +72,23 @@ async fn capture_and_upload(
         rewrite,
         lineage: Some(assignment.to_lineage()),
     };
-    Ok(host.engine.upload_with_options(request, options).await?.manifest)
+    let upload = pin!(host.engine.upload_with_options(request, options));
+    match select(pin!(wait_for_replaceable_capture(slot)), upload).await {
+        Either::Left((error, _)) => Err(UploadError::Capture(error)),
+        Either::Right((result, _)) => Ok(result?.manifest),
+    }
+}
+
+/// Returns the error of a capture that stays unreadable, unless its VM has exited and so cannot be
+/// captured again.
+async fn wait_for_replaceable_capture(slot: &VmSlot) -> VmError {
+    loop {
+        let error = slot.upload_handle.wait_for_unreadable_capture().await;
+        if !slot.machine.lock().has_exited() {
+            record_coverage("unreadable_capture_replaced");
+            return error;
+        }
+    }
 }
 
 /// Waits for `plan.delay`, and loads the missing pages if `plan` is a rewrite.

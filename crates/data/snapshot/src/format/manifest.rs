@@ -83,6 +83,18 @@ impl Manifest {
         })
     }
 
+    /// Like [`Self::encode`], but drops the history, which is only a hint, if the result would exceed
+    /// `max_bytes`.
+    pub(crate) fn encode_within(&mut self, max_bytes: u64) -> Bytes {
+        let data = self.encode();
+        if data.len() as u64 <= max_bytes {
+            return data;
+        }
+        drop(data);
+        self.history = AccessHistory::default();
+        self.encode()
+    }
+
     /// Returns the digest of this manifest, whose encoding is `data`.
     pub(crate) fn create_digest(&self, data: &[u8]) -> ManifestDigest {
         let locate_pack = |entry: &PackEntry| {

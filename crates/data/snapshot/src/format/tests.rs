@@ -272,3 +272,12 @@ fn read_includes_the_index_only_if_that_is_adjacent() {
         assert_eq!(pages, plain[first_page as usize * page_bytes..8 * page_bytes]);
     }
 }
+
+#[test]
+fn manifest_drops_its_history_only_if_it_would_exceed_its_limit() {
+    let length = create_manifest().encode().len() as u64;
+    assert_eq!(create_manifest().encode_within(length), create_manifest().encode());
+    let data = create_manifest().encode_within(length - 1);
+    let expected = Manifest { history: AccessHistory::default(), ..create_manifest() };
+    assert!((data.len() as u64) < length && data == expected.encode());
+}

@@ -23,8 +23,10 @@ use crate::store::reader::PackPages;
 /// After this many failed PUTs a batch releases its memory and later rebuilds its pack, so that an
 /// upload whose requests keep failing does not block the others.
 const PUTS_PER_PERMIT: u32 = 3;
-/// A batch whose pages take longer to read lets other uploads use its slot of the window.
-const SLOT_READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// A batch whose pages take longer to read lets other uploads use its memory and its slot of the window.
+const PERMIT_READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this many consecutive failed reads of a batch, its capture is reported as unreadable.
+const MAX_CAPTURE_READS: u32 = 8;
 /// A failed PUT keeps its slot for this many times `initial_retry_delay`. That limits the engine's
 /// request rate during an outage, however many packs wait.
 const FAILURE_PAUSE_FACTOR: u32 = 2;
@@ -194,25 +196,37 @@ impl Upload<'_> {
         let is_template = matches!(self.request.origin, SnapshotOrigin::Template { .. });
         let mut backoff = engine.create_backoff();
         let _admission = self.admission.lock().await;
+        let acquire_permit =
+            || engine.upload_scheduler.acquire_permit(&self.queued, 2 * batch_bytes);
+        let mut failure_count = 0;
         loop {
-            let mut permit =
-                engine.upload_scheduler.acquire_permit(&self.queued, 2 * batch_bytes).await;
+            let permit = acquire_permit().await;
             let mut read = pin!(self.read_capture(pages));
-            let result = match engine.runtime.timeout(SLOT_READ_TIMEOUT, &mut read).await {
-                Ok(result) => result,
+            let result = match engine.runtime.timeout(PERMIT_READ_TIMEOUT, &mut read).await {
+                Ok(result) => result.map(move |chunks| (chunks, permit)),
+                // The VM may be stopped. Its upload exceeds the budget by at most this batch's pages.
                 Err(_) => {
-                    permit.release_slot();
-                    read.await
+                    drop(permit);
+                    match read.await {
+                        Ok(chunks) => Ok((chunks, acquire_permit().await)),
+                        Err(error) => Err(error),
+                    }
                 }
             };
             match result {
-                Ok(chunks) => return Ok((chunks, permit)),
-                Err(error) if error == VmError::Exited || is_template => {
+                Ok(output) => return Ok(output),
+                Err(error)
+                    if is_template
+                        || matches!(error, VmError::Exited | VmError::MissingPages { .. }) =>
+                {
                     return Err(AttemptError::Fatal(UploadError::Capture(error)));
                 }
                 Err(error) => {
                     record_coverage("snapshot_capture_read_retried");
-                    drop(permit);
+                    failure_count += 1;
+                    if failure_count >= MAX_CAPTURE_READS {
+                        self.queued.handle.report_unreadable_capture(error.clone());
+                    }
                     let prefix = engine.keys.format_writer_prefix(&self.request.origin);
                     let cause = UploadError::Capture(error);
                     self.operation.wait_for_retry(&mut backoff, &prefix, &cause).await?;

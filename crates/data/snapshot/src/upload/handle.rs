@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sandplane_lifecycle::UploadPriority;
+use sandplane_vm::VmError;
+use tokio::sync::Notify;
 
 /// The state of an upload at one instant.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -18,26 +20,50 @@ pub struct UploadStatus {
 
 /// Observes one upload, and changes its priority while it runs. Clones share their state.
 #[derive(Clone, Debug, Default)]
-pub struct UploadHandle(Arc<Mutex<UploadStatus>>);
+pub struct UploadHandle(Arc<State>);
+
+#[derive(Debug, Default)]
+struct State {
+    status: Mutex<UploadStatus>,
+    /// The latest error of a capture whose reads keep failing.
+    capture_error: Mutex<Option<VmError>>,
+    capture_error_signal: Notify,
+}
 
 impl UploadHandle {
     /// Returns the upload's current state.
     pub fn get_status(&self) -> UploadStatus {
-        *self.0.lock()
+        *self.0.status.lock()
+    }
+
+    /// Returns the next error of a capture whose reads keep failing. The upload retries them without
+    /// limit, because only its caller knows whether a new capture can replace it.
+    pub async fn wait_for_unreadable_capture(&self) -> VmError {
+        loop {
+            self.0.capture_error_signal.notified().await;
+            if let Some(error) = self.0.capture_error.lock().take() {
+                return error;
+            }
+        }
+    }
+
+    pub(super) fn report_unreadable_capture(&self, error: VmError) {
+        *self.0.capture_error.lock() = Some(error);
+        self.0.capture_error_signal.notify_waiters();
     }
 
     /// Returns whether `priority` differs from the previous one.
     pub(super) fn replace_priority(&self, priority: UploadPriority) -> bool {
-        std::mem::replace(&mut self.0.lock().priority, priority) != priority
+        std::mem::replace(&mut self.0.status.lock().priority, priority) != priority
     }
 
     /// Starts the progress of an upload of `captured_bytes`.
     pub fn reset_progress(&self, captured_bytes: u64) {
-        let mut status = self.0.lock();
+        let mut status = self.0.status.lock();
         (status.captured_bytes, status.stored_bytes) = (captured_bytes, 0);
     }
 
     pub(super) fn add_stored_bytes(&self, byte_count: u64) {
-        self.0.lock().stored_bytes += byte_count;
+        self.0.status.lock().stored_bytes += byte_count;
     }
 }

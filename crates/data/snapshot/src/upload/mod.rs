@@ -105,8 +105,8 @@ struct Upload<'a> {
     /// Whether an earlier attempt could not read an object that it would have depended on.
     has_unusable_dependency: bool,
     queued: QueuedUpload,
-    /// Held while a batch waits for memory and reads its pages, so that an upload whose capture does
-    /// not answer holds the memory of only one batch.
+    /// Held while a batch waits for memory and reads its pages, so that only one batch waits for a
+    /// capture that does not answer.
     admission: tokio::sync::Mutex<()>,
 }
 
@@ -292,13 +292,13 @@ impl Upload<'_> {
         jobs.await
     }
 
-    async fn store_manifest(&self, manifest: Manifest) -> Result<SnapshotRef, AttemptError> {
+    async fn store_manifest(&self, mut manifest: Manifest) -> Result<SnapshotRef, AttemptError> {
         let engine = self.operation.engine;
         let frame_count: usize =
             manifest.packs.iter().map(|entry| entry.pack.layout.frame_lengths.len()).sum();
         let work = CpuWork::Serialize((4 * frame_count + manifest.device_state.len()) as u64);
         let encode = move || {
-            let data = manifest.encode();
+            let data = manifest.encode_within(MAX_MANIFEST_BYTES);
             (manifest.create_digest(&data), data)
         };
         let (digest, data) = self.operation.compute(work, encode).await;

@@ -57,7 +57,8 @@ impl Upload<'_> {
             history.add_period(Period {
                 vm: id.vm,
                 was_mispredicted: !missed_pages.is_empty(),
-                touched_pages: to_addresses(&hint.written_pages) | &read_pages | &first_answer,
+                touched_pages: select_stored(to_addresses(&hint.written_pages) | &read_pages)
+                    | &first_answer,
                 first_answer,
             });
 

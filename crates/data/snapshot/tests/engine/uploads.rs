@@ -143,6 +143,25 @@ fn capture_failures_are_retried_until_the_vm_exits() {
 }
 
 #[test]
+fn captures_that_do_not_answer_hold_no_upload_memory() {
+    run_test(0, async |fixture| {
+        let start_upload = |index| {
+            let mut session = Session::with_packs(&format!("stopped-{index}"), 1);
+            let capture = session.vm.capture(true);
+            capture.failures.lock().push_back(None);
+            let request = UploadRequest { capture, ..session.create_request(true) };
+            let engine = fixture.engine.clone();
+            fixture.runtime.spawn(async move { engine.upload(request).await })
+        };
+        let _uploads: Vec<_> = (0..16).map(start_upload).collect();
+        fixture.runtime.sleep(Duration::from_secs(1)).await;
+        let mut session = Session::with_packs("alice", 4);
+        let save = fixture.save_session(&mut session, true);
+        fixture.runtime.timeout(BLOCKED_TIMEOUT, save).await.unwrap();
+    });
+}
+
+#[test]
 fn inconsistent_requests_are_refused() {
     run_test(0, async |fixture| {
         let foreign = Some(fixture.save_session(&mut Session::with_packs("bob", 1), true).await);

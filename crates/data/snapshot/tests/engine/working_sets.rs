@@ -276,3 +276,19 @@ fn working_set_and_manifest_stay_bounded_over_200_evictions() {
         });
     }
 }
+
+#[test]
+fn reads_of_zero_pages_do_not_enlarge_the_manifest() {
+    run_test(0, async |fixture| {
+        let mut sandbox = Sandbox::create(&fixture);
+        sandbox.session = Session::with_packs("alice", 1);
+        let mut lengths = Vec::new();
+        for zero_pages in [RoaringBitmap::new(), (64..DEVICE_PAGES).step_by(2).collect()] {
+            sandbox.session.saved = None;
+            sandbox.session.vm.write(Device::Memory, 0..32, 1);
+            sandbox.read(&(zero_pages | RoaringBitmap::from([0])));
+            lengths.push(sandbox.save().await.manifest.length);
+        }
+        assert_eq!(lengths[0], lengths[1]);
+    });
+}

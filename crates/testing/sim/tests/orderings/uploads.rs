@@ -130,3 +130,23 @@ fn an_exit_after_the_final_upload_does_not_discard_the_snapshot() {
         script.check_saved_contents().await;
     });
 }
+
+#[test]
+fn an_upload_whose_capture_has_ended_is_replaced() {
+    let mut config = create_config();
+    (config.engine.pack_bytes, config.engine.operation_concurrency) = (4096, 1);
+    run_script(
+        &config,
+        &["Captured 1-1-1", "Captured 1-1-2", "Restored from 1-1-2"],
+        async |script| {
+            script.write_page(1).await;
+            script.set_store_blocked(FIRST_HOST, true);
+            script.start_eviction().await;
+            let vm = script.cluster.get_vms(1).get_vms().remove(0);
+            script.wait_until("the capture", || vm.get_open_capture().is_some()).await;
+            vm.end_capture();
+            script.set_store_blocked(FIRST_HOST, false);
+            script.check_saved_contents().await;
+        },
+    );
+}
