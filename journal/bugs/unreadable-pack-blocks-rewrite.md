@@ -10,6 +10,7 @@ and that load, with its salvage of single frames, retried without limit.
 
 **Fix.** Both apply the same rule. The pages stay missing and are inherited, so the snapshot is `incomplete`. The engine remembers
 such objects, or the read-back, the base, the saved snapshot and each salvage would each wait 10 s or 2 minutes in turn.
+The background load pauses during a rewrite, which otherwise waited 30 s for it to stall on the same pack.
 
 **Tests.** `load_for_a_rewrite_gives_up_on_packs_that_stay_unreadable_while_the_store_answers`, and the case
 `data/unreadable_pack_blocks_rewrite`.

@@ -36,9 +36,12 @@ impl VmMachine {
         self.assignment().filter(|it| matches!(it.intent, Intent::Evict { .. })).map(|it| it.epoch)
     }
 
-    /// Returns whether the VM is being evicted or is retired, and so needs no page in advance.
-    pub fn is_leaving(&self) -> bool {
-        self.get_eviction_epoch().is_some() || self.intent() == Some(Intent::Retire)
+    /// Returns whether the VM's background load must pause. A rewrite makes its own load, and an
+    /// eviction would have to read back each further page.
+    pub fn is_background_load_paused(&self) -> bool {
+        self.get_eviction_epoch().is_some()
+            || self.intent() == Some(Intent::Retire)
+            || self.upload.as_ref().is_some_and(|it| it.basis == SnapshotBasis::Partial)
     }
 
     /// Returns the read-back that must be running, given the one that the agent has last started. The

@@ -129,22 +129,22 @@ impl Paging {
 
     async fn load_with_retries(&self, scope: LoadScope) {
         let mut backoff = Backoff::new(INITIAL_RETRY_DELAY, MAX_BACKGROUND_RETRY_DELAY);
-        while self.load_outside_evictions(scope).await.is_err() {
+        while self.load_unless_paused(scope).await.is_err() {
             backoff.wait(&self.host.runtime).await;
         }
         let state = &mut *self.state.lock();
         (state.is_damage_observed, state.failure_count) = (false, 0);
     }
 
-    /// Pauses the load while the VM is being evicted. Each page that it installed would have to be
-    /// read back, and the VM is about to be destroyed.
-    async fn load_outside_evictions(&self, scope: LoadScope) -> Result<(), RestoreError> {
-        let wait_for_eviction =
-            |is_evicting| self.slot.wait_for_machine(move |it| it.is_leaving() == is_evicting);
+    /// Loads `scope`, except while the VM's machine pauses the background load.
+    async fn load_unless_paused(&self, scope: LoadScope) -> Result<(), RestoreError> {
+        let wait_for_pause = |is_paused| {
+            self.slot.wait_for_machine(move |it| it.is_background_load_paused() == is_paused)
+        };
         loop {
-            wait_for_eviction(false).await;
+            wait_for_pause(false).await;
             let load = pin!(self.load_pages(scope));
-            if let Either::Left((result, _)) = select(load, pin!(wait_for_eviction(true))).await {
+            if let Either::Left((result, _)) = select(load, pin!(wait_for_pause(true))).await {
                 return result;
             }
             record_coverage("background_load_paused");
