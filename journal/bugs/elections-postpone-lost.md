@@ -8,10 +8,12 @@ Found by a model that wrote none of the code, reading the record of a promise ch
 and a new leader counts the silence that an expiry proves. The timer of a live lease still restarts, because another
 leader may have granted it. Each term begins with the grace period of an outage.
 
-**What remains.** The count is in memory. If every leader's process ends within 8 minutes of its election, an expired host
-still never becomes `lost`, and within 2 minutes a suspect one never expires. Committing the counted time would fix that;
-it was not tried.
+**Second fix.** That count was in memory, so a dead host still never became `lost` if every leader's process ended within 8
+minutes. The leader now commits the silence of a lease that is not live once in each `suspect_timeout` (`RecordSilence`), and
+any later leader continues from it. The record names its generation, so a renewal voids it. It is a lower bound at any later
+time, so it needs no term. It costs 60 commands for each dead host. A term shorter than `suspect_timeout` changes no lease
+and may record nothing: hosts need that time to find the leader (R21).
 
 **Tests.** `silence_of_a_suspect_host_adds_up_over_the_terms_of_a_replica`,
-`new_term_restarts_the_timer_of_a_live_lease_and_credits_an_expiry`, and the expected failure
-`expired_host_is_lost_although_every_leader_restarts`.
+`new_term_restarts_the_timer_of_a_live_lease_and_credits_an_expiry`, `expired_host_is_lost_although_every_leader_restarts`,
+`recorded_silence_ends_with_a_renewal`, and the case `core/elections_postpone_host_loss`.

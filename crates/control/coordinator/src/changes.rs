@@ -70,6 +70,7 @@ impl Changes {
             }
         }
         self.notify_sessions(&effect.sessions);
+        self.notify_sessions(&effect.undrained_sessions);
         for (session, epoch) in effect.epoch_alarms {
             tracing::error!(%session, %epoch, "epoch alarm: the epoch is newer than the coordinators' state");
         }

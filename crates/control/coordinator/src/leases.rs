@@ -145,7 +145,9 @@ async fn propose_due_commands(node: &Node, interval: Duration) {
 
 /// A command that does not take effect is due again in the next round.
 async fn propose_command(node: &Node, command: Command) {
-    tracing::warn!(?command, "host is silent");
+    if matches!(command, Command::DegradeLease { .. }) {
+        tracing::warn!(?command, "host is silent");
+    }
     // Commits can stall while confirmations succeed, because only commits wait for disks.
     if buggify("lease_proposal_stalls") {
         node.runtime.sleep(node.config.replica.tuning.request_timeout).await;

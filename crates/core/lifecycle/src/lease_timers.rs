@@ -1,6 +1,7 @@
 //! The leader's side of the hosts' leases. Heartbeats stay out of the log, so these timers exist
 //! only in the leader's memory, and each term starts those of live leases anew. They count only the
-//! time in which the leader could have granted a lease (rule R21).
+//! time in which the leader could have granted a lease (rule R21). No term grants a lease that is
+//! not live, so its count is committed periodically, and the next leader continues from there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -52,8 +53,8 @@ struct Timer {
     first_denied_at: Option<Instant>,
     /// Whether the lease was seen not to be live, so that no later term grants this generation.
     is_degraded: bool,
-    /// Whether the lease had expired at `started_at`, which proves that much earlier silence.
-    was_expired: bool,
+    /// The silence before `started_at` that the replicated state proves.
+    earlier_silence: Duration,
 }
 
 impl Timer {
@@ -64,8 +65,17 @@ impl Timer {
             is_expiry_proposed: false,
             first_denied_at: None,
             is_degraded: false,
-            was_expired: lease.state >= LeaseState::Expired,
+            earlier_silence: Duration::ZERO,
         }
+    }
+
+    fn get_silence(&self, now: Instant) -> Duration {
+        self.earlier_silence + (now - self.started_at)
+    }
+
+    /// Returns the time at which the counted silence reaches `silence`.
+    fn get_due_time(&self, silence: Duration) -> Instant {
+        self.started_at + silence.saturating_sub(self.earlier_silence)
     }
 }
 
@@ -238,18 +248,29 @@ impl LeaseTimers {
             let timer = timers.get_timer(incarnation, lease, now);
             let timeouts = timeouts.with_lease_duration(lease.duration);
             timer.is_degraded = lease.state != LeaseState::Live;
-            let Timer { started_at, first_denied_at, was_expired, .. } = *timer;
-            let earlier_state = if was_expired { LeaseState::Expired } else { LeaseState::Live };
-            let earlier_silence = timeouts.silence_before(earlier_state);
+            // A suspect lease may have been granted after the proposal that made it so.
+            let proven_state = if lease.state >= LeaseState::Expired {
+                LeaseState::Expired
+            } else {
+                LeaseState::Live
+            };
+            let recorded_silence =
+                host.get_recorded_silence(incarnation).max(timeouts.silence_before(proven_state));
+            if recorded_silence > timer.get_silence(now) {
+                (timer.started_at, timer.earlier_silence) = (now, recorded_silence);
+            }
+            let counted = *timer;
             let get_due_time = |state| {
                 // An upgrade explains the silence, so no rollback is offered while the agent may start.
                 let is_deferred =
                     state == LeaseState::Expired && host.is_before_upgrade(incarnation);
                 let state = if is_deferred { LeaseState::Lost } else { state };
-                let retry_deadline = first_denied_at
+                let retry_deadline = counted
+                    .first_denied_at
                     .filter(|_| state >= LeaseState::Expired)
                     .map(|time| time + timeouts.silence_before(LeaseState::Suspect));
-                (started_at + timeouts.silence_before(state).saturating_sub(earlier_silence))
+                counted
+                    .get_due_time(timeouts.silence_before(state))
                     .max(self.grace_period_end)
                     .max(retry_deadline.unwrap_or_default())
             };
@@ -258,12 +279,18 @@ impl LeaseTimers {
                 .filter(|&state| state > lease.state)
                 .map(|state| (state, get_due_time(state)));
             let next_time = transitions.clone().map(|(_, time)| time).min();
+            let record_time = next_time.filter(|_| counted.is_degraded).map(|_| {
+                counted
+                    .get_due_time(recorded_silence + timeouts.silence_before(LeaseState::Suspect))
+            });
+            let id = LeaseId::new(host, incarnation, lease);
             if let Some((state, _)) = transitions.rfind(|&(_, time)| time <= now) {
                 timer.is_expiry_proposed |= state >= LeaseState::Expired;
-                let lease = LeaseId::new(host, incarnation, lease);
-                commands.push(Command::DegradeLease { lease, term: self.term, state });
+                commands.push(Command::DegradeLease { lease: id, term: self.term, state });
+            } else if record_time.is_some_and(|time| time <= now) {
+                commands.push(Command::RecordSilence(id, counted.get_silence(now)));
             }
-            timers.check_at = timers.check_at.into_iter().chain(next_time).min();
+            timers.check_at = timers.check_at.into_iter().chain(next_time).chain(record_time).min();
         }
         self.checks.extend(timers.check_at.map(|time| (time, host.id().clone())));
     }

@@ -91,8 +91,12 @@ define_states! {
         StoreUnreachable = "store_unreachable",
         /// Its data directory has almost no free space.
         DiskFull = "disk_full",
-        /// It reported a failed restore.
+        /// It failed a restore that another host completed.
         RestoreFailed = "restore_failed",
+        /// A write to its data directory does not complete.
+        DiskStalled = "disk_stalled",
+        /// The object store denies its writes.
+        WriteDenied = "write_denied",
     }
 }
 

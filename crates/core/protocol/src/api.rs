@@ -207,8 +207,8 @@ pub struct Host {
     /// `ready`, `draining`, `drained`, `suspect`, `expired` or `lost`.
     #[schema(value_type = String)]
     pub state: HostState,
-    /// `healthy`, `unresponsive`, `store_unreachable`, `disk_full` or `restore_failed`. It affects
-    /// only the placement of new VMs.
+    /// `healthy`, `unresponsive`, `store_unreachable`, `write_denied`, `disk_full`, `disk_stalled` or
+    /// `restore_failed`. It affects only the placement of new VMs.
     #[schema(value_type = String)]
     #[serde(default)]
     pub health: HostHealth,

@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{join, select_ok};
 use parking_lot::Mutex;
 use sandplane_lifecycle::{HostHealth, SessionId, VmId};
-use sandplane_runtime::Disk;
+use sandplane_runtime::{Disk, Instant, Runtime};
 
 use crate::host::Host;
+use crate::write_access::WriteAccess;
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(2);
 /// The store is unreachable if no read of the cluster marker ends within this.
@@ -18,6 +20,11 @@ const STORE_TIMEOUT: Duration = Duration::from_secs(2);
 const MARKER_READ_COUNT: usize = 2;
 /// The disk is full with less than this available. The cache has given way long before.
 const MIN_AVAILABLE_BYTES: u64 = 64 << 20;
+/// The disk is stalled if a write and sync of [`DISK_PROBE_FILE`] takes longer than this.
+const DISK_TIMEOUT: Duration = Duration::from_secs(3);
+const DISK_PROBE_FILE: &str = "write-probe";
+/// A VM that is not created or has not loaded its device state within this counts as hung.
+const DRIVER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a probe waits for the assignment of the VM that it names.
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(1);
 const ASSIGNMENT_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -26,12 +33,40 @@ const ASSIGNMENT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub(crate) struct HealthMonitor {
     /// The cache's directory, which shares its file system with the VMs.
     disk: Arc<dyn Disk>,
+    /// The start of the disk probe that has not ended.
+    disk_probe_start: Arc<Mutex<Option<Instant>>>,
+    pub(crate) write_access: Arc<WriteAccess>,
     health: Mutex<HostHealth>,
 }
 
 impl HealthMonitor {
-    pub(crate) fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, health: Mutex::default() }
+    pub(crate) fn new(disk: Arc<dyn Disk>, write_access: Arc<WriteAccess>) -> Self {
+        Self { disk, disk_probe_start: Arc::default(), write_access, health: Mutex::default() }
+    }
+
+    /// Starts a write to the disk, unless one is open: each that blocks occupies a thread.
+    fn start_disk_probe(&self, runtime: &Runtime) {
+        let (disk, start) = (self.disk.clone(), self.disk_probe_start.clone());
+        let mut open_start = self.disk_probe_start.lock();
+        if open_start.is_some() {
+            return;
+        }
+        *open_start = Some(runtime.now());
+        drop(open_start);
+        runtime.spawn_detached(async move {
+            let write = async {
+                let file = disk.open(DISK_PROBE_FILE).await?;
+                file.write_at(0, Bytes::from_static(b"\n")).await?;
+                file.sync().await
+            };
+            // A disk that returns errors fails its restores, which replaces them.
+            write.await.ok();
+            *start.lock() = None;
+        });
+    }
+
+    fn is_disk_stalled(&self, now: Instant) -> bool {
+        self.disk_probe_start.lock().is_some_and(|start| now - start > DISK_TIMEOUT)
     }
 
     async fn is_disk_full(&self) -> bool {
@@ -47,6 +82,7 @@ impl Host {
 
     /// Answers a `ProbeHost`.
     pub(crate) async fn answer_probe(&self, restoring_vm: Option<(SessionId, VmId)>) -> HostHealth {
+        self.health_monitor.start_disk_probe(&self.runtime);
         let Some(key) = restoring_vm else { return self.check_health(true).await };
         let find_slot = async {
             loop {
@@ -61,18 +97,24 @@ impl Host {
         };
         let downloaded_bytes = self.engine.stats().downloaded_bytes;
         let previous_bytes = slot.probed_download_bytes.swap(downloaded_bytes, Ordering::Relaxed);
-        self.check_health(downloaded_bytes == previous_bytes).await
+        let health = self.check_health(downloaded_bytes == previous_bytes).await;
+        let operation_start = *slot.restore_operation_start.lock();
+        let is_hung = operation_start.is_some_and(|it| self.runtime.now() - it > DRIVER_TIMEOUT);
+        if is_hung && health == HostHealth::Healthy { HostHealth::Unresponsive } else { health }
     }
 
     /// Measures the free space, and reads from the store if `is_store_in_doubt`.
     async fn check_health(&self, is_store_in_doubt: bool) -> HostHealth {
         let check_store = async { !is_store_in_doubt || self.read_marker().await };
-        let health = match join(self.health_monitor.is_disk_full(), check_store).await {
+        let monitor = &self.health_monitor;
+        let health = match join(monitor.is_disk_full(), check_store).await {
             (true, _) => HostHealth::DiskFull,
+            _ if monitor.is_disk_stalled(self.runtime.now()) => HostHealth::DiskStalled,
             (false, false) => HostHealth::StoreUnreachable,
+            _ if monitor.write_access.get_denial().is_some() => HostHealth::WriteDenied,
             (false, true) => HostHealth::Healthy,
         };
-        let mut recorded_health = self.health_monitor.health.lock();
+        let mut recorded_health = monitor.health.lock();
         if std::mem::replace(&mut *recorded_health, health) != health {
             self.link.set_health(health);
             tracing::warn!(%health, "host health changed");

@@ -85,6 +85,8 @@ pub(crate) struct VmSlot {
     pub(crate) upload_handle: UploadHandle,
     /// The engine's downloaded bytes when the slot was created or last probed.
     pub(crate) probed_download_bytes: AtomicU64,
+    /// The start of the open driver operation of its restore.
+    pub(crate) restore_operation_start: Mutex<Option<Instant>>,
     /// Keeps one VM that hangs or is flooded from taking all of the host's requests.
     pub(crate) request_limit: RequestLimit,
 }
@@ -214,6 +216,7 @@ impl Host {
             request_signal: Notify::new(),
             access_sampler: AccessSampler::default(),
             probed_download_bytes: self.engine.stats().downloaded_bytes.into(),
+            restore_operation_start: Mutex::default(),
             upload_handle: UploadHandle::default(),
             request_limit: RequestLimit::new(
                 self.config.max_requests.div_ceil(4),

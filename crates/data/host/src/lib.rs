@@ -14,6 +14,7 @@ mod proxy;
 mod server;
 mod shutdown;
 mod vm;
+mod write_access;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -160,7 +161,8 @@ async fn run_agent(
     cache_disk: Arc<dyn Disk>,
     registered: Arc<OnceLock<Arc<Host>>>,
 ) -> AgentError {
-    let health_monitor = health::HealthMonitor::new(cache_disk.clone());
+    let store = Arc::new(write_access::WriteAccess::new(store));
+    let health_monitor = health::HealthMonitor::new(cache_disk.clone(), store.clone());
     let cache = ObjectCache::open(runtime.clone(), cache_disk.clone(), config.cache_bytes).await;
     let _space_task = runtime.spawn(cache.clone().watch_free_space());
     let read_position = log_position::read_log_position(&*cache_disk);
@@ -183,6 +185,7 @@ async fn run_agent(
     let _health_task = host.runtime.spawn(health::watch_health(host.clone()));
     let _position_task =
         host.runtime.spawn(log_position::write_log_positions(host.clone(), cache_disk));
+    let _access_task = host.runtime.spawn(write_access::watch_write_access(host.clone()));
     let _purge_task = host.runtime.spawn(cache_purge::run_cache_purges(host.clone(), cache));
     host.link.clone().run().await.into()
 }

@@ -88,6 +88,9 @@ async fn get_metrics(State(registered): State<Registered>) -> Result<Response, A
 
 async fn check_ready(State(registered): State<Registered>) -> Result<&'static str, ApiError> {
     let host = get_host(&registered, ErrorCode::Unavailable)?;
+    if let Some(error) = host.health_monitor.write_access.get_denial() {
+        return Err(ErrorCode::Unavailable.with_message(error));
+    }
     let period = host.state.lock().lease.valid_period(host.runtime.now());
     period
         .map(|_| "ok\n")

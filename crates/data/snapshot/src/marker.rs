@@ -83,6 +83,16 @@ impl SnapshotEngine {
         Ok(claims.len())
     }
 
+    /// Sends one PUT if the store has the cluster's marker, and returns whether it has.
+    pub async fn probe_write_access(&self) -> Result<bool, StoreError> {
+        let (key, operation) =
+            (self.shared.keys.format_write_probe_key(), Operation::new(&self.shared));
+        if !operation.probe_marker().await? {
+            return Ok(false);
+        }
+        operation.send(self.shared.store.put(&key, Bytes::from(key.clone()))).await.map(|()| true)
+    }
+
     /// Returns whether the store has any object of the session or template of `origin`.
     pub async fn has_owner_objects(&self, origin: &SnapshotOrigin) -> Result<bool, StallError> {
         let prefix = self.shared.keys.format_owner_prefix(origin);

@@ -42,5 +42,7 @@ pub use machine::{CpuConfig, Machine, MachineConfig};
 pub use network::{Message, MessageAction, Network, NetworkConfig};
 pub use process::Process;
 pub use simulation::{Failure, Simulation, World};
-pub use store::{SimStore, StoreConfig, StoreEvent, StoreFaults, StoreTransfer, TransferCost};
+pub use store::{
+    Bottleneck, SimStore, StoreConfig, StoreEvent, StoreFaults, StoreTransfer, TransferCost,
+};
 pub use store_damage::ObjectDamage;

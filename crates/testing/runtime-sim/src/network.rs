@@ -9,6 +9,7 @@ use axum::Router;
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
+use sandplane_throttle::Link;
 
 use crate::connect::IdleConnections;
 use crate::executor::Executor;
@@ -114,6 +115,8 @@ struct NetworkState {
     idle_connections: BTreeMap<(usize, usize), IdleConnections>,
     /// By machine index.
     extra_latencies: BTreeMap<usize, Duration>,
+    /// The inbound link of each machine that has a queue, and the delay of the full queue.
+    inbound_queues: BTreeMap<usize, (Link, Duration)>,
 }
 
 impl Network {
@@ -127,6 +130,7 @@ impl Network {
             reordered_paths: BTreeSet::new(),
             idle_connections: BTreeMap::new(),
             extra_latencies: BTreeMap::new(),
+            inbound_queues: BTreeMap::new(),
         });
         let (filter, request_listener) = Default::default();
         Self(Arc::new(NetworkCore { executor, state, filter, request_listener }))
@@ -194,6 +198,22 @@ impl Network {
         };
     }
 
+    pub(crate) fn set_inbound_queue(&self, machine: &Machine, queue: Option<(Link, Duration)>) {
+        let queues = &mut self.0.state.lock().inbound_queues;
+        queues.remove(&machine.0.index);
+        queues.extend(queue.map(|queue| (machine.0.index, queue)));
+    }
+
+    pub(crate) fn has_inbound_queue(&self, machine: &Machine) -> bool {
+        self.0.state.lock().inbound_queues.contains_key(&machine.0.index)
+    }
+
+    /// Returns how long a packet to `machine` waits behind the machine's downloads.
+    pub(crate) fn get_queue_delay(&self, machine: &Machine) -> Duration {
+        let queue = self.0.state.lock().inbound_queues.get(&machine.0.index).cloned();
+        queue.filter(|(link, _)| link.count_transfers() > 0).map_or(Duration::ZERO, |it| it.1)
+    }
+
     /// Returns whether neither direction between two machines is blocked.
     pub fn is_connected(&self, first: &Machine, second: &Machine) -> bool {
         let (first, second) = (first.0.index, second.0.index);
@@ -246,7 +266,8 @@ impl Network {
         let servers = mem::take(&mut self.0.state.lock().servers);
         let filter = self.0.filter.lock().take();
         let request_listener = self.0.request_listener.lock().take();
-        drop((servers, filter, request_listener));
+        let queues = mem::take(&mut self.0.state.lock().inbound_queues);
+        drop((servers, filter, request_listener, queues));
     }
 
     pub(crate) fn choose_action(&self, message: &Message<'_>) -> MessageAction {
@@ -309,7 +330,8 @@ impl Network {
     }
 
     pub(crate) fn draw_latency(&self, (source, destination): (&Machine, &Machine)) -> Duration {
-        let extra_latency = self.get_extra_latency(source, destination);
+        let extra_latency =
+            self.get_extra_latency(source, destination) + self.get_queue_delay(destination);
         let NetworkState { config, rng, .. } = &mut *self.0.state.lock();
         rng.random_range(config.min_latency..=config.max_latency) + extra_latency
     }

@@ -60,6 +60,15 @@ pub struct StoreFaults {
     pub truncate_probability: f64,
 }
 
+/// A slow inbound link whose queue is full while its machine downloads from the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bottleneck {
+    /// Bytes per second of all downloads together.
+    pub bandwidth: u64,
+    /// What the full queue adds to each message to the machine, and to each store request.
+    pub queue_delay: Duration,
+}
+
 /// Something that a client did to the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StoreEvent {
@@ -140,6 +149,8 @@ pub(crate) struct StoreState {
     blocked: BTreeSet<usize>,
     /// Indexes of the machines on which every ranged read is corrupt.
     pub(crate) corrupt_readers: BTreeSet<usize>,
+    /// Indexes of the machines whose writes are denied.
+    pub(crate) denied_writers: BTreeSet<usize>,
     /// Outbound and inbound link of each machine.
     interfaces: BTreeMap<usize, [Link; 2]>,
 }
@@ -154,6 +165,7 @@ impl SimStore {
             is_available: true,
             blocked: BTreeSet::new(),
             corrupt_readers: BTreeSet::new(),
+            denied_writers: BTreeSet::new(),
             interfaces: BTreeMap::new(),
         };
         Ok(Self(Arc::new(StoreCore {
@@ -173,15 +185,29 @@ impl SimStore {
 
     /// Returns a client on `machine`. All clients of a machine share its network bandwidth.
     pub fn connect(&self, machine: &Machine) -> Arc<dyn ObjectStore> {
+        let [outbound, inbound] = self.get_interface(machine);
+        let (store, connections) = (self.clone(), ConnectionPool::new(self.clone()));
+        Arc::new(StoreClient { store, machine: machine.clone(), connections, outbound, inbound })
+    }
+
+    fn get_interface(&self, machine: &Machine) -> [Link; 2] {
         let bandwidth = Some(machine.0.config.network_bandwidth);
         let create_link =
             || Link::new(self.0.runtime.clone(), LinkLimits { bandwidth, ..LinkLimits::default() });
-        let mut state = self.0.state.lock();
-        let interface = state.interfaces.entry(machine.0.index);
-        let [outbound, inbound] =
-            interface.or_insert_with(|| [create_link(), create_link()]).clone();
-        let (store, connections) = (self.clone(), ConnectionPool::new(self.clone()));
-        Arc::new(StoreClient { store, machine: machine.clone(), connections, outbound, inbound })
+        let interfaces = &mut self.0.state.lock().interfaces;
+        interfaces.entry(machine.0.index).or_insert_with(|| [create_link(), create_link()]).clone()
+    }
+
+    /// Puts a bottleneck in front of `machine`, or removes it.
+    pub fn set_bottleneck(&self, machine: &Machine, bottleneck: Option<Bottleneck>) {
+        let network = &machine.0.network;
+        if bottleneck.is_none() && !network.has_inbound_queue(machine) {
+            return;
+        }
+        let [_, inbound] = self.get_interface(machine);
+        let bandwidth = bottleneck.map_or(machine.0.config.network_bandwidth, |it| it.bandwidth);
+        inbound.set_limits(LinkLimits { bandwidth: Some(bandwidth), ..LinkLimits::default() });
+        network.set_inbound_queue(machine, bottleneck.map(|it| (inbound, it.queue_delay)));
     }
 
     /// Returns the timing model, whose profile can be changed.
@@ -207,6 +233,11 @@ impl SimStore {
     /// Starts or ends the inversion of the first byte of every ranged read on `machine`.
     pub fn set_reads_corrupt(&self, machine: &Machine, is_corrupt: bool) {
         set_membership(&mut self.0.state.lock().corrupt_readers, machine.0.index, is_corrupt);
+    }
+
+    /// Starts or ends the denial of every write from `machine`.
+    pub fn set_writes_denied(&self, machine: &Machine, is_denied: bool) {
+        set_membership(&mut self.0.state.lock().denied_writers, machine.0.index, is_denied);
     }
 
     /// Damages the object `key`, if it exists, for all clients. Inspection still finds it intact.

@@ -41,7 +41,8 @@ impl StoreClient {
     async fn admit(&self, kind: RequestKind, key: &str) -> Result<Connection, StoreError> {
         self.store.0.executor.trace_bytes(key.as_bytes());
         let (connection, connect_delay) = self.connections.take_connection();
-        self.store.0.executor.sleep(connect_delay + ROUND_TRIP_TIME).await;
+        let queue_delay = self.machine.0.network.get_queue_delay(&self.machine);
+        self.store.0.executor.sleep(connect_delay + ROUND_TRIP_TIME + queue_delay).await;
         self.check_reachable().await?;
         let Err(rejection) = self.store.0.model.admit(kind, key).await else {
             return Ok(connection);
@@ -74,6 +75,10 @@ impl StoreClient {
 
     async fn write(&self, writes: Vec<Write>, cost: TransferCost) -> Result<(), StoreError> {
         let Some(key) = writes.first().map(|write| write.key.clone()) else { return Ok(()) };
+        if self.store.0.state.lock().denied_writers.contains(&self.machine.0.index) {
+            self.admit(RequestKind::Write, &key).await?.release();
+            return Err(StoreError::Denied("the key may not write".to_owned()));
+        }
         let mut request = WriteRequest { client: self, writes };
         let admission = self.admit(RequestKind::Write, &key).await;
         if matches!(admission, Err(StoreError::Throttled)) {

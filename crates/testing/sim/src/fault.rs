@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
+use sandplane_runtime_sim::Bottleneck;
 use sandplane_vm_sim::DiskLoss;
 
 /// A machine of the cluster. Numbers start at 1.
@@ -142,7 +143,7 @@ pub enum FaultKind {
     VmCrash(usize),
     /// A host's VM operations fail, and stall for up to 15 s, each with this probability.
     VmErrors(usize, f64),
-    /// A replica's syncs wait until the end.
+    /// A node's syncs wait until the end, as does a host's creation of VMs.
     StalledSync(Node),
     /// A replica's syncs fail. What they covered stays readable, but may never become durable.
     FailedSync(Node),
@@ -168,6 +169,8 @@ pub enum FaultKind {
     StoreThrottling(u32),
     /// Limits the store to this many bytes per second in each direction.
     StoreCongestion(u64),
+    /// Every host is behind such a link of its own.
+    SlowHostLinks(Bottleneck),
     /// Every store request stalls and then fails.
     StoreOutage,
     /// A store outage for these nodes only.
@@ -210,6 +213,7 @@ impl FaultKind {
             Self::Drain(_) => "fault_drain",
             Self::StoreThrottling(_) => "fault_store_throttling",
             Self::StoreCongestion(_) => "fault_store_congestion",
+            Self::SlowHostLinks(_) => "fault_slow_host_links",
             Self::StoreOutage => "fault_store_outage",
             Self::StorePartition(_) => "fault_store_partition",
             Self::WrongStore(_) => "fault_wrong_store",

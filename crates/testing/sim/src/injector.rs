@@ -236,6 +236,7 @@ impl Injector<'_> {
         };
         let mut nodes: BTreeMap<_, _> =
             cluster.list_servers().map(|node| (node, NodeConditions::default())).collect();
+        let mut bottleneck = None;
         network.heal();
         store.set_available(true);
         for kind in self.active.borrow().values() {
@@ -270,6 +271,10 @@ impl Injector<'_> {
                     it.faults.max_stall = MAX_VM_STALL;
                 }),
                 FaultKind::FullDisk(node) => update_node(node, &|it| it.faults.is_disk_full = true),
+                FaultKind::StalledSync(node) => {
+                    update_node(node, &|it| it.faults.is_disk_stalled = true);
+                }
+                FaultKind::SlowHostLinks(link) => bottleneck = Some(link),
                 FaultKind::FailedSync(node) => update_node(node, &|it| it.are_syncs_failing = true),
                 FaultKind::StoreErrors(share) => {
                     profile.error_probability = share;
@@ -319,6 +324,7 @@ impl Injector<'_> {
             cluster.set_paused(node, conditions.is_paused, conditions.are_vms_paused);
             cluster.set_local_faults(node, conditions.faults);
             cluster.set_syncs_failing(node, conditions.are_syncs_failing);
+            store.set_bottleneck(machine, bottleneck.filter(|_| matches!(node, Node::Host(_))));
             store.set_blocked(machine, conditions.lacks_store);
             store.set_reads_corrupt(machine, conditions.has_corrupt_reads);
             network.set_extra_latency(machine, conditions.extra_latency);

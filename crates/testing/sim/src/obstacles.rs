@@ -23,6 +23,7 @@ pub(crate) fn list_network_obstacles(kind: &FaultKind) -> Vec<Obstacle> {
         FaultKind::Latency(Node::Host(number), delay) => {
             vec![Obstacle::SlowHost(number, 2 * delay)]
         }
+        FaultKind::SlowHostLinks(_) => vec![Obstacle::AllHostsCutOff],
         FaultKind::Latency(Node::Replica(_), delay) => vec![Obstacle::SlowReplicas(2 * delay)],
         FaultKind::Partition { ref sources, ref destinations, .. } => {
             let has_replica =

@@ -71,6 +71,8 @@ impl Default for Latencies {
 pub struct Faults {
     /// Writes that need new space fail, and so does `create_vm`.
     pub is_disk_full: bool,
+    /// `create_vm` blocks.
+    pub is_disk_stalled: bool,
     /// Probability that a driver or control operation fails, before or after it took effect.
     pub failure_probability: f64,
     /// Probability that a driver or control operation stalls.

@@ -105,6 +105,9 @@ impl VmDriver for SimDriver {
     }
 
     async fn create_vm(&self, key: &VmKey, size: VmSize) -> Result<Arc<dyn Vm>, VmError> {
+        while self.machine.environment.faults.lock().is_disk_stalled {
+            self.agent_runtime.sleep(Duration::from_millis(50)).await;
+        }
         if let Some(vm) = self.machine.get_vm(key) {
             let handle = self.create_handle(vm);
             handle.reset(size).await?;

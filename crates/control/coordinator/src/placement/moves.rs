@@ -3,6 +3,9 @@
 //! 1. The leader probes the host of a restore that is overdue, or that the host has not acknowledged.
 //! 2. If that reply is overdue or bad, the leader probes a sample of other hosts.
 //! 3. If one of those is healthy and the first host is not, or is much slower, the restore moves.
+//!
+//! A restore's own downloads delay its host's replies, so a late reply can be a sign of progress.
+//! Steps 2 and 3 therefore wait for a [grace period](compute_grace_period) without a healthy reply.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -12,7 +15,8 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, select_biased};
 use parking_lot::Mutex;
 use sandplane_lifecycle::{
-    ClusterState, Command, Host, HostHealth, Session, SessionId, SessionState, Term, VmId,
+    ClusterState, Command, Host, HostHealth, Instant, MAX_TIMEOUT, Session, SessionId,
+    SessionState, Term, VmId,
 };
 use sandplane_testpoint::record_coverage;
 use tokio::sync::Semaphore;
@@ -37,6 +41,12 @@ const MAX_CONCURRENT_CHECKS: usize = 512;
 /// found too few, so that a stalled restore is never left to wait for other restores.
 const SEARCH_CREDITS: u32 = 2;
 const MAX_CREDITS: u32 = 256 * SEARCH_CREDITS;
+/// Each move multiplies the grace period by this.
+const GRACE_FACTOR: u32 = 4;
+/// Limit on the grace period that a restore gets for its age. It covers a retransmission.
+const MAX_EARNED_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// Limit on the time for which one probe in a grace period holds its slot.
+const MAX_GRACE_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
 struct Mover<'a> {
     node: &'a Node,
@@ -96,14 +106,25 @@ fn find_restoring_host<'a>(state: &'a ClusterState, id: &SessionId, vm: VmId) ->
     state.get_host(find_movable(state, id, vm)?.host()?)
 }
 
+/// Returns how long a restore stays on a host that gives no healthy reply. That host was last found
+/// healthy `healthy_time` after the restore began, and a move would discard as much work.
+///
+/// The period grows without a limit, so a restore that slows down each of its hosts stops moving. A
+/// host that has really failed still loses the restore when it turns suspect.
+fn compute_grace_period(move_count: u32, healthy_time: Duration) -> Duration {
+    let factor = if move_count == 0 { 0 } else { GRACE_FACTOR.saturating_pow(move_count) };
+    (MIN_VERDICT_DELAY * factor).clamp(healthy_time.min(MAX_EARNED_GRACE_PERIOD), MAX_TIMEOUT)
+}
+
 impl Mover<'_> {
     /// Checks the restore at growing intervals until it has ended or moved.
     async fn watch_restore(&self, session: SessionId, vm: VmId) {
         self.earn_credit();
         let (node, started_at) = (self.node, self.node.runtime.now());
-        let Some((host, index)) = node.read(|state| {
+        let Some((host, index, move_count)) = node.read(|state| {
             let host = find_restoring_host(state, &session, vm)?;
-            Some((host.id().clone(), host.assignment_index()))
+            let move_count = state.get_session(&session)?.move_count();
+            Some((host.id().clone(), host.assignment_index(), move_count))
         }) else {
             return;
         };
@@ -117,31 +138,49 @@ impl Mover<'_> {
             expired_delay = &self.restore_delay;
             node.runtime.sleep_until(started_at + interval).await;
         }
-        let mut health = self.check_restore(&session, vm).await;
+        let mut grace_end = node.runtime.now() + compute_grace_period(move_count, Duration::ZERO);
+        let mut health = self.check_restore(&session, vm, grace_end).await;
         if health.is_none_or(|health| health == HostHealth::Healthy) {
             expired_delay.record(health.is_some());
         }
         while health.is_some() {
-            self.node.runtime.sleep(interval).await;
+            let now = node.runtime.now();
+            if health == Some(HostHealth::Healthy) {
+                grace_end = now + interval + compute_grace_period(move_count, now - started_at);
+            }
+            node.runtime.sleep(interval).await;
             interval = (interval * 2).min(MAX_CHECK_INTERVAL);
-            health = self.check_restore(&session, vm).await;
+            health = self.check_restore(&session, vm, grace_end).await;
         }
     }
 
-    /// Moves the restore if its host is unhealthy and another is not. Returns the health of its
-    /// host, or `None` if there is nothing to watch any more.
-    async fn check_restore(&self, id: &SessionId, vm: VmId) -> Option<HostHealth> {
+    /// Moves the restore if its host is unhealthy after `grace_end` and another is not. Returns the
+    /// health of its host, or `None` if there is nothing to watch any more.
+    async fn check_restore(
+        &self,
+        id: &SessionId,
+        vm: VmId,
+        grace_end: Instant,
+    ) -> Option<HostHealth> {
         let _slot = self.check_slots.acquire().await;
         self.node.replica.leader_term()?;
         let host = self.node.read(|state| find_restoring_host(state, id, vm).cloned())?;
         // Most restores end before their first check, so their futures stay small.
-        Some(Box::pin(self.check_host(&Restore { session: id.clone(), vm, host })).await)
+        let restore = Restore { session: id.clone(), vm, host };
+        Some(Box::pin(self.check_host(&restore, grace_end)).await)
     }
 
-    async fn check_host(&self, restore: &Restore) -> HostHealth {
+    async fn check_host(&self, restore: &Restore, grace_end: Instant) -> HostHealth {
         let (node, runtime) = (self.node, &self.node.runtime);
-        let earliest_verdict_at = runtime.now() + MIN_VERDICT_DELAY;
         let restoring_vm = Some((restore.session.clone(), restore.vm));
+        if runtime.now() < grace_end {
+            let timeout = (grace_end - runtime.now()).min(MAX_GRACE_PROBE_TIMEOUT);
+            let health = probe_host(node, &restore.host, restoring_vm.clone(), timeout).await;
+            if health == HostHealth::Healthy || runtime.now() < grace_end {
+                return health;
+            }
+        }
+        let earliest_verdict_at = runtime.now() + MIN_VERDICT_DELAY;
         let mut probe = pin!(probe_host(node, &restore.host, restoring_vm, PROBE_TIMEOUT).fuse());
         let mut search = Search::new(node);
         let mut health = None;

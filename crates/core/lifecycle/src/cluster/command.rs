@@ -167,6 +167,8 @@ pub enum Command {
         /// The result of a listing of the session's objects.
         result: crate::SearchResult,
     },
+    /// Records how long a lease that is not live has been silent, so that later leaders count on.
+    RecordSilence(LeaseId, Duration),
 }
 
 impl Command {
@@ -176,6 +178,7 @@ impl Command {
             Self::RegisterHost(_)
             | Self::DegradeLease { .. }
             | Self::RenewLease(_)
+            | Self::RecordSilence(..)
             | Self::ReportInventory { .. }
             | Self::RecordLostLog(_)
             | Self::RecordLookup { .. } => phase != RecoveryPhase::Restored,
@@ -353,6 +356,8 @@ pub enum Refusal {
 pub struct Effect {
     /// The changed sessions.
     pub sessions: Vec<SessionId>,
+    /// The sessions on a host whose drain has ended, so that their evictions can be cancelled again.
+    pub undrained_sessions: Vec<SessionId>,
     /// The sessions that may have gained unreachable objects.
     pub collectable_sessions: Vec<SessionId>,
     /// The hosts whose assignments changed, except a host whose own request gets them in reply.

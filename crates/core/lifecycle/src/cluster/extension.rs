@@ -3,7 +3,9 @@
 //! The encoding is positional, so a type that a release has stored never gains a field. The fields
 //! of format version 4 are in the three `Version4` types.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +42,8 @@ pub(super) struct Version4SessionFields {
     /// The newest reported VM that cannot be adopted yet: it does not answer, or the VM of an earlier
     /// session with the same id is being saved.
     pub(super) awaited_vm: Option<Placement>,
+    /// Number of times that the restore of the latest create or resume was moved.
+    pub(super) move_count: u32,
 }
 
 /// The fields of a host that format version 4 adds.
@@ -51,6 +55,10 @@ pub(super) struct Version4HostFields {
     pub(super) drain_claim: Option<(Generation, CallId)>,
     /// The last incarnation that ran an earlier release.
     pub(super) upgraded_incarnation: Option<Incarnation>,
+    /// Whether a VM under a lost lease takes capacity until the current incarnation reports it absent.
+    pub(super) counts_unreported_vms: bool,
+    /// The silence that leaders have counted for a generation of each lease that is not live.
+    pub(super) silences: BTreeMap<Incarnation, (Generation, Duration)>,
 }
 
 /// The fields of the cluster that format version 4 adds.

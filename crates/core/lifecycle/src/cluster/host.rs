@@ -167,6 +167,16 @@ impl Host {
         self.leases.get(&incarnation)
     }
 
+    /// Returns the silence that leaders have committed since the last grant to `incarnation`.
+    pub fn get_recorded_silence(&self, incarnation: Incarnation) -> Duration {
+        match (self.version4.silences.get(&incarnation), self.get_lease(incarnation)) {
+            (Some(&(generation, silence)), Some(lease)) if generation == lease.generation => {
+                silence
+            }
+            _ => Duration::ZERO,
+        }
+    }
+
     /// Returns whether `incarnation` ran an earlier release, whose agents were stopped for the upgrade.
     pub fn is_before_upgrade(&self, incarnation: Incarnation) -> bool {
         self.version4.upgraded_incarnation.is_some_and(|last| incarnation <= last)
@@ -239,14 +249,17 @@ impl Host {
 
     /// Returns the number and total size of the VMs that occupy the host.
     ///
-    /// A VM that no later incarnation reported within `host_lost_timeout` keeps its assignment, in
-    /// case it is found. It takes no capacity, or a host that returns with an empty disk could stay
-    /// full for ever.
+    /// A [lost](Self::is_vm_lost) VM keeps its assignment, in case it is found. It takes no capacity,
+    /// or a host that returns with an empty disk could stay full for ever.
     fn compute_usage(&self) -> (u64, VmSize) {
         let (mut vm_count, mut used) = (self.assignments.len() as u64, self.used);
         for (incarnation, _) in self.leases().filter(|(_, lease)| lease.state == LeaseState::Lost) {
             let assignments = self.assignments.values().map(|(_, assignment)| assignment);
-            for lost in assignments.filter(|assignment| assignment.incarnation == incarnation) {
+            let is_lost = |it: &Assignment| {
+                it.incarnation == incarnation
+                    && (!self.version4.counts_unreported_vms || self.is_vm_lost(it))
+            };
+            for lost in assignments.filter(|assignment| is_lost(assignment)) {
                 vm_count -= 1;
                 used.memory_bytes -= lost.size.memory_bytes;
                 used.disk_bytes -= lost.size.disk_bytes;

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
 
 use sandplane_testpoint::is_bug_planted;
 
+use super::extension::Version4HostFields;
 use super::session::{Contact, Eviction};
 use super::transaction::Transaction;
 use super::{Host, Lease, LeaseId, LeaseState, Refusal, Registration, Session};
@@ -55,7 +57,10 @@ impl Transaction<'_> {
             lease_index: self.index(),
             used: VmSize { memory_bytes: 0, disk_bytes: 0 },
             restore_count: 0,
-            version4: Default::default(),
+            version4: Version4HostFields {
+                counts_unreported_vms: self.has_version4_rules(),
+                ..Version4HostFields::default()
+            },
             health: HostHealth::Healthy,
         };
         let Some(previous) = previous else {
@@ -67,6 +72,7 @@ impl Transaction<'_> {
         host.leases.extend(&previous.leases);
         host.restore_count = previous.restore_count;
         host.version4.upgraded_incarnation = previous.version4.upgraded_incarnation;
+        host.version4.silences = previous.version4.silences.clone();
         let Host { generation, is_draining, used, assignments, change_order, .. } =
             previous.clone();
         self.update_host(&id, |stored| {
@@ -135,12 +141,15 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Notes the agents of an earlier release, which send no inventory.
+    /// Switches the hosts to version 4, and notes the agents of an earlier release, which send no
+    /// inventory.
     pub(super) fn mark_upgraded_hosts(&mut self) {
-        let hosts = self.state.hosts().filter(|host| host.get_inventory().is_none());
-        for id in hosts.map(|host| host.id.clone()).collect::<Vec<_>>() {
-            self.update_host(&id, |host| {
-                host.version4.upgraded_incarnation = Some(host.incarnation)
+        for id in self.state.hosts.clone().keys() {
+            self.update_host(id, |host| {
+                host.version4.counts_unreported_vms = true;
+                if host.get_inventory().is_none() {
+                    host.version4.upgraded_incarnation = Some(host.incarnation);
+                }
             });
         }
     }
@@ -207,6 +216,22 @@ impl Transaction<'_> {
         let lease = self.require_lease_generation(id)?;
         let lease = Lease { state: LeaseState::Live, generation: lease.generation.next(), ..lease };
         self.update_host(&id.host, |host| host.leases.insert(id.incarnation, lease));
+        Ok(())
+    }
+
+    pub(super) fn record_silence(
+        &mut self,
+        id: &LeaseId,
+        silence: Duration,
+    ) -> Result<(), Refusal> {
+        if self.require_lease_generation(id)?.state == LeaseState::Live {
+            return Err(Refusal::HostAlive(id.host.clone()));
+        }
+        self.update_host(&id.host, |host| {
+            let silence = silence.max(host.get_recorded_silence(id.incarnation));
+            host.version4.silences.retain(|incarnation, _| host.leases.contains_key(incarnation));
+            host.version4.silences.insert(id.incarnation, (id.generation, silence));
+        });
         Ok(())
     }
 

@@ -176,6 +176,7 @@ impl ClusterState {
             }
             Command::DegradeLease { lease, state, .. } => transaction.degrade_lease(&lease, state),
             Command::RenewLease(lease) => transaction.renew_lease(&lease),
+            Command::RecordSilence(lease, silence) => transaction.record_silence(&lease, silence),
             Command::SetHostHealth { host, incarnation, health } => {
                 transaction.set_host_health(&host, incarnation, health)
             }

@@ -9,8 +9,8 @@ use super::session::{Contact, Eviction, Placement};
 use super::transaction::Transaction;
 use super::{Integrity, LeaseState, Refusal, RulesVersion, SavedSnapshot, Session};
 use crate::{
-    Epoch, HostHealth, HostId, Incarnation, RestoreFailure, RestoreFailureKind, SnapshotBasis,
-    SnapshotOrigin, SnapshotPurpose, SnapshotRef, StoredSnapshot, VmContents, VmEvent, VmReport,
+    Epoch, HostId, Incarnation, RestoreFailure, RestoreFailureKind, SnapshotBasis, SnapshotOrigin,
+    SnapshotPurpose, SnapshotRef, StoredSnapshot, VmContents, VmEvent, VmReport,
 };
 
 impl Transaction<'_> {
@@ -38,10 +38,8 @@ impl Transaction<'_> {
                 self.handle_unassigned_vm(&mut session, reporter, contents);
             } else {
                 self.record_template_suspicion(&session, &report.event);
-                if matches!(report.event, VmEvent::RestoreFailed(_))
-                    && session.starting.as_ref().is_some_and(|vm| vm.placement == reporter)
-                {
-                    self.record_health(host, HostHealth::RestoreFailed);
+                if let Some(vm) = session.starting.as_ref().filter(|vm| vm.placement == reporter) {
+                    self.record_restore_failures(vm, &report.event);
                 }
                 self.apply_event(&mut session, reporter, report, unix_millis);
             }

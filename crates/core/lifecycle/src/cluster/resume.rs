@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::session::{Contact, Eviction};
 use super::transaction::Transaction;
-use super::{Refusal, ResumeOptions, RulesVersion, Session};
+use super::{Refusal, ResumeOptions, Session};
 use crate::{Attempt, Epoch, SessionId, SessionState};
 
 /// A random number that all attempts of one call share.
@@ -44,6 +44,20 @@ impl Session {
         {
             return Err(Refusal::LaterEviction(self.attempt));
         }
+        Ok(())
+    }
+
+    /// Lets a pinned restore move, because a resume that accepts any host now waits for it. The
+    /// result is that of the two resumes in the opposite order.
+    fn unpin_restore(&mut self, fence: Option<ResumeFence>) -> Result<(), Refusal> {
+        let Some(vm) = self.starting.as_mut().filter(|vm| vm.pinned_host.is_some()) else {
+            return Ok(());
+        };
+        // The request may be a duplicate of a call that ended before the latest eviction.
+        if fence.is_some_and(|fence| fence.eviction_count < self.attempt) {
+            return Err(Refusal::LaterEviction(self.attempt));
+        }
+        vm.pinned_host = None;
         Ok(())
     }
 
@@ -88,6 +102,9 @@ impl Transaction<'_> {
             session.check_not_dead()?;
             is_repeat = transaction.has_version4_rules()
                 && session.is_repeated_resume(&options, request_id);
+            if options.host.is_none() && transaction.has_version4_rules() {
+                session.unpin_restore(fence)?;
+            }
             if is_repeat {
                 record_coverage("repeated_resume_joined");
                 return Ok(());
@@ -105,10 +122,6 @@ impl Transaction<'_> {
         })?;
         self.accepted.is_new = !is_repeat;
         Ok(())
-    }
-
-    fn has_version4_rules(&self) -> bool {
-        self.state.rules_version >= RulesVersion::Version4
     }
 
     fn make_active(

@@ -30,6 +30,9 @@ pub enum RulesVersion {
     /// - A restore raises every counter of a session, takes its parameters from the adopted VM, and
     ///   allows no rollback before the hosts have reported their VMs.
     /// - Nothing starts, runs or is retired after a host has shown that committed commands are lost.
+    /// - The VMs of a lost host take capacity until its next agent reports them absent.
+    /// - A failed restore marks its host only once another host has completed it.
+    /// - Retired VMs do not keep a restore from moving, and a resume without a host unpins it.
     Version4,
 }
 
@@ -61,6 +64,10 @@ impl ClusterState {
 }
 
 impl Transaction<'_> {
+    pub(super) fn has_version4_rules(&self) -> bool {
+        self.state.rules_version >= RulesVersion::Version4
+    }
+
     pub(super) fn upgrade_rules(&mut self, version: RulesVersion) {
         if version <= self.state.rules_version {
             return;

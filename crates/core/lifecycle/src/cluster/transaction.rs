@@ -109,7 +109,11 @@ impl<'a> Transaction<'a> {
         let get_lease_version = |host: &Host| (host.incarnation, host.lease().generation);
         let (availability, lease_version, lease_index) =
             (host.get_availability(), get_lease_version(host), host.lease_index);
+        let was_draining = host.is_draining();
         let output = change(host);
+        if was_draining && !host.is_draining() {
+            self.effect.undrained_sessions.extend(host.list_session_ids(None));
+        }
         if host.leases.len() > 1 {
             host.remove_unused_leases();
         }

@@ -218,6 +218,7 @@ fn vms_lost_with_a_disk_take_no_capacity_on_the_returned_host() {
     let lease = fixture.get_lease_id("a");
     fixture.register_host("a");
     fixture.commit(Command::DegradeLease { lease, term: TERM, state: LeaseState::Lost });
+    fixture.report("a", VmEvent::Absent);
     fixture.commit(create_rollback(2));
     assert_eq!(fixture.get_session().host(), Some(&parse_name("a")));
 }

@@ -243,18 +243,38 @@ fn new_term_restarts_the_timer_of_a_live_lease_and_credits_an_expiry() {
     Leader::new(TERM).assert_states(&mut fixture, &[(0, Expired), (477, Expired), (478, Lost)]);
 }
 
-/// An expected failure: the counted silence is not committed.
-#[test]
-#[should_panic(expected = "the host is never lost")]
-fn expired_host_is_lost_although_every_leader_restarts() {
-    let mut fixture = Fixture::with_saved_session();
-    for _ in 0..10 {
-        let mut leader = Leader::new(TERM);
-        for second in [0, 300] {
-            for command in leader.collect_commands(&fixture, second) {
-                fixture.commit(command);
-            }
+/// Lets a new leader run for `second_count`, and commits its commands for host `a` each second.
+fn run_new_leader(fixture: &mut Fixture, second_count: u64) {
+    let mut leader = Leader::new(TERM);
+    for second in 0..=second_count {
+        leader.confirm_quorum_at(second);
+        for command in leader.timers.collect_due_commands(&fixture.state, &Timeouts::default()) {
+            fixture.commit(command);
         }
     }
-    assert_eq!(fixture.get_host("a").state(), Lost, "the host is never lost");
+}
+
+#[test]
+fn expired_host_is_lost_although_every_leader_restarts() {
+    for (term_seconds, expected_states) in [
+        (300, [(1, Expired), (3, Lost)].as_slice()),
+        (30, &[(4, Suspect), (5, Expired), (19, Expired), (21, Lost)]),
+    ] {
+        let (mut fixture, mut term_count) = (Fixture::with_saved_session(), 0);
+        for &(count, expected) in expected_states {
+            (term_count..count).for_each(|_| run_new_leader(&mut fixture, term_seconds));
+            term_count = count;
+            assert_eq!(fixture.get_host("a").state(), expected, "after {count} terms");
+        }
+    }
+}
+
+#[test]
+fn recorded_silence_ends_with_a_renewal() {
+    let mut fixture = Fixture::with_saved_session();
+    run_new_leader(&mut fixture, 110);
+    let late_record = Command::RecordSilence(fixture.get_lease_id("a"), Duration::from_secs(120));
+    fixture.return_host("a");
+    assert!(fixture.assert_no_effect(late_record).is_err());
+    Leader::new(TERM).assert_states(&mut fixture, &[(0, Ready), (122, Suspect), (123, Expired)]);
 }

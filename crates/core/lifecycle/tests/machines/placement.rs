@@ -153,6 +153,63 @@ fn failed_restore_marks_its_host_from_version_3_on() {
 }
 
 #[test]
+fn failed_restore_marks_its_host_only_once_another_host_has_completed_it() {
+    for (second_event, expected) in [
+        (create_restore_failure(RestoreFailureKind::DamagedRead), HostHealth::Healthy),
+        (VmEvent::Restored, HostHealth::RestoreFailed),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.commit(Command::CreateSession(create_request("s")));
+        fixture.report("a", create_restore_failure(RestoreFailureKind::DamagedRead));
+        fixture.report("b", second_event);
+        let health = ["a", "b"].map(|host| fixture.get_host(host).health());
+        assert_eq!(health, [expected, HostHealth::Healthy]);
+    }
+}
+
+#[test]
+fn retired_vms_keep_a_restore_from_moving_only_before_version_4() {
+    for (version, expected_count) in [(RulesVersion::Version3, 16), (RulesVersion::Version4, 20)] {
+        let mut fleet = Fleet::new(version, 0);
+        fleet.add_hosts("h", 21);
+        let fixture = &mut fleet.fixture;
+        fixture.commit(Command::CreateSession(create_request("s")));
+        let moves = (1..=20).map(|it| fixture.apply(create_move(fixture, &format!("h{it}"))));
+        assert_eq!(moves.filter(Result::is_ok).count(), expected_count);
+    }
+}
+
+#[test]
+fn resume_without_a_host_unpins_a_restore_unless_it_may_be_a_late_duplicate() {
+    let mut fixture = create_idle_session_of_host_b();
+    resume_on(&mut fixture, "b");
+    let eviction_count = fixture.get_session().eviction_count();
+    let create_resume = |eviction_count| {
+        let fence = ResumeFence { eviction_count, request_id: None };
+        Command::FencedResume(get_session_id(), ResumeOptions::default(), fence)
+    };
+    let outcome = fixture.assert_no_effect(create_resume(Attempt::default()));
+    assert_eq!(outcome, Err(Refusal::LaterEviction(eviction_count)));
+    fixture.commit(create_resume(eviction_count));
+    fixture.commit(create_move(&fixture, "a"));
+    assert_eq!(fixture.get_session().move_count(), 1);
+}
+
+#[test]
+fn vms_of_a_lost_host_take_capacity_until_its_next_agent_reports_them_absent() {
+    let mut fixture = Fixture::with_saved_session();
+    fixture.degrade_lease("b", LeaseState::Lost);
+    fixture.degrade_lease("a", LeaseState::Lost);
+    fixture.register_host("a");
+    let absence = fixture.create_report("a", VmEvent::Absent);
+    fixture.commit(Command::CreateSession(create_request("t")));
+    let create = Command::CreateSession(create_request("u"));
+    assert_eq!(fixture.assert_no_effect(create.clone()), Err(Refusal::NoCapacity));
+    fixture.commit(absence);
+    fixture.commit(create);
+}
+
+#[test]
 fn moves_never_fail_a_resume_and_apply_once() {
     let mut fixture = create_idle_session_of_host_b();
     fixture.resume().unwrap();

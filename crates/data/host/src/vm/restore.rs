@@ -4,13 +4,13 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{select, try_join};
-use futures::{FutureExt, TryFutureExt};
 use sandplane_lifecycle::{
     Assignment, Observation, RestoreFailure, RestoreFailureKind, SnapshotRef,
 };
 use sandplane_snapshot::{RestoreError, write_vm_lineage};
-use sandplane_vm::Vm;
+use sandplane_vm::{Vm, VmError};
 
 use crate::RestoreMode;
 use crate::host::{Host, VmSlot};
@@ -52,18 +52,34 @@ async fn create_restored_vm(
         (Some(snapshot), RestoreMode::Lazy) => {
             restore_lazily(host, slot, assignment, snapshot).await
         }
-        _ => restore_eagerly(host, create_vm(host, slot, assignment).await?, assignment).await,
+        _ => {
+            restore_eagerly(host, slot, create_vm(host, slot, assignment).await?, assignment).await
+        }
     }
+}
+
+/// Awaits a `phase` that the driver carries out, and shows its age to the leader's probes.
+async fn run_driver_phase<T>(
+    host: &Host,
+    slot: &VmSlot,
+    phase: RestorePhase,
+    operation: impl Future<Output = Result<T, VmError>>,
+) -> Result<T, RestoreError> {
+    *slot.restore_operation_start.lock() = Some(host.runtime.now());
+    let result = host.measure_phase(phase, operation).await;
+    *slot.restore_operation_start.lock() = None;
+    result.map_err(RestoreError::Writer)
 }
 
 async fn finish_restore(
     host: &Host,
+    slot: &VmSlot,
     vm: &dyn Vm,
     device_state: Bytes,
     assignment: &Assignment,
 ) -> Result<(), RestoreError> {
     let finish = vm.finish_restore(device_state, assignment.saved_id());
-    host.measure_phase(RestorePhase::DeviceState, finish).await.map_err(RestoreError::Writer)
+    run_driver_phase(host, slot, RestorePhase::DeviceState, finish).await
 }
 
 async fn create_vm(
@@ -72,12 +88,13 @@ async fn create_vm(
     assignment: &Assignment,
 ) -> Result<Arc<dyn Vm>, RestoreError> {
     host.agent_record.clone().await;
-    let create = host.driver.create_vm(&slot.key, assignment.size).map_err(RestoreError::Writer);
-    host.measure_phase(RestorePhase::CreateVm, create).await
+    let create = host.driver.create_vm(&slot.key, assignment.size);
+    run_driver_phase(host, slot, RestorePhase::CreateVm, create).await
 }
 
 async fn restore_eagerly(
     host: &Host,
+    slot: &VmSlot,
     vm: Arc<dyn Vm>,
     assignment: &Assignment,
 ) -> Result<Arc<dyn Vm>, RestoreError> {
@@ -86,7 +103,7 @@ async fn restore_eagerly(
         Some(snapshot) => host.engine.restore(snapshot, vm.geometry(), vm.clone()).await?,
         None => Bytes::new(),
     };
-    finish_restore(host, &*vm, device_state, assignment).await?;
+    finish_restore(host, slot, &*vm, device_state, assignment).await?;
     Ok(vm)
 }
 
@@ -101,14 +118,14 @@ async fn restore_lazily(
     let (open_snapshot, vm) = try_join(open, create_vm(host, slot, assignment)).await?;
     let Some(pager) = vm.get_pager() else {
         drop(open_snapshot);
-        return restore_eagerly(host, vm, assignment).await;
+        return restore_eagerly(host, slot, vm, assignment).await;
     };
     let open_snapshot = open_snapshot.with_lineage(assignment.to_lineage());
     let (loader, install) = open_snapshot.start_restore(pager, vm.geometry()).await?;
     let fault_error = pin!(start_paging(host, slot, &vm, Some(loader)).map(Err));
     let device_state = host.measure_phase(RestorePhase::WorkingSet, install).await?;
     // Loading the device state can fault, and would wait forever for a page that cannot be loaded.
-    select(pin!(finish_restore(host, &*vm, device_state, assignment)), fault_error)
+    select(pin!(finish_restore(host, slot, &*vm, device_state, assignment)), fault_error)
         .await
         .factor_first()
         .0?;

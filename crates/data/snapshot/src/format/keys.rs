@@ -85,6 +85,10 @@ impl KeySpace {
         format!("{}/replicas/", self.format_root(self.cluster.as_str()))
     }
 
+    pub(crate) fn format_write_probe_key(&self) -> String {
+        format!("{}/write-probe", self.format_root(self.cluster.as_str()))
+    }
+
     pub(crate) fn format_tombstone_key(&self, session: &SessionId) -> String {
         format!("{}/tombstones/{session}", self.format_root(session.as_str()))
     }

@@ -28,7 +28,9 @@ impl HostCommand {
             | Command::ReportInventory { host, .. }
             | Command::SetHostHealth { host, .. }
             | Command::ConfirmLost(host, _) => host,
-            Command::DegradeLease { lease, .. } | Command::RenewLease(lease) => &lease.host,
+            Command::DegradeLease { lease, .. }
+            | Command::RenewLease(lease)
+            | Command::RecordSilence(lease, _) => &lease.host,
             Command::SetDraining { host, generation, is_draining } => {
                 drain_request = Some((*generation, *is_draining));
                 host

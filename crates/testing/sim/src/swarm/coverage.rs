@@ -48,6 +48,7 @@ pub const EXPECTED_COVERAGE: &[&str] = &[
     "fault_replica_disk_rolled_back",
     "fault_selected_messages",
     "fault_shutdown",
+    "fault_slow_host_links",
     "fault_stalled_lease_proposals",
     "fault_stalled_sync",
     "fault_stopped_vms",

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use sandplane_lifecycle::{HostHealth, HostState, SessionState};
+use sandplane_lifecycle::{BASE_SETTLING_TIME, HostHealth, HostState, SessionState};
 use sandplane_protocol::api::ResumeSession;
+use sandplane_runtime_sim::{Bottleneck, TransferCost};
 use sandplane_sim::{ClusterConfig, Node};
 use sandplane_throttle::Latency;
+use sandplane_vm_sim::Faults;
 
 use crate::script::{FIRST_HOST, Script, create_config, run_script};
 
@@ -173,5 +175,106 @@ fn a_pinned_restore_does_not_move() {
         let request = ResumeSession { host, ..ResumeSession::default() };
         check_restore_stays(script, request, |is_on| script.set_store_blocked(FIRST_HOST, is_on))
             .await;
+    });
+}
+
+#[test]
+fn a_resume_without_a_host_moves_a_pinned_restore() {
+    run_script(&create_uncached_config(2), &["MoveRestore"], async |script| {
+        evict_session(script).await;
+        script.set_store_blocked(FIRST_HOST, true);
+        let later_resume = async {
+            script.sleep(Duration::from_secs(2)).await;
+            check_prompt_resume(script, 2).await;
+        };
+        futures::join!(script.resume_session(Some(1)), later_resume);
+        script.set_store_blocked(FIRST_HOST, false);
+    });
+}
+
+/// Resumes the session, and fails after `timeout`.
+async fn resume_within(script: &Script, timeout: Duration) -> sandplane_protocol::api::Session {
+    let resume = script.resume_session(None);
+    script.cluster.client_runtime().timeout(timeout, resume).await.unwrap()
+}
+
+#[test]
+fn a_restore_that_fills_the_link_of_each_host_ends() {
+    const HOST_COUNT: usize = 12;
+    for queue_delay in [200, 1200].map(Duration::from_millis) {
+        let restore_mode = sandplane_host::RestoreMode::Eager;
+        let config = ClusterConfig { restore_mode, ..create_uncached_config(HOST_COUNT) };
+        run_script(&config, &["MoveRestore"], async |script| {
+            evict_session(script).await;
+            // The session's one page counts as 64 MiB, which needs over 5 s.
+            script.cluster.store().set_cost_model(|transfer| {
+                let scale_factor = if transfer.key.ends_with(".pack") { 1 << 14 } else { 1 };
+                TransferCost::from_bytes(transfer.range.len() as u64 * scale_factor)
+            });
+            let bottleneck = Some(Bottleneck { bandwidth: 12_500_000, queue_delay });
+            for number in 1..=HOST_COUNT {
+                let machine = script.cluster.get_machine(Node::Host(number));
+                script.cluster.store().set_bottleneck(machine, bottleneck);
+            }
+            resume_within(script, BASE_SETTLING_TIME).await;
+            script.check_contents(1).await;
+        });
+    }
+}
+
+#[test]
+fn a_restore_leaves_a_host_whose_disk_or_driver_is_stalled() {
+    // Without a stall of the syncs, only the creation of the VM hangs.
+    for (sync_stall, timeout, expected_health) in
+        [(20, 10, HostHealth::DiskStalled), (0, 16, HostHealth::Unresponsive)]
+    {
+        run_script(&create_uncached_config(2), &["MoveRestore"], async |script| {
+            evict_session(script).await;
+            let (cluster, faults) = (&script.cluster, Faults::default());
+            cluster.get_machine(FIRST_HOST).disk().stall_syncs(Duration::from_secs(sync_stall));
+            cluster.set_local_faults(FIRST_HOST, Faults { is_disk_stalled: true, ..faults });
+            let session = resume_within(script, Duration::from_secs(timeout)).await;
+            assert_eq!(session.host, Some(cluster.get_host_id(2)));
+            assert_eq!(get_first_host_status(script).1, expected_health);
+            cluster.set_local_faults(FIRST_HOST, faults);
+            let is_healthy = || get_first_host_status(script).1 == HostHealth::Healthy;
+            script.wait_until("a healthy first host", is_healthy).await;
+        });
+    }
+}
+
+#[test]
+fn a_host_that_may_not_write_is_avoided_until_it_may() {
+    run_script(&create_uncached_config(2), &[], async |script| {
+        let (cluster, machine) = (&script.cluster, script.cluster.get_machine(FIRST_HOST));
+        evict_session(script).await;
+        cluster.kill_node(FIRST_HOST);
+        cluster.store().set_writes_denied(machine, true);
+        cluster.start_node(FIRST_HOST);
+        let has_health = |expected| get_first_host_status(script).1 == expected;
+        script.wait_until("the denial", || has_health(HostHealth::WriteDenied)).await;
+        check_prompt_resume(script, 2).await;
+        cluster.store().set_writes_denied(machine, false);
+        script.wait_until("a healthy first host", || has_health(HostHealth::Healthy)).await;
+    });
+}
+
+#[test]
+fn an_undrain_returns_a_waiting_guest_request_to_its_vm() {
+    run_script(&create_config(), &[], async |script| {
+        let (client, host) = (&script.client, script.cluster.get_host_id(1));
+        script.set_store_blocked(FIRST_HOST, true);
+        let generation = client.list_hosts().await.unwrap()[0].generation;
+        let generation = client.drain_host(&host, generation).await.unwrap().generation;
+        let undrain = async {
+            script.sleep(Duration::from_secs(2)).await;
+            client.undrain_host(&host, generation).await.unwrap();
+        };
+        let (guest, runtime) =
+            (client.open_proxied_guest(&script.id), script.cluster.client_runtime());
+        let request = runtime.timeout(Duration::from_secs(3), guest.get_status());
+        let (status, ()) = futures::join!(request, undrain);
+        assert_eq!(status.unwrap().unwrap().write_sequence, 1);
+        script.set_store_blocked(FIRST_HOST, false);
     });
 }

@@ -8,14 +8,15 @@ use sandplane_testpoint::is_bug_planted;
 use super::choice::HostSearch;
 use super::create_placement;
 use super::index::{AvailableHosts, HostLoad};
+use crate::cluster::session::StartingVm;
 use crate::cluster::transaction::Transaction;
 use crate::{
     ClusterState, Host, HostHealth, HostId, Incarnation, LeaseId, LeaseState, Refusal,
-    RulesVersion, Session, SessionId, VmId,
+    RulesVersion, Session, SessionId, VmEvent, VmId,
 };
 
-/// A restore does not move while its session has this many VMs whose destruction is not reported.
-/// That bounds the record of a session whose hosts all fail.
+/// Before version 4, a restore did not move while its session had this many VMs whose destruction
+/// was not reported.
 const MAX_RETIRED_VM_COUNT: usize = 16;
 
 /// What the indexes of available hosts hold of one host.
@@ -35,7 +36,18 @@ impl Session {
     /// Returns the VM that is being restored, if no request named its host.
     pub fn get_movable_vm(&self) -> Option<VmId> {
         let vm = self.starting.as_ref().filter(|vm| vm.pinned_host.is_none())?;
-        (self.retired.len() < MAX_RETIRED_VM_COUNT).then_some(vm.placement.vm)
+        Some(vm.placement.vm)
+    }
+
+    /// Returns the number of times that the restore of its latest create or resume was moved.
+    pub fn move_count(&self) -> u32 {
+        self.extension().version4.move_count
+    }
+
+    pub(super) fn set_move_count(&mut self, count: u32) {
+        if count != self.move_count() {
+            self.extension_mut().version4.move_count = count;
+        }
     }
 
     /// Returns the hosts to which its restore must not move.
@@ -98,6 +110,17 @@ impl Transaction<'_> {
         }
     }
 
+    /// Marks the hosts that `event` from the host of a starting VM shows to fail restores. A failure
+    /// alone does not: a damaged snapshot or template fails on every host.
+    pub(in crate::cluster) fn record_restore_failures(&mut self, vm: &StartingVm, event: &VmEvent) {
+        let hosts = match (event, self.has_version4_rules()) {
+            (VmEvent::Restored, true) => vm.refusing_hosts.as_slice(),
+            (VmEvent::RestoreFailed(_), false) => std::slice::from_ref(&vm.placement.host),
+            _ => &[],
+        };
+        hosts.iter().for_each(|host| self.record_health(host, HostHealth::RestoreFailed));
+    }
+
     /// Replaces the starting VM `vm` with one on the best of `targets`. The move does not count
     /// toward the placements after which a resume fails, and without a target nothing changes.
     pub(in crate::cluster) fn move_restore(
@@ -107,7 +130,10 @@ impl Transaction<'_> {
         targets: &[HostId],
     ) -> Result<(), Refusal> {
         self.update_session(id, |transaction, session| {
-            if session.get_movable_vm() != Some(vm) {
+            let is_version4 = transaction.has_version4_rules();
+            if session.get_movable_vm() != Some(vm)
+                || (!is_version4 && session.retired.len() >= MAX_RETIRED_VM_COUNT)
+            {
                 return Err(Refusal::StaleObservation);
             }
             let excluded = &session.list_excluded_hosts();
@@ -116,6 +142,9 @@ impl Transaction<'_> {
             let mut vm = session.retire_starting_vm().expect("the VM is movable");
             vm.placement = create_placement(session, host);
             session.starting = Some(vm);
+            if is_version4 {
+                session.set_move_count(session.move_count().saturating_add(1));
+            }
             Ok(())
         })
     }

@@ -2,6 +2,7 @@
 
 mod late_resumes;
 mod sequences;
+mod slow_restores;
 
 use std::time::Duration;
 
@@ -131,6 +132,7 @@ pub(super) fn generate_faults(seed: u64, config: &ClusterConfig, phase: Duration
     if fault_count > 0 {
         faults.extend(generator.draw_sequences(phase));
         faults.extend(generator.draw_late_resumes(phase));
+        faults.extend(generator.draw_slow_restores(phase));
     }
     faults.retain(|fault| fault.start < phase);
     faults.sort_by_key(|fault| fault.start);
