@@ -4,7 +4,6 @@
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::{self, Either};
 use futures::{Stream, StreamExt, stream};
@@ -14,11 +13,12 @@ use sandplane_protocol::stream::{MessageReceiver, MessageSender, StreamError, St
 use sandplane_runtime::{Instant, TransportError};
 
 use crate::StateMachine;
+use crate::bulk_timeout::{BulkTimeout, SentMessage};
 use crate::messages::{Append, AppendStream, Envelope};
 use crate::node::{Node, run_until, to_unavailable};
 use crate::server::open_envelope;
 use crate::slowdown::CallTimer;
-use crate::types::Types;
+use crate::types::{Types, get_max_entry_length};
 
 /// Entries that arrive while this many appends to a peer are unanswered form the next append.
 const MAX_APPENDS_IN_FLIGHT: usize = 8;
@@ -40,14 +40,14 @@ pub(crate) struct Pipeline<'a, M: StateMachine, S> {
     /// `None` once it has ended.
     requests: Option<S>,
     /// The timeout of each unanswered append. It starts when the previous one is answered.
-    pending: VecDeque<(Duration, CallTimer<'a>)>,
+    pending: VecDeque<(SentMessage, CallTimer<'a>)>,
     last_progress_time: Instant,
 }
 
 enum Event {
     Request(Option<AppendEntriesRequest<Types>>),
     Reply(Result<Reply, StreamError>),
-    Timeout(Duration),
+    Timeout,
 }
 
 fn to_rpc_error(error: StreamError) -> RpcError {
@@ -99,14 +99,19 @@ where
                 // A server closes an idle stream. The next request opens another.
                 Event::Reply(_) if self.pending.is_empty() => *self.connection = None,
                 Event::Reply(reply) => {
-                    self.pending.pop_front();
-                    self.last_progress_time = self.node.runtime.now();
+                    let now = self.node.runtime.now();
+                    if let Some((message, _)) = self.pending.pop_front()
+                        && reply.is_ok()
+                    {
+                        self.get_bulk_timeout().record_reply(message, self.last_progress_time, now);
+                    }
+                    self.last_progress_time = now;
                     if let Some(connection) = self.connection {
                         connection.has_pending_replies = !self.pending.is_empty();
                     }
                     return Ok(Some(reply.map_err(to_rpc_error)??.map_err(Into::into)));
                 }
-                Event::Timeout(timeout) => return Err(RpcError::Timeout(timeout)),
+                Event::Timeout => return Err(self.record_timeout()),
             }
         }
         Ok(None)
@@ -123,9 +128,20 @@ where
                 Either::Right((request, _)) => Event::Request(request),
             }
         };
-        let Some(&(timeout, _)) = self.pending.front() else { return event.await };
-        let remaining_time = (self.last_progress_time + timeout) - self.node.runtime.now();
-        self.node.runtime.timeout(remaining_time, event).await.unwrap_or(Event::Timeout(timeout))
+        let Some((message, _)) = self.pending.front() else { return event.await };
+        let remaining_time = (self.last_progress_time + message.timeout) - self.node.runtime.now();
+        self.node.runtime.timeout(remaining_time, event).await.unwrap_or(Event::Timeout)
+    }
+
+    fn get_bulk_timeout(&self) -> &'a BulkTimeout {
+        &self.node.bulk_timeouts[&self.peer_id]
+    }
+
+    /// Returns the error for a timeout of the oldest unanswered append.
+    fn record_timeout(&self) -> RpcError {
+        let (message, _) = self.pending[0];
+        self.get_bulk_timeout().record_timeout(message, self.last_progress_time);
+        RpcError::Timeout(message.timeout)
     }
 
     async fn send_request(&mut self, request: AppendEntriesRequest<Types>) -> Result<(), RpcError> {
@@ -134,6 +150,8 @@ where
         let is_heartbeat = request.entries.is_empty() && self.pending.is_empty();
         let timeout = if is_heartbeat { tuning.election_timeout } else { tuning.rpc_timeout };
         let timeout = node.slowdown.stretch_timeout(self.peer_id, timeout);
+        let length = request.entries.iter().map(get_max_entry_length).sum();
+        let message = self.get_bulk_timeout().start_message(length, timeout);
         let connection = match self.connection {
             Some(connection) => connection,
             None => {
@@ -148,10 +166,13 @@ where
             self.last_progress_time = node.runtime.now();
         }
         connection.has_pending_replies = true;
-        self.pending.push_back((timeout, node.slowdown.start_call(self.peer_id)));
+        self.pending.push_back((message, node.slowdown.start_call(self.peer_id)));
         let envelope = node.create_envelope(self.peer_id, Append(request));
+        // A send can wait for the transfer of every earlier append.
+        let timeout =
+            self.pending.iter().map(|(message, _)| message.timeout).fold(timeout, Ord::max);
         let result = node.runtime.timeout(timeout, connection.sender.send(&envelope)).await;
-        result.map_err(|_| RpcError::Timeout(timeout))?.map_err(to_rpc_error)
+        result.map_err(|_| self.record_timeout())?.map_err(to_rpc_error)
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod appends;
 mod applier;
+mod bulk_timeout;
 mod config;
 mod error;
 mod executor;

@@ -1,5 +1,6 @@
 //! The state that the tasks and handlers of one replica share.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::pin::pin;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use sandplane_runtime::{Backoff, HedgePolicy, HedgedCall, Runtime};
 use tokio::sync::Notify;
 
 use crate::applier::{AppliedState, Applier};
+use crate::bulk_timeout::BulkTimeout;
 use crate::executor::Watched;
 use crate::log::Log;
 use crate::messages::Envelope;
@@ -42,6 +44,8 @@ pub(crate) struct Node<M: StateMachine> {
     /// Has the clock of `slowdown`.
     pub(crate) runtime: Runtime,
     pub(crate) slowdown: Slowdown,
+    /// Has an entry for each member.
+    pub(crate) bulk_timeouts: BTreeMap<u64, BulkTimeout>,
     pub(crate) rpc: RpcClient,
     /// Of [`Self::call_leader`].
     pub(crate) hedge_policy: HedgePolicy,

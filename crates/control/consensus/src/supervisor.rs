@@ -61,6 +61,7 @@ pub(crate) async fn start_node<M: StateMachine>(
             max_backoff: config.tuning.election_timeout,
             ..HedgeConfig::default()
         }),
+        bulk_timeouts: config.peers.keys().map(|&id| (id, Default::default())).collect(),
         config,
         backup_hash,
         runtime: runtime.clone(),

@@ -89,10 +89,18 @@ impl<M: StateMachine> Node<M> {
         offset: u64,
         data: Bytes,
     ) -> Result<(), RpcError> {
-        let mut attempt = 1;
+        let (mut attempt, bulk_timeout) = (1, &self.bulk_timeouts[&peer_id]);
         loop {
             let chunk = SendChunk { transfer_id, offset, data: data.clone() };
-            match self.call(peer_id, chunk, self.config.tuning.rpc_timeout).await {
+            let message = bulk_timeout.start_message(data.len(), self.config.tuning.rpc_timeout);
+            let started_at = self.runtime.now();
+            let result = self.call(peer_id, chunk, message.timeout).await;
+            match result {
+                Ok(()) => bulk_timeout.record_reply(message, started_at, self.runtime.now()),
+                Err(RpcError::Timeout(_)) => bulk_timeout.record_timeout(message, started_at),
+                Err(_) => {}
+            }
+            match result {
                 Err(RpcError::Timeout(_) | RpcError::Transport(_))
                     if attempt < MAX_CHUNK_ATTEMPTS => {}
                 result => return result,

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
+use openraft::EntryPayload;
 use openraft::impls::leader_id_std::LeaderId;
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
 use openraft::vote::RaftLeaderId;
@@ -73,6 +74,14 @@ impl Operation {
             Self::SetGroupId(_) => MAX_OVERHEAD_BYTES,
             Self::Apply { command, .. } => MAX_OVERHEAD_BYTES + command.len(),
         }
+    }
+}
+
+/// Returns an upper bound of the encoded length of the operation of `entry`.
+pub(crate) fn get_max_entry_length(entry: &Entry) -> usize {
+    match &entry.payload {
+        EntryPayload::Normal(operation) => operation.get_max_entry_length(),
+        _ => 0,
     }
 }
 

@@ -26,6 +26,9 @@ const MAX_ROUND_TRIP: Duration = Duration::from_secs(60);
 /// without a reply. A request on a connection to a dead machine would have an unknown outcome.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const KEEPALIVE_PROBE_COUNT: u32 = 3;
+/// A peer that has acknowledged no probe or retransmission for this long counts as unreachable.
+pub(crate) const UNREACHABLE_TIMEOUT: Duration =
+    KEEPALIVE_INTERVAL.saturating_mul(KEEPALIVE_PROBE_COUNT);
 
 /// A host name and a port.
 type Destination = (String, u16);
@@ -80,6 +83,8 @@ impl Connector {
     async fn measure_link(self, destination: Destination) {
         let timeout = measure_connect_timeout(&destination).await;
         let mut links = self.0.lock();
+        // A partition does not show that a slow link has become fast.
+        let timeout = timeout.or_else(|| Some(links.get(&destination)?.connect_timeout));
         match timeout.filter(|timeout| *timeout > CONNECT_TIMEOUT) {
             Some(connect_timeout) => {
                 links.insert(destination, SlowLink { connect_timeout, is_being_measured: false })
@@ -172,5 +177,18 @@ mod tests {
         }
         let (result, ()) = tokio::join!(connector.clone().oneshot(uri), accept_slowly());
         result.unwrap();
+    }
+
+    #[tokio::test]
+    async fn failed_measurement_keeps_the_timeout_of_a_slow_link() {
+        // The socket is bound and does not listen, so it refuses connections.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
+        let uri: Uri = format!("http://{}", socket.local_addr().unwrap()).parse().unwrap();
+        let (connector, connect_timeout) = (Connector::default(), 3 * CONNECT_TIMEOUT);
+        let link = SlowLink { connect_timeout, is_being_measured: true };
+        connector.0.lock().insert(get_destination(&uri), link);
+        connector.clone().measure_link(get_destination(&uri)).await;
+        assert_eq!(connector.get_connect_timeout(&uri), connect_timeout);
     }
 }

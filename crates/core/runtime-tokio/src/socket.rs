@@ -57,6 +57,22 @@ impl SocketHandle {
         Some(SocketProgress { byte_count: socket.byte_count, unacknowledged_bytes })
     }
 
+    /// Returns whether sent data is being retransmitted. A peer that only does not read causes none.
+    pub(crate) fn is_retransmitting(&self) -> bool {
+        let Some(socket) = self.0.upgrade() else { return false };
+        let socket = socket.lock();
+        // SAFETY: `tcp_info` holds only integers, so zeros are a valid value.
+        let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+        let mut length = size_of_val(&info) as libc::socklen_t;
+        let (descriptor, buffer) = (socket.stream.as_raw_fd(), (&raw mut info).cast());
+        // SAFETY: `socket` keeps the descriptor open, and the call writes at most `length` bytes. A
+        // failure leaves the zeros.
+        unsafe {
+            libc::getsockopt(descriptor, libc::SOL_TCP, libc::TCP_INFO, buffer, &raw mut length)
+        };
+        info.tcpi_retransmits > 0
+    }
+
     /// Makes the owner's next read or write fail, and its close discard unsent data.
     pub(crate) fn reset(&self) -> io::Result<()> {
         let Some(socket) = self.0.upgrade() else { return Ok(()) };

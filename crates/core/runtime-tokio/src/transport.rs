@@ -21,7 +21,7 @@ use tower::timeout::Timeout;
 use tower::util::BoxCloneSyncService;
 use tower::{BoxError, ServiceExt};
 
-use crate::connector::Connector;
+use crate::connector::{Connector, UNREACHABLE_TIMEOUT};
 use crate::server::is_node_path;
 use crate::socket::{SharedStream, SocketHandle};
 use crate::tls::{
@@ -33,6 +33,7 @@ use crate::tls::{
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(50);
 /// Limit on name resolution and the TCP and TLS handshakes together, in connect timeouts.
 const HANDSHAKE_TIMEOUT_FACTOR: u32 = 4;
+const RETRANSMISSION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Uses TLS for `https` URLs.
@@ -125,7 +126,12 @@ impl HttpTransport {
 
     async fn send_request(&self, mut request: Request) -> Result<Response, TransportError> {
         let connection = capture_connection(&mut request);
-        let result = await_response(self.start_request(request)?, &connection).await;
+        let is_between_nodes = is_node_path(request.uri().path());
+        let result = tokio::select! {
+            biased;
+            result = await_response(self.start_request(request)?, &connection) => result,
+            error = wait_until_unreachable(&connection), if !is_between_nodes => return Err(error),
+        };
         result.map(|response| response.map(Body::new)).map_err(|error| {
             match find_tls_error(&error) {
                 _ if !error.is_connect() => TransportError::Interrupted(format_causes(&error)),
@@ -212,6 +218,24 @@ pub(crate) fn get_socket(connection: &CaptureConnection) -> Option<SocketHandle>
     let mut extras = Extensions::new();
     connection.connection_metadata().as_ref()?.get_extras(&mut extras);
     extras.remove()
+}
+
+/// Completes once the peer has acknowledged none of the data in flight for `UNREACHABLE_TIMEOUT`.
+///
+/// Keepalive probes cover only an idle connection, and TCP's backoff would let a request outlast a
+/// partition by as long again. `TCP_USER_TIMEOUT` would also cut a peer that does not read.
+async fn wait_until_unreachable(connection: &CaptureConnection) -> TransportError {
+    let (mut last_progress, mut silent_time) = (None, Duration::ZERO);
+    while silent_time < UNREACHABLE_TIMEOUT {
+        tokio::time::sleep(RETRANSMISSION_CHECK_INTERVAL).await;
+        let socket = get_socket(connection).filter(SocketHandle::is_retransmitting);
+        let progress = socket.and_then(|socket| socket.read_progress());
+        let is_silent = progress.is_some() && progress == last_progress;
+        silent_time =
+            if is_silent { silent_time + RETRANSMISSION_CHECK_INTERVAL } else { Duration::ZERO };
+        last_progress = progress;
+    }
+    TransportError::Interrupted(format!("the peer has acknowledged no data for {silent_time:?}"))
 }
 
 /// Awaits `response`, and resets `connection` if it is cancelled first. hyper alone would go on

@@ -82,6 +82,7 @@ struct DiskState {
     is_full: bool,
     is_at_file_limit: bool,
     are_syncs_failing: bool,
+    are_truncations_failing: bool,
     busy_until_nanos: u64,
     stalled_until_nanos: u64,
 }
@@ -97,6 +98,7 @@ impl SimDisk {
             is_full: false,
             is_at_file_limit: false,
             are_syncs_failing: false,
+            are_truncations_failing: false,
             busy_until_nanos: 0,
             stalled_until_nanos: 0,
         };
@@ -117,6 +119,11 @@ impl SimDisk {
     /// become durable.
     pub fn set_syncs_failing(&self, are_syncs_failing: bool) {
         self.state.lock().are_syncs_failing = are_syncs_failing;
+    }
+
+    /// Makes each change of a file's length fail, as on a file system that has become read-only.
+    pub fn set_truncations_failing(&self, are_truncations_failing: bool) {
+        self.state.lock().are_truncations_failing = are_truncations_failing;
     }
 
     /// Makes syncs that start within `duration` from now wait until its end.
@@ -302,6 +309,9 @@ impl File for SimFile {
     }
 
     async fn set_length(&self, length: u64) -> io::Result<()> {
+        if self.disk.state.lock().are_truncations_failing {
+            return Err(io::ErrorKind::ReadOnlyFilesystem.into());
+        }
         let result = self.check_growth(length as usize);
         if result.is_ok() {
             self.apply_change(Change::SetLength(length as usize));

@@ -193,11 +193,12 @@ impl SegmentFiles {
     /// Durably appends encoded records, among which the highest appended index is `max_index`.
     pub(super) async fn append(&mut self, payload: &[u8], max_index: u64) -> io::Result<()> {
         self.current.max_index = self.current.max_index.max(max_index);
+        let offset = self.length;
         self.write(segment::encode_frame(self.current.number, self.length, payload)).await?;
         if is_bug_planted("raft_log_skips_fsync") {
             return Ok(());
         }
-        self.file.sync().await
+        self.sync_frame(offset).await
     }
 
     /// Closes a full segment and removes purged ones. `metadata` must be the durable metadata.
@@ -237,8 +238,20 @@ impl SegmentFiles {
         let records = metadata.to_records();
         self.write(segment::encode_first_frame(self.current.number, self.replica_id, &records))
             .await?;
-        self.file.sync().await?;
+        self.sync_frame(0).await?;
         self.disk.sync_directory().await
+    }
+
+    /// Syncs the last frame, which starts at `offset`. After a failure it removes that frame, which
+    /// was never acknowledged: its blocks can be unreadable once the kernel has dropped its pages.
+    async fn sync_frame(&self, offset: u64) -> io::Result<()> {
+        let result = self.file.sync().await;
+        if result.is_err()
+            && let Err(error) = self.file.set_length(offset).await
+        {
+            tracing::warn!(%error, offset, "cannot remove the frame whose sync has failed");
+        }
+        result
     }
 
     async fn write(&mut self, frame: Vec<u8>) -> io::Result<()> {

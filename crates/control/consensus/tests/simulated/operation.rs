@@ -270,6 +270,35 @@ fn one_distant_replica_catches_up_and_lets_the_others_restart() {
 }
 
 #[test]
+fn follower_behind_a_narrow_link_catches_up_with_entries_or_a_snapshot() {
+    // The commands make an append, and the state a chunk, that needs several times `rpc_timeout`.
+    for (is_compacted, padding_length, command_count) in [(false, 4000, 100), (true, 0, 12_000)] {
+        let mut tuning = Tuning::default();
+        if is_compacted {
+            (tuning.snapshot_threshold, tuning.retained_entry_count) = (4000, 5);
+        }
+        let mut cluster = Cluster::start_three(1, &tuning);
+        let [leader, near, narrow] = cluster.get_roles();
+        cluster.kill(narrow);
+        for value in 0..command_count {
+            let command = (u64::MAX - value, "x".repeat(padding_length));
+            cluster.simulation.block_on(cluster.get_replica(leader).propose(command)).unwrap();
+        }
+        let name = cluster.machines[narrow].name().to_owned();
+        cluster.simulation.network().set_filter(move |message| {
+            let transfer_time = message.body.len() as u32 * MILLISECOND / 40;
+            (message.destination.name() == name).then_some(MessageAction::Delay(transfer_time))
+        });
+        cluster.start(narrow);
+        cluster.simulation.run_for(60 * SECOND);
+        assert!(cluster.get_replica(narrow).is_ready(), "is_compacted: {is_compacted}");
+        // The leader must have its acknowledgement too.
+        cluster.kill(near);
+        cluster.append(leader, 1);
+    }
+}
+
+#[test]
 fn lost_snapshot_request_to_a_distant_replica_times_out_once_the_latency_ends() {
     let mut cluster = Cluster::start_three(1, &create_small_tuning());
     let [leader, _, distant] = cluster.get_roles();

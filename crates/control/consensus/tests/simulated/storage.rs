@@ -45,9 +45,11 @@ pub(crate) fn a_restart_after_a_failed_sync_builds_on_no_lost_frame() {
         cluster.start(0);
         cluster.append(0, 3);
         disk.set_syncs_failing(true);
+        disk.set_truncations_failing(true);
         assert!(cluster.simulation.block_on(cluster.get_member(0).append()).is_err());
         cluster.kill(0);
         disk.set_syncs_failing(false);
+        disk.set_truncations_failing(false);
         cluster.start(0);
         cluster.append(0, 3);
         cluster.lose_power(0);
@@ -56,6 +58,18 @@ pub(crate) fn a_restart_after_a_failed_sync_builds_on_no_lost_frame() {
         }
         cluster.check_convergence();
     }
+}
+
+#[test]
+fn a_failed_sync_leaves_no_part_of_its_frame() {
+    let mut cluster = Cluster::new(1, 1, &Tuning::default(), &MachineConfig::default());
+    let disk = cluster.machines[0].disk();
+    cluster.start(0);
+    cluster.append(0, 3);
+    let files = disk.take_image().files;
+    disk.set_syncs_failing(true);
+    assert!(cluster.simulation.block_on(cluster.get_member(0).append()).is_err());
+    assert!(disk.take_image().files == files);
 }
 
 #[test]
