@@ -27,5 +27,4 @@ gets the second option, before each forwarded chunk and after each capture, and 
 overlayfs. The supervisor's own pages of such a guest are a second copy, so a lost one is written
 again (`bugs/lost-second-copy-ends-eager-guest.md`).
 
-A lost page that the saved snapshot also holds could be loaded again. That was not built: the host
-stops paging once no page is missing, and the loss is reported like any crash of a VM.
+A lost page that the saved snapshot also holds is repaired (`bugs/lost-saved-page-ends-vm.md`).

@@ -10,7 +10,7 @@ use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use crate::RestoreError;
 use crate::format::{FormatError, Hash, hash_bytes};
-use crate::io::Reservation;
+use crate::io::{IoClass, Reservation};
 use crate::marker::MISSING_MARKER;
 use crate::store::requests::Operation;
 use crate::store::unreadable::FailedReads;
@@ -133,13 +133,15 @@ impl Operation<'_> {
         decode: &Arc<impl Fn(&[u8]) -> Result<T, FormatError> + Send + Sync + 'static>,
     ) -> Option<(T, Reservation)> {
         if let Some(data) = fetched_data {
-            let reservation = self.reserve_target_buffer(target).await;
+            let reservation =
+                self.reserve_local_buffer(target, self.reserve_target_buffer(target)).await;
             let result = self.decode_download(target, data, reservation, decode).await;
             return result.inspect_err(|_| self.record_invalid_read(&target.key)).ok();
         }
         let cache = self.cache.filter(|it| it.contains_object(&target.key, target.range.end))?;
         self.wait_for_disk().await;
-        let reservation = self.reserve_decode_buffer(target).await;
+        let reservation =
+            self.reserve_local_buffer(target, self.reserve_decode_buffer(target)).await;
         let data = cache.read_range(self.class, &target.key, target.range.clone()).await?;
         let length = data.len() as u64;
         let result = self.decode_bytes(target, data, reservation, decode).await;
@@ -147,6 +149,20 @@ impl Operation<'_> {
         record_coverage("cache_read_valid");
         self.engine.stats.lock().cached_bytes += length;
         Some(output)
+    }
+
+    /// Reserves the buffer of a fault in a budget that an outage cannot exhaust. Other classes use
+    /// `reserve_shared`.
+    async fn reserve_local_buffer(
+        &self,
+        target: &ReadTarget,
+        reserve_shared: impl Future<Output = Reservation>,
+    ) -> Reservation {
+        let bytes = target.range.end - target.range.start + target.output_bytes;
+        match self.class {
+            IoClass::Fault => self.engine.io.local_fault_budget.reserve(self.class, bytes).await,
+            _ => reserve_shared.await,
+        }
     }
 
     async fn reserve_target_buffer(&self, target: &ReadTarget) -> Reservation {

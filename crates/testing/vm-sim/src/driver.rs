@@ -44,6 +44,7 @@ impl SimDriver {
         let (agent_runtime, lease) = (self.agent_runtime.clone(), self.lease.clone());
         VmHandle {
             vm,
+            machine: self.machine.clone(),
             agent_runtime,
             instance: self.instance,
             lease,

@@ -12,15 +12,16 @@ use sandplane_lifecycle::{LeasePeriod, SnapshotId, VmSize};
 use sandplane_runtime::{Request, Response, Runtime};
 use sandplane_vm::{
     AccessedPages, Capture, CaptureInfo, Device, Geometry, MissingPages, PageFault, PageWriter,
-    Pager, RoaringBitmap, Vm, VmError,
+    Pager, RoaringBitmap, StorageNeeds, Vm, VmError,
 };
 use sandplane_vm_stand_in::{CaptureNumber, DriverInstance, LatestRun, Lease};
 
-use crate::{SimVm, VmEvent};
+use crate::{SimVm, VmEvent, VmMachine};
 
 #[derive(Clone)]
 pub(crate) struct VmHandle {
     pub(crate) vm: Arc<SimVm>,
+    pub(crate) machine: VmMachine,
     pub(crate) agent_runtime: Runtime,
     pub(crate) instance: DriverInstance,
     pub(crate) lease: Arc<dyn Lease>,
@@ -254,6 +255,30 @@ impl Vm for VmHandle {
         Box::pin(self.deliver_request(request))
     }
 
+    async fn wait_for_storage_needs(&self, known: &StorageNeeds) -> StorageNeeds {
+        let needs = self.vm.guest.wait_for_storage_needs(known).await;
+        let latencies = &self.vm.guest.platform().environment.config.latencies.control;
+        self.agent_runtime.sleep(*latencies.start()).await;
+        if self.vm.has_exited() { future::pending().await } else { needs }
+    }
+
+    async fn repair_pages(
+        &self,
+        device: Device,
+        pages: &RoaringBitmap,
+        data: Bytes,
+    ) -> Result<(), VmError> {
+        let pages = pages.clone();
+        self.submit(move |it| {
+            if it.vm.guest.lock_control(it.instance)?.repair_pages(device, &pages, &data)?.is_some()
+            {
+                it.machine.crash_vm(it.vm.key());
+            }
+            Ok(())
+        })
+        .await
+    }
+
     async fn wait_for_exit(&self) {
         self.vm.wait_for_exit().await;
     }
@@ -282,7 +307,11 @@ impl Capture for SimCapture {
         if vm.has_exited() && vm.get_change_count() != self.change_count {
             return Err(VmError::Exited);
         }
-        let data = plan.apply(|| vm.guest.read_capture(self.number, device, pages))?;
+        let read_capture = || {
+            let result = vm.guest.read_capture(self.number, device, pages);
+            result.map_err(|error| if vm.has_exited() { VmError::Exited } else { error })
+        };
+        let data = plan.apply(read_capture)?;
         environment.charge_disk(device, data.len()).await;
         Ok(data)
     }

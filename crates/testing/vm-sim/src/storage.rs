@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sandplane_vm::{Device, Geometry, PAGE_BYTES, PageSets};
-use sandplane_vm_stand_in::{Area, Storage};
+use sandplane_vm_stand_in::{Area, LOST_PAGE, Storage};
 
 use crate::Faults;
 
@@ -24,6 +24,8 @@ pub(crate) struct MemoryStorage {
     faults: Arc<Mutex<Faults>>,
     /// Number of calls of [`Storage::record_change`].
     pub(crate) change_count: u64,
+    /// Live pages that cannot be read until they are repaired. Their bytes stay, as their checksums.
+    pub(crate) lost_pages: Mutex<PageSets>,
 }
 
 impl MemoryStorage {
@@ -35,7 +37,14 @@ impl MemoryStorage {
                 .next_power_of_two()
                 .clamp(MIN_BLOCK_BYTES, PAGE_BYTES.into()),
         };
-        Self { areas: Default::default(), page_bytes, block_bytes, faults, change_count: 0 }
+        Self {
+            areas: Default::default(),
+            page_bytes,
+            block_bytes,
+            faults,
+            change_count: 0,
+            lost_pages: Mutex::default(),
+        }
     }
 
     /// Hashes the live contents. A block of zeros hashes like a missing one.
@@ -110,6 +119,13 @@ fn hash_block(hasher: &mut Hasher, device: Device, index: u64, block: &[u8]) {
 
 impl Storage for MemoryStorage {
     fn read_at(&self, area: Area, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let end = (offset + buffer.len() as u64).div_ceil(self.page_bytes);
+        let pages = (offset / self.page_bytes) as u32..end as u32;
+        if let Area::Live(device) = area
+            && self.lost_pages.lock()[device as usize].range_cardinality(pages) > 0
+        {
+            return Err(LOST_PAGE.into());
+        }
         self.copy_bytes(area, offset, buffer);
         Ok(())
     }
@@ -135,5 +151,14 @@ impl Storage for MemoryStorage {
 
     fn record_change(&mut self) {
         self.change_count += 1;
+    }
+
+    fn repair_page(&mut self, device: Device, offset: u64, page: &[u8]) -> io::Result<bool> {
+        let mut expected = vec![0; page.len()];
+        self.copy_bytes(Area::Live(device), offset, &mut expected);
+        if page == expected {
+            self.lost_pages.get_mut()[device as usize].remove((offset / self.page_bytes) as u32);
+        }
+        Ok(page == expected)
     }
 }

@@ -3,7 +3,6 @@
 use std::pin::pin;
 use std::sync::{Arc, OnceLock, Weak};
 
-use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{self, Either};
 use parking_lot::Mutex;
@@ -136,8 +135,17 @@ impl SimVm {
 
     /// Returns the missing pages on which an access is blocked.
     pub fn list_page_faults(&self) -> Vec<PageFault> {
-        let find_next = |previous| self.guest.wait_for_fault(previous).now_or_never();
-        std::iter::successors(find_next(None), |&fault| find_next(Some(fault))).collect()
+        self.guest.list_faults()
+    }
+
+    /// Makes every page that the VM holds unreadable, as a failed writeback can, if `is_lost` selects
+    /// it. The VM exits at one that its agent cannot repair.
+    pub fn lose_pages(&self, mut is_lost: impl FnMut(Device, u32) -> bool) {
+        for device in Device::ALL {
+            let pages = self.guest.list_resident_pages(device).into_iter();
+            let pages: Vec<_> = pages.filter(|&page| is_lost(device, page)).collect();
+            self.guest.inspect_storage(|it| it.lost_pages.lock()[device as usize].extend(pages));
+        }
     }
 
     /// Hashes memory and disk. Equal contents in an equal geometry give an equal hash. Missing

@@ -71,10 +71,8 @@ impl ProcessCapture {
         let (memory, disk, change_counter) =
             (take_descriptor()?, take_descriptor()?, take_descriptor()?);
         let disk_checksums = stamps.is_none().then(take_descriptor).transpose()?;
-        let files =
-            [(memory, descriptors.next()), (disk, disk_checksums)].map(|(data, checksums)| {
-                PageFile { data: data.into(), checksums: checksums.map(File::from) }
-            });
+        let files = [(memory, descriptors.next()), (disk, disk_checksums)]
+            .map(|(data, checksums)| PageFile::new(data.into(), checksums.map(File::from)));
         let files = CapturedFiles {
             readable_pages: info.compute_readable_pages(),
             info,

@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use sandplane_vm::PAGE_BYTES;
@@ -43,6 +43,8 @@ pub(crate) struct PageFile {
     pub(crate) data: File,
     /// [`compute_checksum`] of each page. `None` if `data` is itself a memfd.
     pub(crate) checksums: Option<File>,
+    /// The first failed writeback of `data`, which the kernel reports only once.
+    writeback_error: OnceLock<io::Error>,
 }
 
 /// A page of zeros has the checksum 0, so a hole in the data is a hole in the checksums. A CRC would
@@ -71,28 +73,35 @@ pub fn poll_writeback_error(file: &File) -> io::Result<()> {
 }
 
 impl PageFile {
+    pub(crate) fn new(data: File, checksums: Option<File>) -> Self {
+        Self { data, checksums, writeback_error: OnceLock::new() }
+    }
+
     /// Extends the empty file `data` to `length` zeros.
     pub(crate) fn create(data: File, length: u64) -> io::Result<Self> {
         let checksums = File::from(memfd_create("sandplane-checksums", MemfdFlags::CLOEXEC)?);
         data.set_len(length)?;
         checksums.set_len(get_checksum_offset(length))?;
-        Ok(Self { data, checksums: Some(checksums) })
+        Ok(Self::new(data, Some(checksums)))
     }
 
     /// Creates `length` zeros in a memfd.
     pub(crate) fn create_in_memory(length: u64) -> io::Result<Self> {
         let data = File::from(memfd_create("sandplane-memory", MemfdFlags::CLOEXEC)?);
         data.set_len(length)?;
-        Ok(Self { data, checksums: None })
+        Ok(Self::new(data, None))
     }
 
     /// Like [`Self::read_verified`], and tells a lost page from a read that may succeed later. Only
     /// the VM calls this, because the kernel reports a writeback error once.
     pub(crate) fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<(), PageFileError> {
         let has_lost_pages = || {
-            poll_writeback_error(&self.data)
-                .is_err_and(|it| it.kind() != io::ErrorKind::Unsupported)
-                || self.is_shut_down()
+            if let Err(error) = poll_writeback_error(&self.data)
+                && error.kind() != io::ErrorKind::Unsupported
+            {
+                self.writeback_error.set(error).ok();
+            }
+            self.writeback_error.get().is_some() || self.is_shut_down()
         };
         self.read_verified(offset, buffer).map_err(|error| match error {
             PageFileError::Io(error) if is_io_error(&error) && has_lost_pages() => {
@@ -135,6 +144,14 @@ impl PageFile {
             Some(index) => Err(PageFileError::Mismatch { offset: offset + (index * PAGE) as u64 }),
             None => Ok(()),
         }
+    }
+
+    /// Returns whether `page` is what was last written at `offset`, without reading the data.
+    pub(crate) fn matches_checksum(&self, offset: u64, page: &[u8]) -> io::Result<bool> {
+        let Some(checksums) = &self.checksums else { return Ok(false) };
+        let mut expected = [0; CHECKSUM_BYTES];
+        checksums.read_exact_at(&mut expected, get_checksum_offset(offset))?;
+        Ok(compute_checksum(page) == expected)
     }
 
     /// Writes a non-empty prefix of `data` at `offset`, and returns its length.

@@ -15,7 +15,8 @@ use sandplane_lifecycle::{LeasePeriod, SnapshotId};
 use sandplane_protocol::guest::GUEST_AGENT_HEADER;
 use sandplane_runtime::{Body, Request, Response};
 use sandplane_vm::{
-    AccessedPages, Capture, Device, Geometry, PageWriter, Pager, RoaringBitmap, Vm, VmError,
+    AccessedPages, Capture, Device, Geometry, PageWriter, Pager, RoaringBitmap, StorageNeeds, Vm,
+    VmError,
 };
 
 use crate::capture::ProcessCapture;
@@ -129,21 +130,45 @@ impl Vm for Connection {
     }
 
     async fn wait_for_reboot(&self, known_count: u64) -> u64 {
-        while !self.endpoint.process.has_exited() {
-            let command = Command::WaitForReboot { known_count };
-            match self.exchange_unordered(&mut None, command, &[], &[]).await.map(|it| it.message) {
-                Ok(Reply::RebootCount(reboot_count)) => return reboot_count,
-                Ok(_) => break,
-                // The VM is exiting, or is of a release whose guests do not reboot.
-                Err(error) if error.kind() == ErrorKind::UnexpectedEof => break,
-                Err(_) => tokio::time::sleep(RECONNECT_DELAY).await,
-            }
+        match self.wait_for_reply(|| Command::WaitForReboot { known_count }).await {
+            Some(Reply::RebootCount(reboot_count)) => reboot_count,
+            _ => std::future::pending().await,
         }
-        std::future::pending().await
+    }
+
+    async fn wait_for_storage_needs(&self, known: &StorageNeeds) -> StorageNeeds {
+        match self.wait_for_reply(|| Command::WaitForStorageNeeds(known.clone())).await {
+            Some(Reply::StorageNeeds(needs)) => needs,
+            _ => std::future::pending().await,
+        }
+    }
+
+    async fn repair_pages(
+        &self,
+        device: Device,
+        pages: &RoaringBitmap,
+        data: Bytes,
+    ) -> Result<(), VmError> {
+        let command = Command::RepairPages(device, pages.clone());
+        self.send_unordered(&mut None, command, &data, &[]).await.map(drop)
     }
 }
 
 impl Connection {
+    /// Sends a command that waits for an event, and again whenever its connection fails. Returns `None`
+    /// if the VM has exited or does not know the command.
+    async fn wait_for_reply(&self, create_command: impl Fn() -> Command) -> Option<Reply> {
+        while !self.endpoint.process.has_exited() {
+            match self.exchange_unordered(&mut None, create_command(), &[], &[]).await {
+                Ok(frame) => return Some(frame.message),
+                // The VM is exiting, or is of an earlier release.
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => break,
+                Err(_) => tokio::time::sleep(RECONNECT_DELAY).await,
+            }
+        }
+        None
+    }
+
     async fn deliver_request(&self, mut request: Request) -> Result<Response, VmError> {
         // These describe the caller's connection. `Connection: close` would let the VM close the
         // socket during the upload of a refused body, and the refusal could be lost.

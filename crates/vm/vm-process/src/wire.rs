@@ -18,7 +18,7 @@ use rustix::net::{
     SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
 };
 use sandplane_lifecycle::{LeasePeriod, SnapshotId, VmSize};
-use sandplane_vm::{AccessedPages, Device, PageFault, PageSets, RoaringBitmap};
+use sandplane_vm::{AccessedPages, Device, PageFault, PageSets, RoaringBitmap, StorageNeeds};
 use sandplane_vm_stand_in::{CaptureNumber, DriverInstance};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -80,6 +80,10 @@ pub(crate) enum Command {
     },
     /// The descriptor is a file that starts with the pages.
     InstallStagedPages(Device, RoaringBitmap),
+    /// Closing the connection cancels the wait.
+    WaitForStorageNeeds(StorageNeeds),
+    /// The payload holds the pages.
+    RepairPages(Device, RoaringBitmap),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -120,6 +124,7 @@ pub(crate) enum Reply {
         reply: CaptureReply,
         clean_pages: PageSets,
     },
+    StorageNeeds(StorageNeeds),
 }
 
 #[derive(Serialize, Deserialize)]

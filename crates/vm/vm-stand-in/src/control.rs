@@ -98,7 +98,19 @@ impl<P: Platform> Control<'_, P> {
     ) -> Result<RoaringBitmap, VmError> {
         let installed = self.state.pages.install(device, pages, data);
         self.guest.faults.resolved.notify_waiters();
+        let installed = installed.inspect_err(|error| self.guest.needs.record_write_error(error));
         installed.map_err(describe_failure("install pages"))
+    }
+
+    /// Writes those of `pages` that are lost. Returns the first that had other contents, at which the
+    /// caller must end the VM.
+    pub fn repair_pages(
+        mut self,
+        device: Device,
+        pages: &RoaringBitmap,
+        data: &[u8],
+    ) -> Result<Option<u32>, VmError> {
+        self.state.pages.repair(device, pages, data).map_err(describe_failure("repair pages"))
     }
 
     /// Returns the pages that are still missing.

@@ -12,6 +12,7 @@ use crate::dirty::DirtyTracker;
 use crate::pages::Pages;
 use crate::paging::FaultQueue;
 use crate::serve::Admission;
+use crate::storage_needs::NeedTracker;
 use crate::{CaptureNumber, DriverInstance, Lease, Platform};
 
 /// One stand-in VM. It owns no task and no timer.
@@ -21,6 +22,7 @@ pub struct Guest<P: Platform> {
     pub(crate) state: Mutex<State<P::Storage>>,
     pub(crate) admission: Admission,
     pub(crate) faults: FaultQueue,
+    pub(crate) needs: Arc<NeedTracker>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,8 +78,9 @@ pub fn validate_geometry(geometry: Geometry) -> Result<(), VmError> {
 impl<P: Platform> Guest<P> {
     /// Creates a frozen guest on zeroed `storage`. `geometry` has passed [`validate_geometry`].
     pub fn new(platform: P, storage: P::Storage, geometry: Geometry) -> Self {
+        let needs = Arc::<NeedTracker>::default();
         let state = State {
-            pages: Pages::new(storage, geometry),
+            pages: Pages::new(storage, geometry, needs.clone()),
             device_state: DeviceState::default(),
             phase: Phase::Restoring,
             latest_instance: DriverInstance::default(),
@@ -91,6 +94,7 @@ impl<P: Platform> Guest<P> {
             state: Mutex::new(state),
             admission: Admission::new(),
             faults: FaultQueue::default(),
+            needs,
         }
     }
 

@@ -16,11 +16,12 @@ mod platform;
 mod request;
 mod run_number;
 mod serve;
+mod storage_needs;
 
 pub use control::{Control, DriverInstance};
 pub use guest::{Guest, validate_geometry};
 pub use pages::{CaptureNumber, read_page_runs};
-pub use platform::{AppliedWrite, Area, Lease, Platform, Storage};
+pub use platform::{AppliedWrite, Area, LOST_PAGE, Lease, Platform, Storage};
 pub use request::{MAX_DIGEST_BYTES, MAX_DIGEST_RANGES};
 pub use run_number::{LatestRun, get_run_number};
 pub use serve::MAX_OPEN_REQUESTS;

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use sandplane_lifecycle::SnapshotId;
 use sandplane_protocol::guest::ByteRange;
@@ -14,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::accesses::AccessLog;
 use crate::dirty::{DirtyTracker, count_union};
 use crate::paging::Access;
-use crate::{Area, Storage};
+use crate::storage_needs::NeedTracker;
+use crate::{Area, LOST_PAGE, Storage};
 
 /// Identifies one capture of one VM, even if its snapshot id is used again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,10 +66,11 @@ pub(crate) struct Pages<S> {
     /// For each device, an undo that could not be written, as on a full copy-on-write file system.
     /// Reads and captures apply it in memory. Nothing else is written to the device before it.
     pending_undos: [Option<Undo>; 2],
+    needs: Arc<NeedTracker>,
 }
 
 impl<S: Storage> Pages<S> {
-    pub(crate) fn new(storage: S, geometry: Geometry) -> Self {
+    pub(crate) fn new(storage: S, geometry: Geometry, needs: Arc<NeedTracker>) -> Self {
         Self {
             storage,
             dirty: DirtyTracker::default(),
@@ -78,6 +81,7 @@ impl<S: Storage> Pages<S> {
             latest_capture: CaptureNumber::default(),
             open_capture: None,
             pending_undos: Default::default(),
+            needs,
         }
     }
 
@@ -147,6 +151,47 @@ impl<S: Storage> Pages<S> {
         self.resident[device as usize] |= &installed;
         self.missing.pages[device as usize] -= &installed;
         Ok(installed)
+    }
+
+    /// Writes those of `pages` that are lost. Returns the first that had other contents, if any.
+    pub(crate) fn repair(
+        &mut self,
+        device: Device,
+        pages: &RoaringBitmap,
+        data: &[u8],
+    ) -> io::Result<Option<u32>> {
+        self.validate_page_data(device, pages, data)?;
+        let lost_pages = self.needs.get_lost_pages(device);
+        let zeros = vec![0; self.geometry.page_bytes as usize];
+        let pages = pages.iter().zip(data.chunks(zeros.len()));
+        for (page, data) in pages.filter(|(page, _)| lost_pages.contains(*page)) {
+            let offset = u64::from(page) * zeros.len() as u64;
+            // The storage of a missing page holds zeros.
+            if !self.storage.repair_page(device, offset, data)?
+                && !self.storage.repair_page(device, offset, &zeros)?
+            {
+                return Ok(Some(page));
+            }
+            self.needs.record_repair(device, page);
+        }
+        Ok(None)
+    }
+
+    /// Reads the storage, and asks for the repair of each page that it has lost in that range.
+    fn read_live_area(&self, device: Device, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let is_lost = |result: &io::Result<()>| matches!(result, Err(it) if it.kind() == LOST_PAGE);
+        let result = self.storage.read_at(Area::Live(device), offset, buffer);
+        if is_lost(&result) {
+            let known_pages = self.needs.get_lost_pages(device);
+            let mut data = vec![0; self.geometry.page_bytes as usize];
+            let pages = self.get_page_range(offset, buffer.len()).filter(|&page| {
+                let offset = u64::from(page) * data.len() as u64;
+                !known_pages.contains(page)
+                    && is_lost(&self.storage.read_at(Area::Live(device), offset, &mut data))
+            });
+            self.needs.add_lost_pages(device, pages.collect());
+        }
+        result
     }
 
     fn validate_page_indexes(&self, device: Device, pages: &RoaringBitmap) -> io::Result<()> {
@@ -228,7 +273,7 @@ impl<S: Storage> Pages<S> {
         if self.resident[device as usize].range_cardinality(pages) == 0 {
             return Ok(());
         }
-        self.storage.read_at(Area::Live(device), offset, buffer)?;
+        self.read_live_area(device, offset, buffer)?;
         if let Some(undo) = &self.pending_undos[device as usize] {
             undo.overlay(offset, buffer);
         }
@@ -237,6 +282,10 @@ impl<S: Storage> Pages<S> {
 
     /// Writes all of `data`, or nothing. No page may block the write.
     pub(crate) fn write(&mut self, device: Device, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.try_write(device, offset, data).inspect_err(|it| self.needs.record_write_error(it))
+    }
+
+    fn try_write(&mut self, device: Device, offset: u64, data: &[u8]) -> io::Result<()> {
         self.apply_pending_undo(device)?;
         let mut old_data = vec![0; data.len()];
         self.read_storage(device, offset, &mut old_data)?;
@@ -292,18 +341,20 @@ impl<S: Storage> Pages<S> {
     }
 
     fn preserve_captured_pages(&mut self, device: Device, pages: Range<u32>) -> io::Result<()> {
-        let Some(capture) = &mut self.open_capture else { return Ok(()) };
-        let preserved = &mut capture.preserved[device as usize];
+        let Some(capture) = &self.open_capture else { return Ok(()) };
+        let preserved = &capture.preserved[device as usize];
         let captured = capture.pages[device as usize].range(pages);
         let pages: RoaringBitmap = captured.filter(|&page| !preserved.contains(page)).collect();
         for (offset, span) in iterate_page_runs(&pages, self.geometry.page_bytes) {
             record_coverage("captured_page_overwritten");
             let mut data = vec![0; span.len()];
-            self.storage.read_at(Area::Live(device), offset, &mut data)?;
+            self.read_live_area(device, offset, &mut data)?;
             write_all(&mut self.storage, Area::Preserved(device), offset, &data)
                 .map_err(|failure| failure.error)?;
         }
-        *preserved |= pages;
+        if let Some(capture) = &mut self.open_capture {
+            capture.preserved[device as usize] |= pages;
+        }
         Ok(())
     }
 

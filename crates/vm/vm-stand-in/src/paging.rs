@@ -23,11 +23,18 @@ pub(crate) enum Access {
 /// The pages on which accesses are blocked.
 #[derive(Default)]
 pub(crate) struct FaultQueue {
-    /// Each fault and its number of blocked accesses, oldest first.
-    entries: Mutex<Vec<(PageFault, usize)>>,
+    /// Oldest first.
+    entries: Mutex<Vec<Entry>>,
     raised: Notify,
     /// Notified when pages may have stopped being missing.
     pub(crate) resolved: Notify,
+}
+
+struct Entry {
+    fault: PageFault,
+    access_count: usize,
+    /// Whether a wait has returned this entry, and therefore all before it.
+    is_reported: bool,
 }
 
 /// Keeps a fault in its queue until it is dropped.
@@ -40,9 +47,9 @@ impl FaultQueue {
     fn raise_fault(&self, fault: PageFault) -> FaultGuard<'_> {
         record_coverage("guest_page_fault");
         let mut entries = self.entries.lock();
-        match entries.iter_mut().find(|(queued, _)| *queued == fault) {
-            Some((_, access_count)) => *access_count += 1,
-            None => entries.push((fault, 1)),
+        match entries.iter_mut().find(|entry| entry.fault == fault) {
+            Some(entry) => entry.access_count += 1,
+            None => entries.push(Entry { fault, access_count: 1, is_reported: false }),
         }
         drop(entries);
         self.raised.notify_waiters();
@@ -52,9 +59,9 @@ impl FaultQueue {
 
 impl Drop for FaultGuard<'_> {
     fn drop(&mut self) {
-        self.queue.entries.lock().retain_mut(|(fault, access_count)| {
-            *access_count -= usize::from(*fault == self.fault);
-            *access_count > 0
+        self.queue.entries.lock().retain_mut(|entry| {
+            entry.access_count -= usize::from(entry.fault == self.fault);
+            entry.access_count > 0
         });
     }
 }
@@ -64,19 +71,29 @@ impl<P: Platform> Guest<P> {
     pub async fn wait_for_fault(&self, previous: Option<PageFault>) -> PageFault {
         loop {
             let raised = self.faults.raised.notified();
-            if let Some(fault) = self.find_fault_after(previous) {
+            if let Some(fault) = self.report_fault_after(previous) {
                 return fault;
             }
             raised.await;
         }
     }
 
-    fn find_fault_after(&self, previous: Option<PageFault>) -> Option<PageFault> {
+    fn report_fault_after(&self, previous: Option<PageFault>) -> Option<PageFault> {
+        let state = self.state.lock();
+        let mut entries = self.faults.entries.lock();
+        // A fault that has ended and was raised again can be behind one that was never reported.
+        let is_previous = |entry: &Entry| Some(entry.fault) == previous && entry.is_reported;
+        let start = entries.iter().position(is_previous).map_or(0, |index| index + 1);
+        let entry = entries[start..].iter_mut().find(|it| state.pages.is_missing(it.fault))?;
+        entry.is_reported = true;
+        Some(entry.fault)
+    }
+
+    /// Returns the missing pages on which an access is blocked, oldest first.
+    pub fn list_faults(&self) -> Vec<PageFault> {
         let state = self.state.lock();
         let entries = self.faults.entries.lock();
-        let previous_index = entries.iter().position(|(fault, _)| Some(*fault) == previous);
-        let mut later = entries[previous_index.map_or(0, |index| index + 1)..].iter();
-        later.find(|(fault, _)| state.pages.is_missing(*fault)).map(|(fault, _)| *fault)
+        entries.iter().map(|it| it.fault).filter(|&fault| state.pages.is_missing(fault)).collect()
     }
 
     /// Returns the pages that are still missing.

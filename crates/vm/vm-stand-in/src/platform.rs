@@ -39,6 +39,9 @@ impl Area {
     }
 }
 
+/// The kind of error of a [`Storage`] that has lost a live page, and accepts its repair.
+pub const LOST_PAGE: io::ErrorKind = io::ErrorKind::InvalidData;
+
 /// Holds a VM's pages. The guest only passes ranges that lie inside the device.
 pub trait Storage: Send {
     /// Fills `buffer` with the bytes that were last written at `offset`, and never with others.
@@ -50,6 +53,12 @@ pub trait Storage: Send {
     fn clear(&mut self, area: Area) -> io::Result<()>;
     /// Called before a change of live pages that a capture may hold. An install is no such change.
     fn record_change(&mut self) {}
+    /// Makes a later access to a lost page fail with [`LOST_PAGE`], instead of ending the VM.
+    fn enable_repairs(&mut self) {}
+    /// Stores `page` at `offset` if that is what was last written there, and returns whether it is.
+    fn repair_page(&mut self, _device: Device, _offset: u64, _page: &[u8]) -> io::Result<bool> {
+        Ok(false)
+    }
 }
 
 /// The lease of one driver instance, readable while its agent is dead or paused.

@@ -33,7 +33,8 @@ use crate::request::{
     Route, check_limit, parse_route, validate_background_writes, validate_digest, validate_range,
 };
 use crate::run_number::get_run_number;
-use crate::{AppliedWrite, Guest, Platform};
+use crate::storage_needs::is_out_of_space;
+use crate::{AppliedWrite, Guest, LOST_PAGE, Platform};
 
 /// Maximum number of requests in one guest. Further requests get `overloaded`.
 pub const MAX_OPEN_REQUESTS: usize = 1024;
@@ -79,6 +80,7 @@ enum Operation {
 enum Refusal {
     Frozen,
     Error(ApiError),
+    Storage(io::Error),
 }
 
 /// The execution lock, and the guest's write counters at the time at which it was acquired.
@@ -103,11 +105,7 @@ impl From<ApiError> for Refusal {
 
 impl From<io::Error> for Refusal {
     fn from(error: io::Error) -> Self {
-        let code = match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => ErrorCode::NoCapacity,
-            _ => ErrorCode::Unavailable,
-        };
-        Self::Error(code.with_message(format_args!("the VM's storage failed: {error}")))
+        Self::Storage(error)
     }
 }
 
@@ -171,7 +169,7 @@ impl<P: Platform> Guest<P> {
     /// The only error is [`VmError::Frozen`]: the request was not applied and never will be. If the
     /// guest stops between applying a request and answering it, the response is a 503.
     pub async fn serve_request(&self, request: Request) -> Result<Response, VmError> {
-        let run_ended = pin!(self.admission.run_ended.notified());
+        let mut run_ended = pin!(self.admission.run_ended.notified());
         let run_number =
             get_run_number(request.headers()).unwrap_or_else(|| self.state.lock().ended_run_count);
         drop(self.lock_running(run_number).map_err(|_| VmError::Frozen)?);
@@ -180,18 +178,28 @@ impl<P: Platform> Guest<P> {
             return Ok(ErrorCode::Overloaded.with_message(message).into_response());
         };
         let reception = pin!(self.receive(run_number, request));
-        let result = match future::select(run_ended, reception).await {
+        let result = match future::select(run_ended.as_mut(), reception).await {
             Either::Left(_) => {
                 record_coverage("freeze_during_request_body");
                 return Err(VmError::Frozen);
             }
             Either::Right((Err(error), _)) => Err(error),
-            Either::Right((Ok(operation), _)) => self.execute(run_number, operation).await,
+            Either::Right((Ok(operation), _)) => {
+                self.execute_with_retries(run_number, operation, run_ended).await
+            }
         };
         let response = match result {
             Ok(response) => response,
             Err(Refusal::Frozen) => return Err(VmError::Frozen),
             Err(Refusal::Error(error)) => return Ok(error.into_response()),
+            Err(Refusal::Storage(error)) => {
+                let code = match is_out_of_space(&error) {
+                    true => ErrorCode::NoCapacity,
+                    false => ErrorCode::Unavailable,
+                };
+                let message = format!("the VM's storage failed: {error}");
+                return Ok(code.with_message(message).into_response());
+            }
         };
         if self.lock_running(run_number).is_err() && !is_bug_planted("r11_no_check_before_response")
         {
@@ -288,11 +296,41 @@ impl<P: Platform> Guest<P> {
         })
     }
 
-    async fn execute(&self, run_number: u64, operation: Operation) -> Result<Response, Refusal> {
+    /// Executes `operation` again after each repair of a lost page, and once after the agent has freed
+    /// space. Other requests run meanwhile.
+    async fn execute_with_retries(
+        &self,
+        run_number: u64,
+        mut operation: Operation,
+        mut run_ended: impl Future<Output = ()> + Unpin,
+    ) -> Result<Response, Refusal> {
+        let mut has_requested_space = false;
+        loop {
+            let wait = match self.execute(run_number, &mut operation).await {
+                Err(Refusal::Storage(error)) if error.kind() == LOST_PAGE => {
+                    Either::Left(self.needs.wait_for_repair())
+                }
+                Err(Refusal::Storage(error)) if is_out_of_space(&error) && !has_requested_space => {
+                    has_requested_space = true;
+                    Either::Right(self.needs.wait_for_space())
+                }
+                result => return result,
+            };
+            if let Either::Left(_) = future::select(&mut run_ended, pin!(wait)).await {
+                return Err(Refusal::Frozen);
+            }
+        }
+    }
+
+    async fn execute(
+        &self,
+        run_number: u64,
+        operation: &mut Operation,
+    ) -> Result<Response, Refusal> {
         let execution = self.start_execution(run_number).await?;
         let write_sequence = execution.write_sequence;
-        match operation {
-            Operation::Write(range, body) => {
+        match *operation {
+            Operation::Write(range, ref body) => {
                 let write_sequence = write_sequence.saturating_add(1);
                 {
                     let mut state = self.lock_running(run_number)?;
@@ -305,16 +343,15 @@ impl<P: Platform> Guest<P> {
                 self.platform.yield_after_io(range.length).await;
                 Ok(Json(GuestStatus { write_sequence }).into_response())
             }
-            Operation::Read(range, reservation) => {
+            Operation::Read(range, ref mut reservation) => {
                 let mut data = Vec::new();
                 self.read_range(run_number, range, &mut data).await?;
                 self.platform.yield_after_io(range.length).await;
-                let body = Bytes::from_owner(Buffer { data, reservation });
+                let body = Bytes::from_owner(Buffer { data, reservation: reservation.take() });
                 Ok(([(WRITE_SEQUENCE_HEADER, write_sequence)], body).into_response())
             }
-            Operation::Digest { request, _reservation } => {
-                Ok(Json(self.compute_digest(run_number, execution, &request).await?)
-                    .into_response())
+            Operation::Digest { ref request, .. } => {
+                Ok(Json(self.compute_digest(run_number, execution, request).await?).into_response())
             }
             Operation::Status => Ok(Json(GuestStatus { write_sequence }).into_response()),
             Operation::SetBackgroundWrites(setting) => {

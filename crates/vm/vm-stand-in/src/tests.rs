@@ -16,7 +16,7 @@ use http::StatusCode;
 use http_body_util::BodyExt;
 use sandplane_lifecycle::{Incarnation, Instant, LeasePeriod, SnapshotId, VmId, VmSize};
 use sandplane_runtime::{Body, Request, Response};
-use sandplane_vm::{Device, Geometry, VmError};
+use sandplane_vm::{Device, Geometry, StorageNeeds, VmError};
 
 use crate::{Area, DriverInstance, Guest, Lease, MAX_OPEN_REQUESTS, Platform, Storage};
 
@@ -144,6 +144,25 @@ fn half_a_write_is_hidden_until_it_can_be_undone() {
     assert_eq!(read_memory(0), "olD ");
     assert!(!guest.has_pending_undo() && read_capture().starts_with(b"old data"));
     assert_eq!(guest.get_write_sequence(), 2);
+}
+
+#[test]
+fn refused_write_is_repeated_once_after_the_agent_has_freed_space() {
+    let guest = start_guest();
+    let mut needs = StorageNeeds::default();
+    assert_eq!(guest.wait_for_storage_needs(&needs).now_or_never(), None);
+    for (freed_bytes, expected) in [(4, StatusCode::OK), (0, StatusCode::SERVICE_UNAVAILABLE)] {
+        guest.platform().writable_bytes.store(0, SeqCst);
+        let mut write =
+            guest.serve_request(create_request("PUT", "/disk?offset=0", "data")).boxed();
+        assert!((&mut write).now_or_never().is_none());
+        needs = guest.wait_for_storage_needs(&needs).now_or_never().unwrap();
+        assert!((&mut write).now_or_never().is_none());
+        guest.platform().writable_bytes.store(freed_bytes, SeqCst);
+        assert_eq!(guest.wait_for_storage_needs(&needs).now_or_never(), None);
+        assert_eq!(futures::executor::block_on(write).unwrap().status(), expected);
+    }
+    assert_eq!(guest.get_write_sequence(), 1);
 }
 
 #[test]

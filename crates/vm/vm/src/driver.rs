@@ -5,6 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use roaring::RoaringBitmap;
 use sandplane_lifecycle::{
     ClusterId, DestroyPermit, HostId, Incarnation, Instant, LeasePeriod, SnapshotId,
     StoredSnapshot, VmKey, VmSize,
@@ -12,7 +13,9 @@ use sandplane_lifecycle::{
 use sandplane_runtime::{Request, Response};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccessedPages, Capture, Geometry, MissingPages, PageWriter, Pager};
+use crate::{
+    AccessedPages, Capture, Device, Geometry, MissingPages, PageWriter, Pager, StorageNeeds,
+};
 
 /// An operation on a VM failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -159,6 +162,20 @@ pub trait Vm: PageWriter {
     /// The request belongs to the run that is current at this call. It is never applied after the
     /// freeze that ends that run, however late it is delivered.
     fn send_request(&self, request: Request) -> BoxFuture<'_, Result<Response, VmError>>;
+    /// Returns the VM's needs once they differ from `known`. The call tells the VM that the host has
+    /// freed what it can for the space requests of `known`.
+    ///
+    /// Until the first call, a VM exits at a lost page and repeats no write. It never completes after
+    /// the VM's exit, or for a VM of an earlier release.
+    async fn wait_for_storage_needs(&self, known: &StorageNeeds) -> StorageNeeds;
+    /// Writes those of `pages` that are lost. `data` holds all of `pages`, concatenated in ascending
+    /// order. The VM exits if a lost page had other contents.
+    async fn repair_pages(
+        &self,
+        device: Device,
+        pages: &RoaringBitmap,
+        data: Bytes,
+    ) -> Result<(), VmError>;
     /// Completes when the VM's process has verifiably ended.
     async fn wait_for_exit(&self);
     /// Returns how often the guest has rebooted since the VM was created, once that exceeds

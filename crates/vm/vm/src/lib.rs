@@ -6,8 +6,10 @@
 mod driver;
 mod pages;
 mod paging;
+mod storage_needs;
 
 pub use driver::{AgentKey, Vm, VmDriver, VmError, VmLookup};
 pub use pages::{Capture, CaptureInfo, Device, Geometry, PAGE_BYTES, PageSets, PageWriter};
 pub use paging::{AccessedPages, MissingPages, PageFault, Pager};
 pub use roaring::RoaringBitmap;
+pub use storage_needs::StorageNeeds;

@@ -60,7 +60,8 @@ pub trait Pager: Send + Sync {
     ) -> Result<(), VmError>;
     /// Returns the pages that are still missing, and the `source` given to `mark_missing`.
     async fn get_missing_pages(&self) -> Result<MissingPages, VmError>;
-    /// Waits for the oldest pending fault. While `previous` is pending, only later faults count.
+    /// Waits for the oldest pending fault. While `previous` has been pending since it was
+    /// returned, only later faults count.
     ///
     /// A fault lasts until its page is installed or its request ends, so none is lost by a
     /// cancellation or a restart of the agent. Waiting does not delay any other operation.

@@ -5,5 +5,6 @@ pub(crate) mod paging;
 mod read_back;
 pub(crate) mod records;
 pub(crate) mod restore;
+pub(crate) mod storage_needs;
 pub(crate) mod task;
 pub(crate) mod transfers;

@@ -20,6 +20,7 @@ use crate::vm::paging::start_paging;
 use crate::vm::read_back::ReadBackRunner;
 use crate::vm::records::{destroy_vm, keep_stored_snapshot, verify_exit};
 use crate::vm::restore::restore_vm;
+use crate::vm::storage_needs::serve_storage_needs;
 use crate::vm::transfers::save_vm;
 
 /// After this the task abandons an operation and asks for the next action, so that a VM that
@@ -57,7 +58,13 @@ pub(crate) async fn run_vm_task(host: Arc<Host>, slot: Arc<VmSlot>) {
         kept_purpose: SnapshotPurpose::Checkpoint,
     };
     let mut read_backs = ReadBackRunner::default();
+    let mut storage_task = None;
     while !task.slot.machine.lock().is_destroyed() {
+        storage_task = storage_task.or_else(|| {
+            let (host, slot, vm) =
+                (task.host.clone(), task.slot.clone(), task.slot.vm.lock().clone()?);
+            Some(task.host.runtime.spawn(serve_storage_needs(host, slot, vm)))
+        });
         let action = task.host.with_machine(&task.slot, |machine, view| machine.next_action(view));
         task.slot.request_signal.notify_waiters();
         task.host.changed_vms.insert(&task.slot.key);

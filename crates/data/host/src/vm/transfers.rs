@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use futures::future::{Either, select};
 use sandplane_lifecycle::{ManifestDigest, Observation, SnapshotOrigin, UploadPlan};
-use sandplane_snapshot::{Rewrite, UploadError, UploadOptions, UploadRequest};
+use sandplane_snapshot::{UploadError, UploadOptions, UploadRequest};
 use sandplane_testpoint::record_coverage;
 use sandplane_vm::{Vm, VmError};
 
 use crate::host::{Host, VmSlot};
 use crate::vm::access_sampler::create_hint;
+use crate::vm::paging::MissingPageSupply;
 
 /// Captures `vm` and uploads the capture. No timeout applies: a capture takes time in proportion to
 /// the VM's size, and the engine retries for as long as the store fails.
@@ -48,12 +49,13 @@ async fn capture_and_upload(
     plan: &UploadPlan,
 ) -> Result<ManifestDigest, UploadError> {
     let UploadPlan { id, ref assignment, is_rewrite, reuse_stored_packs, .. } = *plan;
-    let rewrite = match select(pin!(prepare_capture(host, slot, plan)), vm.wait_for_exit()).await {
-        Either::Left((rewrite, _)) => rewrite,
+    let supply = match select(pin!(prepare_capture(host, slot, plan)), vm.wait_for_exit()).await {
+        Either::Left((supply, _)) => supply,
         Either::Right(_) => return Err(UploadError::Capture(VmError::Exited)),
     };
     let capture = vm.capture(id, assignment.saved_id(), is_rewrite);
     let capture = capture.await.map_err(UploadError::Capture)?;
+    let (capture, rewrite) = supply.complete_capture(&host.engine, capture);
     let is_incremental = capture.info().is_incremental;
     if is_rewrite && is_incremental {
         tracing::error!(vm = %slot.key, snapshot = %id, "the snapshot inherits pages that this host cannot read");
@@ -69,7 +71,7 @@ async fn capture_and_upload(
     let options = UploadOptions {
         working_set: create_hint(host, slot).await,
         handle: slot.upload_handle.clone(),
-        rewrite,
+        rewrite: is_rewrite.then_some(rewrite),
         lineage: Some(assignment.to_lineage()),
     };
     let upload = pin!(host.engine.upload_with_options(request, options));
@@ -91,15 +93,13 @@ async fn wait_for_replaceable_capture(slot: &VmSlot) -> VmError {
     }
 }
 
-/// Waits for `plan.delay`, and loads the missing pages if `plan` is a rewrite.
-async fn prepare_capture(host: &Host, slot: &VmSlot, plan: &UploadPlan) -> Option<Rewrite> {
+/// Waits for `plan.delay`, and reads the missing pages if `plan` is a rewrite.
+async fn prepare_capture(host: &Host, slot: &VmSlot, plan: &UploadPlan) -> MissingPageSupply {
     slot.upload_handle.reset_progress(0);
     if !plan.delay.is_zero() {
         host.runtime.sleep(plan.delay).await;
     }
-    if !plan.is_rewrite {
-        return None;
-    }
-    let Some(paging) = slot.paging.lock().upgrade() else { return Some(Rewrite::default()) };
-    Some(Rewrite { page_source: paging.load_readable_pages().await })
+    let paging = slot.paging.lock().upgrade().filter(|_| plan.is_rewrite);
+    let Some(paging) = paging else { return MissingPageSupply::default() };
+    paging.supply_missing_pages().await
 }

@@ -26,6 +26,7 @@ pub(crate) use self::index::EvictionSignal;
 use self::index::Index;
 pub use self::names::format_cache_file_name;
 use self::names::{FILE_EXTENSION, PACK_FILE_EXTENSION, format_owner_prefix, parse_file_owner};
+pub use self::space::SpaceClaim;
 use crate::io::{IoClass, PrioritySemaphore};
 
 /// Writes beyond this many pending bytes are dropped, so that a slow disk delays no transfer.
@@ -49,6 +50,8 @@ pub struct ObjectCache {
     space_limit_bytes: AtomicU64,
     /// Total length of the unfinished writes for which space has been reserved.
     started_write_bytes: AtomicU64,
+    /// Sum of the [`SpaceClaim`]s.
+    claimed_bytes: AtomicU64,
     /// Whether the directory may have a cache file that is neither indexed nor being removed.
     has_orphaned_files: AtomicBool,
 }
@@ -68,6 +71,7 @@ impl ObjectCache {
             space_check: tokio::sync::Mutex::default(),
             space_limit_bytes: AtomicU64::new(u64::MAX),
             started_write_bytes: AtomicU64::new(0),
+            claimed_bytes: AtomicU64::new(0),
             has_orphaned_files: AtomicBool::new(false),
         };
         if let Err(error) = cache.load_index().await {

@@ -42,6 +42,8 @@ pub(crate) struct IoScheduler {
     /// A holder of this budget may wait for `restore_budget`, but never the reverse.
     pub(crate) working_set_budget: Budget,
     restore_budget: Budget,
+    /// For faults whose bytes the host has. No holder waits for the store.
+    pub(crate) local_fault_budget: Budget,
     /// For `downloads`. A holder of this budget may wait for `prefetch_budget`, but never the reverse.
     pub(crate) download_budget: Budget,
     pub(crate) downloads: DownloadTable,
@@ -62,6 +64,7 @@ impl IoScheduler {
             promotions: PrioritySemaphore::new(MAX_PROMOTED_VMS),
             working_set_budget: create_budget(config.restore_buffer_bytes),
             restore_budget: create_budget(config.restore_buffer_bytes),
+            local_fault_budget: create_budget(config.restore_buffer_bytes.div_ceil(8)),
             download_budget: create_budget(config.prefetch_buffer_bytes),
             downloads: DownloadTable::default(),
             prefetch_budget: create_budget(config.prefetch_buffer_bytes),

@@ -35,14 +35,32 @@ pub enum ServedFault {
 }
 
 impl PageLoader {
-    /// Installs the page of `fault`.
-    pub async fn serve_fault(&self, fault: PageFault) -> Result<ServedFault, RestoreError> {
+    /// Returns whether the VM may still lack the page of `fault`.
+    pub fn is_page_missing(&self, fault: PageFault) -> bool {
+        self.missing_pages.lock().contains(get_address(fault.device, fault.page))
+    }
+
+    /// Installs the page of `fault` and returns `true`, if that needs no request to the store.
+    pub async fn serve_cached_fault(&self, fault: PageFault) -> Result<bool, RestoreError> {
+        let (_, pack, frame) = self.plan_fault(fault)?;
+        let operation = Operation::for_class(&self.engine, IoClass::Fault);
+        self.load_cached_range(&operation, &pack, &frame).await
+    }
+
+    /// Returns the address of `fault`, its pack and the read of its frame.
+    fn plan_fault(&self, fault: PageFault) -> Result<(u32, PackPages, FrameRead), RestoreError> {
         record_coverage("page_fault_served");
         let address = get_address(fault.device, fault.page);
         let pack = self.source.find_pack(address);
         let pack = pack.ok_or_else(|| self.describe_unknown_page(address))?;
-        let operation = Operation::for_class(&self.engine, IoClass::Fault);
         let frame = self.plan_read(&pack, address, &self.select_frame(&pack, address));
+        Ok((address, pack, frame))
+    }
+
+    /// Installs the page of `fault`.
+    pub async fn serve_fault(&self, fault: PageFault) -> Result<ServedFault, RestoreError> {
+        let (address, pack, frame) = self.plan_fault(fault)?;
+        let operation = Operation::for_class(&self.engine, IoClass::Fault);
         if self.load_cached_range(&operation, &pack, &frame).await? {
             return Ok(ServedFault::Cache);
         }

@@ -91,7 +91,9 @@ impl PageLoader {
                 *self.install_queue.refused_chunk.lock() = Some((chunk.clone(), data));
                 return Err(RestoreError::Writer(error));
             }
-            self.engine.stats.lock().restored_bytes += length;
+            if self.has_vm {
+                self.engine.stats.lock().restored_bytes += length;
+            }
         }
         *self.missing_pages.lock() -= chunk;
         Ok(())

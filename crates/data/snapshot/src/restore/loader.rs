@@ -55,6 +55,8 @@ pub struct PageLoader {
     pub(super) claimed_pages: RoaringBitmap,
     /// Set once `claimed_pages` are installed.
     pub(super) working_set_end: Signal,
+    /// Whether `pager` is that of a VM, so that its pages count as installed.
+    pub(super) has_vm: bool,
     promotion_request: Signal,
     /// Whether [`Self::load_pages`] was called.
     has_started: AtomicBool,
@@ -63,14 +65,14 @@ pub struct PageLoader {
 impl PageLoader {
     pub(super) fn new(
         engine: Arc<Shared>,
-        source: PageSource,
+        source: Arc<PageSource>,
         pager: Arc<dyn Pager>,
         geometry: Geometry,
     ) -> Self {
         let missing_pages = Mutex::new(&source.own_pages | &source.template_pages);
         Self {
             engine,
-            source: source.into(),
+            source,
             pager,
             geometry,
             missing_pages,
@@ -79,6 +81,7 @@ impl PageLoader {
             install_queue: InstallQueue::default(),
             claimed_pages: RoaringBitmap::new(),
             working_set_end: Signal::default(),
+            has_vm: true,
             promotion_request: Signal::default(),
             has_started: false.into(),
         }
@@ -153,7 +156,7 @@ impl PageLoader {
     }
 
     /// Installs the missing pages of `tiers`. Returns the error of a corrupt range, if there is one.
-    async fn load_tiers(
+    pub(super) async fn load_tiers(
         &self,
         tiers: &[Tier],
         scope: LoadScope,

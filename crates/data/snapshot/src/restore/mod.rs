@@ -3,6 +3,7 @@
 //! `docs/restore.md` describes the phases and why each is safe.
 
 mod eager;
+mod extraction;
 mod faults;
 mod install;
 mod loader;
@@ -113,12 +114,20 @@ impl SnapshotEngine {
         pager: Arc<dyn Pager>,
         geometry: Geometry,
     ) -> Result<PageLoader, RestoreError> {
-        let operation = Operation::for_class(&self.shared, IoClass::WorkingSet);
-        let manifest = operation.read_source_manifest(snapshot).await?;
-        let source = operation.create_page_source(snapshot, &manifest).await?;
+        let source = self.open_page_source(snapshot).await?;
         let loader = PageLoader::new(self.shared.clone(), source, pager, geometry);
         loader.refresh_missing_pages().await?;
         Ok(loader)
+    }
+
+    /// Reads where the pages of `snapshot` are stored.
+    pub async fn open_page_source(
+        &self,
+        snapshot: &SnapshotRef,
+    ) -> Result<Arc<PageSource>, RestoreError> {
+        let operation = Operation::for_class(&self.shared, IoClass::WorkingSet);
+        let manifest = operation.read_source_manifest(snapshot).await?;
+        operation.create_page_source(snapshot, &manifest).await.map(Arc::new)
     }
 }
 
@@ -149,7 +158,7 @@ impl OpenSnapshot {
         let pages = split_page_sets(&(&source.own_pages | &source.template_pages));
         let missing = MissingPages { pages, source: encode_vm_origin(&origin) };
         pager.mark_missing(missing).await.map_err(RestoreError::Writer)?;
-        let mut loader = PageLoader::new(shared.clone(), source, pager, geometry);
+        let mut loader = PageLoader::new(shared.clone(), source.into(), pager, geometry);
         let packs = loader.claim_working_set();
         let loader = Arc::new(loader);
         let installer = loader.clone();

@@ -47,6 +47,11 @@ impl fmt::Debug for PageSource {
 }
 
 impl PageSource {
+    /// Returns the snapshot.
+    pub fn get_snapshot(&self) -> &SnapshotRef {
+        &self.snapshot
+    }
+
     pub(crate) fn get_template(&self) -> Option<&SnapshotRef> {
         self.template.as_ref().map(|template| &template.snapshot)
     }

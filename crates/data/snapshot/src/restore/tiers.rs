@@ -22,7 +22,7 @@ pub(super) struct Tier {
     pub(super) packs: Vec<PackPages>,
 }
 
-fn select_pages(packs: &[PackPages], pages: &RoaringBitmap) -> Vec<PackPages> {
+pub(super) fn select_pages(packs: &[PackPages], pages: &RoaringBitmap) -> Vec<PackPages> {
     packs.iter().filter_map(|pack| pack.select_pages(pages)).collect()
 }
 

@@ -3,23 +3,24 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sandplane_lifecycle::{SessionState, SnapshotOrigin, VmEvent, VmSize};
+use sandplane_lifecycle::{SessionId, SessionState, SnapshotOrigin, VmEvent, VmSize};
 use sandplane_protocol::api::{CreateSession, Template};
 use sandplane_protocol::guest::{ByteRange, Device};
 use sandplane_runtime_sim::MessageAction;
 use sandplane_runtime_sim::ObjectDamage;
 use sandplane_snapshot::UploadRequest;
 use sandplane_vm::Geometry;
+use sandplane_vm_sim::SimVm;
 use sandplane_workload::{Entropy, Extent, Fill, GeneratedCapture};
 
 use crate::script::{FIRST_HOST, Script, create_config, run_script};
 
 const TEMPLATE_BYTES: u64 = 16 * 4096;
 
-async fn register_template(script: &Script) -> Template {
+async fn register_template(script: &Script, memory_bytes: u64) -> Template {
     let (cluster, runtime) = (&script.cluster, script.cluster.client_runtime());
-    let size = VmSize { memory_bytes: TEMPLATE_BYTES, disk_bytes: 4096 };
-    let range = ByteRange { device: Device::Memory, offset: 0, length: TEMPLATE_BYTES };
+    let size = VmSize { memory_bytes, disk_bytes: 4096 };
+    let range = ByteRange { device: Device::Memory, offset: 0, length: memory_bytes };
     let entropy = Entropy::MAX;
     let extents = [Extent { range, fill: Fill { key: 1, entropy } }];
     let geometry = Geometry { size, page_bytes: 4096 };
@@ -36,16 +37,25 @@ async fn register_template(script: &Script) -> Template {
     script.client.register_template(&template.unwrap()).await.unwrap()
 }
 
+/// Creates a session on the first host whose memory is that of a template, and is not loaded.
+pub(crate) async fn create_lazy_session(
+    script: &Script,
+    memory_bytes: u64,
+) -> (SessionId, Arc<SimVm>) {
+    let template = Some(register_template(script, memory_bytes).await.name);
+    let request = CreateSession { template, ..CreateSession::new("lazy".parse().unwrap()) };
+    let id = script.client.create_session(&request).await.unwrap().id;
+    let mut vms = script.cluster.get_vms(1).get_vms().into_iter();
+    let vm = vms.find(|vm| vm.key().session == id).unwrap();
+    (id, vm)
+}
+
 #[test]
 fn a_vm_reads_its_template_from_the_store_once_the_cache_evicts_it() {
     let mut config = create_config();
     (config.host_count, config.timeouts.idle_timeout) = (1, Duration::from_secs(300));
     run_script(&config, &[], async |script| {
-        let template = Some(register_template(script).await.name);
-        let request = CreateSession { template, ..CreateSession::new("lazy".parse().unwrap()) };
-        let id = script.client.create_session(&request).await.unwrap().id;
-        let vms = script.cluster.get_vms(1).get_vms();
-        let vm = vms.iter().find(|vm| vm.key().session == id).unwrap();
+        let (id, vm) = create_lazy_session(script, TEMPLATE_BYTES).await;
         let is_loaded = || vm.get_missing_pages().iter().all(|pages| pages.is_empty());
         script.sleep(Duration::from_secs(10)).await;
         assert!(!is_loaded());

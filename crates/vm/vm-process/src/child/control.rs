@@ -15,7 +15,8 @@ use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
 
 use super::VmServer;
-use super::storage::FileStorage;
+use super::storage::{FileStorage, exit_with_loss};
+use crate::page_file::PageFileError;
 use crate::shared_page::{LeasePage, SharedPage};
 use crate::wire::{
     CaptureReply, Command, CommandMessage, Frame, Reply, check_length, receive_frame, send_frame,
@@ -136,6 +137,21 @@ async fn apply_command(
                 let count =
                     wait_while_connected(stream, monitor.wait_for_reboot(known_count)).await?;
                 return Ok(Frame::new(Reply::RebootCount(count), Bytes::new()));
+            }
+        }
+        Command::WaitForStorageNeeds(known) => {
+            let wait = server.guest.wait_for_storage_needs(&known);
+            let needs = wait_while_connected(stream, wait).await?;
+            return Ok(Frame::new(Reply::StorageNeeds(needs), Bytes::new()));
+        }
+        Command::RepairPages(device, pages) => {
+            if let Some(page) = lock_control()?.repair_pages(device, &pages, &payload)? {
+                let offset = u64::from(page) * u64::from(PAGE_BYTES);
+                let mismatch = PageFileError::Mismatch { offset };
+                exit_with_loss(
+                    device,
+                    format_args!("{mismatch}; the saved snapshot lacks that page"),
+                );
             }
         }
         Command::TakeAccessedPages => {

@@ -4,6 +4,7 @@
 //! would block the eviction that frees its space.
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::FileExt;
 
 use sandplane_vm::PAGE_BYTES;
 
@@ -50,6 +51,28 @@ impl Overflow {
         read_file(filled_bytes, &mut buffer[filled_bytes..])
     }
 
+    /// Replaces a lost page of `file`. It is kept if the file does not take all of it.
+    pub(super) fn repair_page(
+        &mut self,
+        file: &PageFile,
+        offset: u64,
+        page: &[u8],
+        max_bytes: u64,
+    ) -> std::io::Result<()> {
+        // A failed write must leave the checksum, so it bypasses `PageFile::write_at`.
+        match file.data.write_all_at(page, offset) {
+            Err(_) if self.has_room(max_bytes) => {
+                self.0.entry(offset).or_insert(Box::new([0; PAGE])).copy_from_slice(page);
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    fn has_room(&self, max_bytes: u64) -> bool {
+        ((self.0.len() + 1) * PAGE) as u64 <= max_bytes
+    }
+
     /// Like [`PageFile::write_at`]. Keeps a refused page if it then holds at most `max_bytes`.
     pub(super) fn write_at(
         &mut self,
@@ -64,7 +87,7 @@ impl Overflow {
             let next_page = self.select_pages(offset, data.len()).next();
             let length = next_page.map_or(data.len(), |(next, _)| (next - offset) as usize);
             match file.write_at(offset, &data[..length]) {
-                Err(PageFileError::Io(_)) if ((self.0.len() + 1) * PAGE) as u64 <= max_bytes => {}
+                Err(PageFileError::Io(_)) if self.has_room(max_bytes) => {}
                 result => return result,
             }
             let mut page = Box::new([0; PAGE]);

@@ -1,5 +1,6 @@
 //! A VM's pages in sparse files and anonymous memory.
 
+use std::fmt::Display;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::OpenOptionsExt;
@@ -8,7 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use sandplane_vm::{Device, Geometry};
-use sandplane_vm_stand_in::{Area, Storage};
+use sandplane_vm_stand_in::{Area, LOST_PAGE, Storage};
 
 use super::exit_vm_process;
 use super::overflow::Overflow;
@@ -38,6 +39,7 @@ pub struct FileStorage {
     /// Whether the monitor holds all of the guest's pages, so that a lost page can be written again.
     is_redundant: AtomicBool,
     has_failed_read: AtomicBool,
+    are_repairs_enabled: bool,
     geometry: Geometry,
     change_counter: Arc<SharedPage>,
 }
@@ -69,6 +71,7 @@ impl FileStorage {
             overflow_user_count: AtomicU32::new(0),
             is_redundant: AtomicBool::new(false),
             has_failed_read: AtomicBool::new(false),
+            are_repairs_enabled: false,
             geometry,
             change_counter,
         })
@@ -89,17 +92,28 @@ impl FileStorage {
     pub(super) fn has_overflowed(&self) -> bool {
         Device::ALL.into_iter().any(|it| !self.overflows[Area::Live(it).index()].is_empty())
     }
+
+    /// Ends the process if contents of the VM no longer exist and cannot be repaired.
+    fn exit_if_lost<T>(&self, area: Area, result: Result<T, PageFileError>) -> io::Result<T> {
+        let is_repairable = || {
+            self.are_repairs_enabled
+                && matches!(area, Area::Live(_))
+                && !self.files[area.index()].is_shut_down()
+        };
+        result.map_err(|error| match error {
+            PageFileError::Io(error) => error,
+            PageFileError::Mismatch { .. } | PageFileError::Unreadable(_) if is_repairable() => {
+                io::Error::new(LOST_PAGE, error)
+            }
+            error => exit_with_loss(area.device(), error),
+        })
+    }
 }
 
-/// Ends the process if contents of the VM no longer exist, so that its session needs a rollback.
-fn exit_if_lost<T>(area: Area, result: Result<T, PageFileError>) -> io::Result<T> {
-    result.map_err(|error| match error {
-        PageFileError::Io(error) => error,
-        error => exit_vm_process(
-            LOST_PAGES_EXIT_CODE,
-            format_args!("the VM has lost pages of its {:?} file: {error}", area.device()),
-        ),
-    })
+/// Ends the process, so that its session needs a rollback.
+pub(super) fn exit_with_loss(device: Device, cause: impl Display) -> ! {
+    let reason = format_args!("the VM has lost pages of its {device:?} file: {cause}");
+    exit_vm_process(LOST_PAGES_EXIT_CODE, reason)
 }
 
 impl Storage for FileStorage {
@@ -110,7 +124,7 @@ impl Storage for FileStorage {
                 self.has_failed_read.store(true, SeqCst);
                 Err(io::Error::other(error))
             }
-            result => exit_if_lost(area, result),
+            result => self.exit_if_lost(area, result),
         }
     }
 
@@ -118,16 +132,31 @@ impl Storage for FileStorage {
         let is_allowed = self.overflow_user_count.load(SeqCst) > 0;
         let max_bytes = if is_allowed { self.geometry.size.memory_bytes } else { 0 };
         let (overflow, file) = (&mut self.overflows[area.index()], &mut self.files[area.index()]);
-        exit_if_lost(area, overflow.write_at(file, offset, data, max_bytes))
+        let result = overflow.write_at(file, offset, data, max_bytes);
+        self.exit_if_lost(area, result)
     }
 
     fn clear(&mut self, area: Area) -> io::Result<()> {
         let length = self.geometry.device_bytes(area.device());
         self.overflows[area.index()] = Overflow::default();
-        exit_if_lost(area, self.files[area.index()].clear(length))
+        let result = self.files[area.index()].clear(length);
+        self.exit_if_lost(area, result)
     }
 
     fn record_change(&mut self) {
         self.change_counter.words()[0].fetch_add(1, SeqCst);
+    }
+
+    fn enable_repairs(&mut self) {
+        self.are_repairs_enabled = true;
+    }
+
+    fn repair_page(&mut self, device: Device, offset: u64, page: &[u8]) -> io::Result<bool> {
+        let (index, max_bytes) = (Area::Live(device).index(), self.geometry.size.memory_bytes);
+        let file = &self.files[index];
+        if !file.matches_checksum(offset, page)? {
+            return Ok(false);
+        }
+        self.overflows[index].repair_page(file, offset, page, max_bytes).map(|()| true)
     }
 }

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use rustix::process::{Pid, Signal, kill_process_group};
 use sandplane_lifecycle::VmSize;
 use sandplane_protocol::guest::ByteRange;
-use sandplane_vm::{Device, VmDriver, VmError};
+use sandplane_vm::{Device, StorageNeeds, VmDriver, VmError};
 use sandplane_vm_process::{ProcessDriver, require_adoptable_vms, terminate_all_vms};
 
 use crate::machines::{Machine, ProcessMachine, create_driver_config, get_test_arguments};
@@ -215,6 +215,27 @@ fn replace_page(path: &Path, page: usize, byte: u8) {
     let modified = file.metadata().unwrap().modified().unwrap();
     file.write_all_at(&[byte; PAGE], (page * PAGE) as u64).unwrap();
     file.set_modified(modified).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lost_page_is_repaired_only_with_the_bytes_that_were_written() {
+    let (machine, _driver, vm) = start_machine::<ProcessMachine>().await;
+    call(&*vm, "PUT", "/disk?offset=0", vec![2; 3 * PAGE]).await.unwrap();
+    // This returns at once, and tells the VM that an agent serves its needs.
+    let unknown = StorageNeeds { space_request_count: 1, ..StorageNeeds::default() };
+    let no_needs = vm.wait_for_storage_needs(&unknown).await;
+    for (offered_byte, expected) in [(2, Ok(vec![2; 2].into())), (3, Err(VmError::Exited))] {
+        replace_page(&machine.get_vm_directory(&create_key(1)).join("disk"), 1, 0);
+        let repair = async {
+            let [_, pages] = vm.wait_for_storage_needs(&no_needs).await.lost_pages;
+            assert_eq!(pages, [1].into());
+            vm.repair_pages(Device::Disk, &pages, vec![offered_byte; PAGE].into()).await
+        };
+        let (read, repair) =
+            tokio::join!(call(&*vm, "GET", "/disk?offset=4095&length=2", ()), repair);
+        assert_eq!(repair, expected.clone().map(drop));
+        assert_eq!(read, expected);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

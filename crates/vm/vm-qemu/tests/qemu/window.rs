@@ -13,8 +13,8 @@ use sandplane_lifecycle::{
 };
 use sandplane_runtime::{Request, Response};
 use sandplane_vm::{
-    AgentKey, Capture, CaptureInfo, Device, Geometry, PageWriter, RoaringBitmap, Vm, VmDriver,
-    VmError, VmLookup,
+    AgentKey, Capture, CaptureInfo, Device, Geometry, PageWriter, RoaringBitmap, StorageNeeds, Vm,
+    VmDriver, VmError, VmLookup,
 };
 use tokio::sync::OnceCell;
 
@@ -166,6 +166,19 @@ impl Vm for WindowVm {
 
     fn send_request(&self, request: Request) -> BoxFuture<'_, Result<Response, VmError>> {
         self.0.send_request(request)
+    }
+
+    async fn wait_for_storage_needs(&self, known: &StorageNeeds) -> StorageNeeds {
+        self.0.wait_for_storage_needs(known).await
+    }
+
+    async fn repair_pages(
+        &self,
+        device: Device,
+        pages: &RoaringBitmap,
+        data: Bytes,
+    ) -> Result<(), VmError> {
+        self.0.repair_pages(device, pages, data).await
     }
 
     async fn wait_for_exit(&self) {

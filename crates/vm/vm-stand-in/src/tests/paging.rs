@@ -55,6 +55,21 @@ fn concurrent_faults_are_reported_oldest_first() {
 }
 
 #[test]
+fn fault_is_reported_although_the_previous_one_was_raised_again_behind_it() {
+    let guest = create_lazy_guest();
+    let start_read = |page| {
+        let mut read = Box::pin(read_page(&guest, page));
+        assert!((&mut read).now_or_never().is_none());
+        read
+    };
+    let cancelled_read = start_read(0);
+    let previous = guest.wait_for_fault(None).now_or_never();
+    drop(cancelled_read);
+    let _reads = [1, 0].map(start_read);
+    assert_eq!(guest.wait_for_fault(previous).now_or_never().map(|fault| fault.page), Some(1));
+}
+
+#[test]
 fn undo_of_a_failed_write_precedes_an_install() {
     let guest = create_lazy_guest();
     guest.platform().writable_bytes.store(3, SeqCst);

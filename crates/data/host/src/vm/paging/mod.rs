@@ -4,6 +4,7 @@
 //! come from the snapshot that the VM has saved since, which may have compacted them into new packs.
 
 mod faults;
+mod rewrite;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -15,11 +16,12 @@ use futures::future::{self, Either, select};
 use parking_lot::Mutex;
 use sandplane_lifecycle::{Observation, SnapshotRef};
 use sandplane_runtime::Backoff;
-use sandplane_snapshot::{LoadScope, PageLoader, PageSource, RestoreError};
+use sandplane_snapshot::{LoadScope, PageLoader, RestoreError};
 use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
 use sandplane_vm::{Geometry, Pager, Vm, VmError};
 use tokio::sync::{Notify, OnceCell};
 
+pub(crate) use self::rewrite::MissingPageSupply;
 use crate::host::{Host, VmSlot};
 use crate::metrics::restores::RestorePhase;
 
@@ -95,28 +97,6 @@ pub(crate) fn start_paging(
 }
 
 impl Paging {
-    /// Installs every missing page that is intact in the cache or the store, and waits for as long
-    /// as the store or an install fails. Returns where the other pages are, if there are any.
-    pub(crate) async fn load_readable_pages(&self) -> Option<Arc<PageSource>> {
-        record_coverage("all_pages_requested");
-        if is_bug_planted("r15_full_capture_lacks_pages") {
-            return future::pending().await;
-        }
-        let mut backoff = Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY);
-        loop {
-            if let Ok(Some(loader)) = self.open_base_loader().await {
-                loader.promote();
-            }
-            let error = self.load_pages(LoadScope::All).await.err()?;
-            // Without a manifest no snapshot can name the missing pages, so the VM must be kept.
-            let loader = self.get_saved_loader().or_else(|| self.base_loader.get()?.clone());
-            if let (RestoreError::Corrupt(_), Some(loader)) = (error, loader) {
-                return Some(loader.get_source());
-            }
-            backoff.wait(&self.host.runtime).await;
-        }
-    }
-
     /// Loads the session's own pages, and the template if the cache admits it.
     async fn load_in_background(self: Arc<Self>) {
         let started_at = self.host.runtime.now();

@@ -1,0 +1,75 @@
+//! A host's disk loses pages, or is full.
+
+use std::time::Duration;
+
+use futures::future::join;
+use sandplane_lifecycle::SessionState;
+use sandplane_protocol::guest::Device;
+use sandplane_sim::ClusterConfig;
+use sandplane_vm_sim::{DiskLoss, Faults};
+
+use crate::damage::create_lazy_session;
+use crate::page_faults::create_paging_config;
+use crate::script::{FIRST_HOST, Script, create_config, run_script};
+
+fn lose_memory_page(script: &Script, lost_page: u32) {
+    let vm = script.cluster.get_vms(1).get_vms().pop().unwrap();
+    vm.lose_pages(|device, page| (device, page) == (Device::Memory, lost_page));
+}
+
+#[test]
+fn lost_page_of_the_saved_snapshot_is_repaired_after_a_store_outage() {
+    run_script(&ClusterConfig { cache_bytes: 0, ..create_config() }, &[], async |script| {
+        script.save_checkpoint().await;
+        script.write_page(1).await;
+        lose_memory_page(script, 0);
+        script.set_store_blocked(FIRST_HOST, true);
+        let end_outage = async {
+            script.sleep(Duration::from_secs(1)).await;
+            script.write_page(2).await;
+            script.set_store_blocked(FIRST_HOST, false);
+        };
+        join(script.check_contents(3), end_outage).await;
+        lose_memory_page(script, 0);
+        script.write_page(0).await;
+        script.start_eviction().await;
+        script.check_saved_contents().await;
+    });
+}
+
+#[test]
+fn lost_page_that_differs_from_the_saved_snapshot_requires_a_rollback() {
+    run_script(&create_config(), &["VM 1: Exited"], async |script| {
+        script.save_checkpoint().await;
+        script.write_page(0).await;
+        lose_memory_page(script, 0);
+        script.start_eviction().await;
+        assert!(script.wait_for_state(SessionState::Idle).await.rollback_required);
+    });
+}
+
+#[test]
+fn rewrite_on_a_full_disk_stores_the_missing_pages_without_installing_them() {
+    const MEMORY_BYTES: u64 = 16 * 4096;
+    let mut config = create_paging_config();
+    config.engine.pack_bytes *= 4;
+    run_script(&config, &["Captured { is_incremental: false }"], async |script| {
+        let (id, vm) = create_lazy_session(script, MEMORY_BYTES).await;
+        let guest = script.client.open_guest(&id);
+        guest.write(Device::Memory, 5 * 4096, vec![7; 4096].into()).await.unwrap();
+        // A VM that cannot tell its dirty pages is saved by a rewrite.
+        let vms = script.cluster.get_vms(1);
+        vms.replace_disk(vms.copy_disk(), DiskLoss::DirtyTracking);
+        let faults = Faults { is_disk_full: true, ..Faults::default() };
+        script.cluster.set_local_faults(FIRST_HOST, faults);
+        let epoch = script.client.get_session(&id).await.unwrap().epoch;
+        script.client.evict_session(&id, epoch).await.unwrap();
+        script.wait_until("the eviction", || vm.has_exited()).await;
+        assert_eq!(vm.get_missing_pages()[Device::Memory as usize].len(), 15);
+
+        // The monitor has compared the saved snapshot with the VM and its template.
+        script.cluster.set_local_faults(FIRST_HOST, Faults::default());
+        let data = guest.read(Device::Memory, 0, MEMORY_BYTES).await.unwrap().data;
+        assert_eq!(data[5 * 4096..][..4096], [7; 4096]);
+    });
+}
