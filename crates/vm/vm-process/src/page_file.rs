@@ -17,6 +17,8 @@ use twox_hash::XxHash3_64;
 const PAGE: usize = PAGE_BYTES as usize;
 const CHECKSUM_BYTES: usize = 8;
 
+pub(crate) type Checksum = [u8; CHECKSUM_BYTES];
+
 /// An access to a [`PageFile`] failed.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum PageFileError {
@@ -49,7 +51,7 @@ pub(crate) struct PageFile {
 
 /// A page of zeros has the checksum 0, so a hole in the data is a hole in the checksums. A CRC would
 /// be equal for all pages that end with their own CRC.
-fn compute_checksum(page: &[u8]) -> [u8; CHECKSUM_BYTES] {
+pub(crate) fn compute_checksum(page: &[u8]) -> Checksum {
     static ZERO_PAGE_HASH: LazyLock<u64> = LazyLock::new(|| XxHash3_64::oneshot(&[0; PAGE]));
     (XxHash3_64::oneshot(page) ^ *ZERO_PAGE_HASH).to_le_bytes()
 }

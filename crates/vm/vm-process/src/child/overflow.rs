@@ -1,29 +1,70 @@
-//! Pages that are kept in memory because their file has refused them.
+//! Pages that are kept elsewhere because their file has refused them.
 //!
 //! A monitor writes its guest's changes to the VM's files before a capture. Without this, a full disk
 //! would block the eviction that frees its space.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use sandplane_vm::PAGE_BYTES;
 
-use crate::page_file::{PageFile, PageFileError};
+use crate::page_file::{Checksum, PageFile, PageFileError, compute_checksum};
 
 const PAGE: usize = PAGE_BYTES as usize;
 
-/// Pages by their offset. Each hides the page of one [`PageFile`].
+enum Page {
+    Kept(Box<[u8; PAGE]>),
+    /// The monitor's own file has the page at the same offset, until its guest changes it there.
+    Mirrored(Arc<File>, Checksum),
+}
+
+impl Page {
+    /// Returns `None` unless `mirror` holds `data` at `offset`.
+    fn find_in_mirror(mirror: &Arc<File>, offset: u64, data: &[u8]) -> Option<Self> {
+        let page = Self::Mirrored(mirror.clone(), compute_checksum(data));
+        page.read(offset).is_ok().then_some(page)
+    }
+
+    fn read(&self, offset: u64) -> Result<[u8; PAGE], PageFileError> {
+        match self {
+            Self::Kept(data) => Ok(**data),
+            Self::Mirrored(mirror, checksum) => {
+                let mut data = [0; PAGE];
+                mirror.read_exact_at(&mut data, offset)?;
+                let is_unchanged = compute_checksum(&data) == *checksum;
+                is_unchanged.then_some(data).ok_or(PageFileError::Mismatch { offset })
+            }
+        }
+    }
+}
+
+/// Where a write may put the pages that its file refuses.
 #[derive(Default)]
-pub(super) struct Overflow(BTreeMap<u64, Box<[u8; PAGE]>>);
+pub(super) struct OverflowLimits {
+    /// Limit on the pages in memory.
+    pub(super) max_bytes: u64,
+    /// A file that may hold the further pages already.
+    pub(super) mirror: Option<Arc<File>>,
+}
+
+/// The pages that hide those of one [`PageFile`].
+#[derive(Default)]
+pub(super) struct Overflow {
+    /// By their offset.
+    pages: BTreeMap<u64, Page>,
+    kept_bytes: u64,
+}
 
 impl Overflow {
     pub(super) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.pages.is_empty()
     }
 
-    fn select_pages(&self, offset: u64, length: usize) -> impl Iterator<Item = (&u64, &[u8])> {
-        let range = offset - offset % PAGE as u64..offset + length as u64;
-        self.0.range(range).map(|(offset, page)| (offset, &page[..]))
+    fn select_pages(&self, offset: u64, length: usize) -> impl Iterator<Item = (&u64, &Page)> {
+        self.pages.range(offset - offset % PAGE as u64..offset + length as u64)
     }
 
     /// Like [`PageFile::read_at`].
@@ -42,7 +83,7 @@ impl Overflow {
         for (&page_offset, page) in self.select_pages(offset, buffer.len()) {
             let start = page_offset.saturating_sub(offset) as usize;
             read_file(filled_bytes, &mut buffer[filled_bytes..start])?;
-            let source = &page[offset.saturating_sub(page_offset) as usize..];
+            let source = &page.read(page_offset)?[offset.saturating_sub(page_offset) as usize..];
             let target = &mut buffer[start..];
             let length = source.len().min(target.len());
             target[..length].copy_from_slice(&source[..length]);
@@ -58,56 +99,76 @@ impl Overflow {
         offset: u64,
         page: &[u8],
         max_bytes: u64,
-    ) -> std::io::Result<()> {
+    ) -> io::Result<()> {
         // A failed write must leave the checksum, so it bypasses `PageFile::write_at`.
-        match file.data.write_all_at(page, offset) {
-            Err(_) if self.has_room(max_bytes) => {
-                self.0.entry(offset).or_insert(Box::new([0; PAGE])).copy_from_slice(page);
-                Ok(())
-            }
-            result => result,
-        }
+        file.data.write_all_at(page, offset).or_else(|error| {
+            let limits = OverflowLimits { max_bytes, mirror: None };
+            self.add_page(offset, page, &limits).ok_or(error)
+        })
     }
 
-    fn has_room(&self, max_bytes: u64) -> bool {
-        ((self.0.len() + 1) * PAGE) as u64 <= max_bytes
+    /// Returns `None` if `limits` leave no room for the page `data`.
+    fn add_page(&mut self, offset: u64, data: &[u8], limits: &OverflowLimits) -> Option<()> {
+        let page = if self.kept_bytes + PAGE as u64 <= limits.max_bytes {
+            self.kept_bytes += PAGE as u64;
+            Page::Kept(Box::new(data.try_into().expect("`data` is one page")))
+        } else {
+            Page::find_in_mirror(limits.mirror.as_ref()?, offset, data)?
+        };
+        self.pages.insert(offset, page);
+        Some(())
     }
 
-    /// Like [`PageFile::write_at`]. Keeps a refused page if it then holds at most `max_bytes`.
+    /// Like [`PageFile::write_at`]. Takes a refused page if `limits` allow it.
     pub(super) fn write_at(
         &mut self,
         file: &mut PageFile,
         offset: u64,
         data: &[u8],
-        max_bytes: u64,
+        limits: &OverflowLimits,
     ) -> Result<usize, PageFileError> {
         let start = offset as usize % PAGE;
-        let page_offset = offset - start as u64;
-        if !self.0.contains_key(&page_offset) {
-            let next_page = self.select_pages(offset, data.len()).next();
-            let length = next_page.map_or(data.len(), |(next, _)| (next - offset) as usize);
-            match file.write_at(offset, &data[..length]) {
-                Err(PageFileError::Io(_)) if self.has_room(max_bytes) => {}
-                result => return result,
+        let (page_offset, length) = (offset - start as u64, data.len().min(PAGE - start));
+        let merge_page = |overflow: &Self, file: &PageFile| {
+            let mut page = [0; PAGE];
+            if length < PAGE {
+                overflow.read_at(file, page_offset, &mut page)?;
             }
-            let mut page = Box::new([0; PAGE]);
-            if start != 0 || data.len() < PAGE {
-                file.read_at(page_offset, &mut page[..])?;
+            page[start..][..length].copy_from_slice(&data[..length]);
+            Ok::<_, PageFileError>(page)
+        };
+        let result = match self.pages.get_mut(&page_offset) {
+            Some(Page::Kept(page)) => {
+                page[start..][..length].copy_from_slice(&data[..length]);
+                return Ok(length);
             }
-            self.0.insert(page_offset, page);
+            Some(Page::Mirrored(..)) => {
+                match file.write_at(page_offset, &merge_page(self, file)?) {
+                    Ok(PAGE) => {
+                        self.pages.remove(&page_offset);
+                        Ok(length)
+                    }
+                    result => result.and(Err(io::Error::from(io::ErrorKind::StorageFull).into())),
+                }
+            }
+            None => {
+                let next_page = self.select_pages(offset, data.len()).next();
+                let length = next_page.map_or(data.len(), |(next, _)| (next - offset) as usize);
+                file.write_at(offset, &data[..length])
+            }
+        };
+        match result {
+            Err(PageFileError::Io(error)) => {
+                let page = merge_page(self, file)?;
+                self.add_page(page_offset, &page, limits).map(|()| length).ok_or(error.into())
+            }
+            result => result,
         }
-        let length = data.len().min(PAGE - start);
-        self.0
-            .entry(page_offset)
-            .and_modify(|it| it[start..][..length].copy_from_slice(&data[..length]));
-        Ok(length)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::fs::File;
-
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
 
@@ -133,10 +194,11 @@ mod tests {
                 });
                 while !written.is_empty() {
                     let (offset, data) = (written.start, vec![rng.random(); written.len()]);
-                    let max_bytes = (max_page_count * PAGE) as u64;
-                    let Ok(length) = overflow.write_at(&mut file, offset as u64, &data, max_bytes)
+                    let limits =
+                        OverflowLimits { max_bytes: (max_page_count * PAGE) as u64, mirror: None };
+                    let Ok(length) = overflow.write_at(&mut file, offset as u64, &data, &limits)
                     else {
-                        assert_eq!((is_writable, overflow.0.len()), (false, max_page_count));
+                        assert_eq!((is_writable, overflow.pages.len()), (false, max_page_count));
                         refused_count += 1;
                         break;
                     };
@@ -145,9 +207,37 @@ mod tests {
                 }
                 let mut actual = vec![0; read.len()];
                 overflow.read_at(&file, read.start as u64, &mut actual).unwrap();
-                assert!(actual == expected[read] && overflow.0.len() <= max_page_count);
+                assert!(actual == expected[read] && overflow.pages.len() <= max_page_count);
             }
         }
         assert_ne!(refused_count, 0);
+    }
+
+    #[test]
+    fn pages_beyond_the_memory_limit_are_read_from_the_mirror_until_they_change_there() {
+        let temporary = tempfile::NamedTempFile::new().unwrap();
+        let mut file = PageFile::create(temporary.reopen().unwrap(), LENGTH as u64).unwrap();
+        file.data = File::open(&temporary).unwrap();
+        let mirror = Arc::new(tempfile::tempfile().unwrap());
+        mirror.write_all_at(&[1; LENGTH], 0).unwrap();
+        let limits = OverflowLimits { max_bytes: PAGE as u64, mirror: Some(mirror.clone()) };
+        let (mut overflow, mut actual) = (Overflow::default(), [0; LENGTH]);
+        for offset in (0..LENGTH as u64).step_by(PAGE) {
+            assert_eq!(overflow.write_at(&mut file, offset, &[1; PAGE], &limits).unwrap(), PAGE);
+        }
+        let offset = 3 * PAGE as u64;
+        overflow.write_at(&mut file, offset, &[2; PAGE], &limits).unwrap_err();
+        overflow.read_at(&file, 0, &mut actual).unwrap();
+        assert!(actual == [1; LENGTH] && overflow.kept_bytes == PAGE as u64);
+
+        for (byte, is_writable) in [(2, false), (3, true)] {
+            file.data = File::options().read(true).write(is_writable).open(&temporary).unwrap();
+            mirror.write_all_at(&[byte; PAGE], offset).unwrap();
+            overflow.read_at(&file, offset, &mut actual[..1]).unwrap_err();
+            overflow.write_at(&mut file, offset, &[byte; PAGE], &limits).unwrap();
+            overflow.read_at(&file, offset, &mut actual[..PAGE]).unwrap();
+            assert!(actual[..PAGE] == [byte; PAGE]);
+            assert_eq!(overflow.pages.contains_key(&offset), !is_writable);
+        }
     }
 }

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
+use parking_lot::Mutex;
 use sandplane_vm::{Device, Geometry};
 use sandplane_vm_stand_in::{Area, LOST_PAGE, Storage};
 
 use super::exit_vm_process;
-use super::overflow::Overflow;
+use super::overflow::{Overflow, OverflowLimits};
 use crate::directory::VmDirectory;
 use crate::page_file::{PageFile, PageFileError};
 use crate::shared_page::SharedPage;
@@ -36,8 +37,9 @@ pub struct FileStorage {
     overflows: [Overflow; Area::ALL.len()],
     /// While this is not 0, each file may overflow into memory, up to the guest's memory size.
     pub(super) overflow_user_count: AtomicU32,
-    /// Whether the monitor holds all of the guest's pages, so that a lost page can be written again.
-    is_redundant: AtomicBool,
+    /// The monitor's copy of the disk, if it holds all of the guest's pages. A lost page can then be
+    /// written again.
+    disk_copy: Mutex<Option<Arc<File>>>,
     has_failed_read: AtomicBool,
     are_repairs_enabled: bool,
     geometry: Geometry,
@@ -69,7 +71,7 @@ impl FileStorage {
             files,
             overflows: Default::default(),
             overflow_user_count: AtomicU32::new(0),
-            is_redundant: AtomicBool::new(false),
+            disk_copy: Mutex::default(),
             has_failed_read: AtomicBool::new(false),
             are_repairs_enabled: false,
             geometry,
@@ -77,10 +79,11 @@ impl FileStorage {
         })
     }
 
-    /// While `is_redundant` is true, the read of a lost page fails and does not end the process. The
-    /// monitor must then replace that page before the next capture.
-    pub fn set_redundant(&self, is_redundant: bool) {
-        self.is_redundant.store(is_redundant, SeqCst);
+    /// While the monitor has a copy of each device, the read of a lost page fails and does not end the
+    /// process. The monitor must then replace that page before the next capture. A page that neither
+    /// the disk nor the memory has room for stays in `disk_copy`, and is lost when it changes there.
+    pub fn set_disk_copy(&self, disk_copy: Option<File>) {
+        *self.disk_copy.lock() = disk_copy.map(Arc::new);
     }
 
     /// Returns whether a read of redundant pages has failed since the previous call.
@@ -120,7 +123,7 @@ impl Storage for FileStorage {
     fn read_at(&self, area: Area, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let (overflow, file) = (&self.overflows[area.index()], &self.files[area.index()]);
         match overflow.read_at(file, offset, buffer) {
-            Err(error) if self.is_redundant.load(SeqCst) && !file.is_shut_down() => {
+            Err(error) if self.disk_copy.lock().is_some() && !file.is_shut_down() => {
                 self.has_failed_read.store(true, SeqCst);
                 Err(io::Error::other(error))
             }
@@ -129,10 +132,14 @@ impl Storage for FileStorage {
     }
 
     fn write_at(&mut self, area: Area, offset: u64, data: &[u8]) -> io::Result<usize> {
-        let is_allowed = self.overflow_user_count.load(SeqCst) > 0;
-        let max_bytes = if is_allowed { self.geometry.size.memory_bytes } else { 0 };
+        let mut limits = OverflowLimits::default();
+        if self.overflow_user_count.load(SeqCst) > 0 {
+            limits.max_bytes = self.geometry.size.memory_bytes;
+            limits.mirror =
+                self.disk_copy.get_mut().clone().filter(|_| area == Area::Live(Device::Disk));
+        }
         let (overflow, file) = (&mut self.overflows[area.index()], &mut self.files[area.index()]);
-        let result = overflow.write_at(file, offset, data, max_bytes);
+        let result = overflow.write_at(file, offset, data, &limits);
         self.exit_if_lost(area, result)
     }
 

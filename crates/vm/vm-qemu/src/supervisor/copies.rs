@@ -46,7 +46,8 @@ impl DeviceCopies {
     pub(super) async fn load_pages(self: Arc<Self>) -> io::Result<()> {
         let vm = self.vm.clone();
         // A restore that has started over has discarded its earlier copies.
-        vm.guest.inspect_storage(|it| it.set_redundant(false));
+        vm.guest.inspect_storage(|it| it.set_disk_copy(None));
+        let disk_copy = self.copies[Device::Disk as usize].try_clone()?;
         run_blocking(move || {
             let guest = &self.vm.guest;
             Device::ALL.into_iter().zip(&self.copies).try_for_each(|(device, copy)| {
@@ -58,7 +59,7 @@ impl DeviceCopies {
             })
         })
         .await?;
-        vm.guest.inspect_storage(|it| it.set_redundant(true));
+        vm.guest.inspect_storage(|it| it.set_disk_copy(Some(disk_copy)));
         Ok(())
     }
 
