@@ -3,11 +3,10 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Context;
 use clap::{Args, ValueEnum};
 use sandplane_lifecycle::VmPlatform;
 use sandplane_vm::VmDriver;
-use sandplane_vm_process::{ProcessDriver, ProcessDriverConfig};
+use sandplane_vm_process::{OWN_EXECUTABLE, ProcessDriver, ProcessDriverConfig};
 use sandplane_vm_qemu::{Accelerator, QemuSettings, RestoreMode, open_qemu_driver};
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -95,10 +94,9 @@ impl DriverArguments {
         &self,
         data_dir: PathBuf,
     ) -> anyhow::Result<(Arc<dyn VmDriver>, Option<VmPlatform>)> {
-        let program = std::env::current_exe().context("cannot find the sandplane executable")?;
         let create_config = |command: &str| ProcessDriverConfig {
             data_dir,
-            program,
+            program: OWN_EXECUTABLE.into(),
             leading_arguments: vec![command.into()],
             is_restore_lazy: true,
         };

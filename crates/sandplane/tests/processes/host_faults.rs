@@ -11,7 +11,7 @@ use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{CreateSession, ResumeSession};
 use sandplane_protocol::guest::{BackgroundWrites, ByteRange};
 
-use crate::support::{MIB, SECOND, Sandbox, TestCluster, assert_refused, wait_until};
+use crate::support::{MIB, PROGRAM, SECOND, Sandbox, TestCluster, assert_refused, wait_until};
 
 #[tokio::test]
 async fn upload_continues_from_the_packs_that_a_killed_agent_stored() {
@@ -123,4 +123,19 @@ async fn full_disk_refuses_new_work_and_loses_none() {
         assert_ne!(sandbox.get_host(), host);
         sandbox.verify().await;
     }
+}
+
+#[tokio::test]
+async fn agent_starts_vms_from_its_own_executable_after_the_file_is_replaced() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let program = directory.path().join("sandplane");
+    fs::hard_link(PROGRAM, &program).unwrap();
+    let cluster = TestCluster::start_with(|options| options.program.clone_from(&program)).await;
+    fs::remove_file(&program).unwrap();
+    std::os::unix::fs::symlink("/bin/false", &program).unwrap();
+
+    let sandbox = Sandbox::create(&cluster.client, "s").await;
+    sandbox.verify().await;
+    let pid = cluster.list_vm_pids(&sandbox.get_host())[0];
+    assert_eq!(fs::read_to_string(format!("/proc/{pid}/comm")).unwrap(), "sandplane\n");
 }

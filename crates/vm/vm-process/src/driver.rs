@@ -6,7 +6,8 @@ use std::fmt::Display;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -30,6 +31,9 @@ use crate::shared_page::{LeasePage, SharedPage};
 use crate::wire::Command;
 
 const REMOVAL_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// A [`ProcessDriverConfig::program`] that stays the running executable when its file is replaced.
+pub const OWN_EXECUTABLE: &str = "/proc/self/exe";
 
 /// Settings of a [`ProcessDriver`].
 #[derive(Clone, Debug)]
@@ -255,7 +259,9 @@ impl Host {
         stream.set_nonblocking(true)?;
         let stream = tokio::net::UnixStream::from_std(stream)?;
         let program = &self.config.program;
+        let own_name = std::env::args_os().next().filter(|_| program == Path::new(OWN_EXECUTABLE));
         let mut child = std::process::Command::new(program)
+            .arg0(own_name.unwrap_or_else(|| program.into()))
             .args(&self.config.leading_arguments)
             .arg(&self.config.data_dir)
             .arg(name.to_string())

@@ -33,7 +33,7 @@ pub use child::{
     ProcessPlatform, exit_vm_process, run_monitored_vm_process, run_vm_process,
 };
 pub use directory::list_vm_directories;
-pub use driver::{ProcessDriver, ProcessDriverConfig};
+pub use driver::{OWN_EXECUTABLE, ProcessDriver, ProcessDriverConfig};
 pub use inventory::{VmProcess, find_vm_processes, require_adoptable_vms, terminate_all_vms};
 pub use page_file::poll_writeback_error;
 pub use wire::FROZEN_HEADER;

@@ -102,6 +102,10 @@ fn serve_vm(
         io::Error::other("expected a data directory and a VM name; only a host agent starts VMs")
     })?;
     detach_from_agent()?;
+    // A process that was started through `/proc/self/exe` would be listed as `exe`.
+    if let Some(name) = Path::new(&arguments[0]).file_name() {
+        fs::write("/proc/self/comm", name.as_encoded_bytes()).ok();
+    }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let stream =
