@@ -174,6 +174,8 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         log_check::run_log_check(&node, &engine),
         verifier.verify_pending_snapshots(),
         verifier.verify_reported_templates(),
+        verifier.recheck_dead_sessions(),
+        verifier.recheck_template_sessions(),
         collector::run_collector(&node, &engine),
         tombstones::remove_deleted_records(&node, &engine),
         tombstones::note_unlisted_sessions(&node, &engine),

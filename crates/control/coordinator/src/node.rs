@@ -77,6 +77,8 @@ pub(crate) struct Node {
     pub(crate) changes: Arc<Changes>,
     /// Set once the cluster has an id.
     pub(crate) engine: OnceLock<SnapshotEngine>,
+    /// Like `engine`, with the limits of verifications.
+    pub(crate) verification_engine: OnceLock<SnapshotEngine>,
     pub(crate) host_streams: HostStreams,
     pub(crate) log_check: LogCheck,
     pub(crate) resume_times: ResumeTimes,
@@ -107,6 +109,7 @@ impl Node {
             runtime,
             changes,
             engine: OnceLock::new(),
+            verification_engine: OnceLock::new(),
             host_streams: HostStreams::new(),
             log_check: LogCheck::default(),
             resume_times: ResumeTimes::default(),

@@ -3,14 +3,13 @@
 //! Nodes neither upload to a store without the committed marker nor declare its objects missing. So
 //! a wrong bucket or an unmounted volume delays evictions and resumes, but kills no session.
 
-use std::future::ready;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use sandplane_lifecycle::{ClusterState, Command, SnapshotOrigin, StoreId};
 use sandplane_protocol::ApiError;
 use sandplane_runtime::StoreError;
-use sandplane_snapshot::{ListedSession, SnapshotEngine, StallError};
+use sandplane_snapshot::{SnapshotEngine, StallError};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use crate::node::Node;
@@ -26,8 +25,8 @@ const MAX_CONCURRENT_LISTINGS: usize = 16;
 #[derive(Debug, thiserror::Error)]
 enum BindingError {
     #[error(
-        "it lacks this cluster's {0}; check the endpoint and bucket, or if its contents are lost \
-         for good, restart one coordinator with --accept-empty-store"
+        "it lacks this cluster's {0}; check the endpoint and bucket, or if they are right and that \
+         is lost or deleted for good, restart one coordinator with --accept-empty-store"
     )]
     Missing(&'static str),
     #[error(
@@ -131,24 +130,18 @@ async fn check_store_contents(
         _ => Ok::<_, BindingError>(engine.has_owner_objects(&origin).await?),
     });
     let results: Vec<_> = lookups.buffered(MAX_CONCURRENT_LISTINGS).try_collect().await?;
-    let found_count = results.into_iter().filter(|&is_found| is_found).count();
-    // Every session of a backup may have been deleted since, but no template.
-    let is_backup = state.recovery_phase().is_some();
-    let required_count = if is_backup { 1 } else { sample.len() / 2 + 1 };
-    let has_template = sample.iter().any(|it| matches!(it, SnapshotOrigin::Template { .. }));
-    if found_count >= required_count.min(sample.len())
-        || (is_backup && !has_template && has_session_objects(engine).await?)
-    {
+    let found_count = results.iter().filter(|&&is_found| is_found).count();
+    if found_count >= (sample.len() / 2 + 1).min(sample.len()) {
+        return Ok(());
+    }
+    // Every session of a backup may have been deleted since, but no template. An object of some session
+    // is no evidence, because those releases saved to any store that a replica had marked.
+    let is_template = |origin: &SnapshotOrigin| matches!(origin, SnapshotOrigin::Template { .. });
+    let has_template = sample.iter().zip(results).any(|(it, is_found)| is_found && is_template(it));
+    if state.recovery_phase().is_some() && (has_template || engine.has_store_id_marker().await?) {
         return Ok(());
     }
     Err(BindingError::Missing("recorded snapshots"))
-}
-
-/// Returns whether the store has a pack or manifest of any session of this cluster. A tombstone does
-/// not count, because releases without store ids wrote them without reading the marker.
-async fn has_session_objects(engine: &SnapshotEngine) -> Result<bool, StallError> {
-    let groups = engine.list_stored_sessions();
-    groups.try_any(|group| ready(group.iter().any(ListedSession::has_objects))).await
 }
 
 /// Returns evenly spaced writers of the recorded templates and snapshots that are not damaged.
@@ -199,7 +192,7 @@ mod tests {
     }
 
     #[test]
-    fn backup_whose_sessions_were_deleted_accepts_only_a_store_with_later_sessions() {
+    fn backup_whose_sessions_were_deleted_accepts_only_a_store_that_was_bound_since() {
         let simulation = Simulation::new(0);
         let store = SimStore::new(&simulation, StoreConfig::default()).unwrap();
         let client = store.connect(&simulation.add_machine("replica", MachineConfig::default()));
@@ -216,18 +209,23 @@ mod tests {
             Err(BindingError::Missing(_)) => false,
             Err(error) => panic!("{error}"),
         };
-        let insert_manifest = |cluster: &ClusterId| {
-            let prefix = format_session_prefix(cluster, &"late".parse().unwrap());
+        let insert_manifest = |id: &str| {
+            let prefix = format_session_prefix(&cluster, &id.parse().unwrap());
             let key = format!("{prefix}1-1-1/{}.manifest", "0".repeat(32));
             store.insert_object(&key, "manifest".into());
         };
         simulation.block_on(async {
             assert!(!is_accepted(false).await, "an empty store");
             engine.write_cluster_marker(StoreId::FIRST).await.unwrap();
-            insert_manifest(&"green".parse().unwrap());
-            assert!(!is_accepted(false).await, "a marker, and another cluster's session");
-            insert_manifest(&cluster);
-            assert!(is_accepted(false).await, "a marker and a later session");
+            assert!(is_accepted(false).await, "the marker of a store id");
+            let [key] = store.list_keys().try_into().unwrap();
+            store.remove_object(&key);
+            let root = key.split_once("/stores/").unwrap().0;
+            store.insert_object(&format!("{root}/cluster-marker"), "sandplane cluster blue".into());
+            insert_manifest("late");
+            assert!(!is_accepted(false).await, "a released marker and another session");
+            insert_manifest("early");
+            assert!(is_accepted(false).await, "the recorded session");
             assert!(!is_accepted(true).await, "the recorded template is missing");
         });
     }

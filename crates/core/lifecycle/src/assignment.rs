@@ -8,8 +8,8 @@ use sandplane_testpoint::is_bug_planted;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Epoch, Incarnation, LogIndex, SessionId, SessionLineage, SnapshotId, SnapshotRef,
-    VmId, VmPlatform, VmSize,
+    Attempt, Epoch, Generation, Incarnation, LogIndex, SessionId, SessionLineage, SnapshotId,
+    SnapshotRef, VmId, VmPlatform, VmSize,
 };
 
 /// The state toward which a host drives a VM.
@@ -72,6 +72,8 @@ pub struct Assignment {
     pub pending_checkpoint: Option<LogIndex>,
     /// Replaces the cluster's idle timeout.
     pub idle_timeout: Option<Duration>,
+    /// See [`SessionLineage::idle_timeout_version`].
+    pub idle_timeout_version: Generation,
     /// Log index of the latest resume, which counts as activity.
     pub resume_index: LogIndex,
     /// The latest incarnation that reported the VM as absent.
@@ -94,6 +96,8 @@ impl Assignment {
             platform,
             first_epoch: self.first_epoch,
             metadata: self.metadata.clone(),
+            idle_timeout: self.idle_timeout,
+            idle_timeout_version: self.idle_timeout_version,
         }
     }
 

@@ -1,10 +1,11 @@
 //! What VMs and manifests carry about their session, so that a recovery can rebuild its record.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, SnapshotRef, VmPlatform};
+use crate::{Epoch, Generation, SnapshotRef, VmPlatform};
 
 /// The parameters of a session that its pages do not show.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +18,10 @@ pub struct SessionLineage {
     pub first_epoch: Epoch,
     /// The client's labels.
     pub metadata: BTreeMap<String, String>,
+    /// The value that replaces the cluster's idle timeout.
+    pub idle_timeout: Option<Duration>,
+    /// Orders the values of `idle_timeout`: the generation that its latest update began.
+    pub idle_timeout_version: Generation,
 }
 
 /// What a VM keeps about its creation.

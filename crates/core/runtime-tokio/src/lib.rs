@@ -13,6 +13,7 @@ mod disk;
 mod request_body;
 mod s3;
 mod s3_http;
+mod s3_listing;
 mod s3_response;
 mod s3_upload;
 mod scheduler;

@@ -219,7 +219,7 @@ impl ObjectStore for S3Store {
 
 /// Converts `key` unchanged. `Path::from` would escape characters, and `Path::parse` alone would
 /// strip a leading or trailing slash.
-fn parse_key(key: &str) -> Result<Path, StoreError> {
+pub(crate) fn parse_key(key: &str) -> Result<Path, StoreError> {
     Path::parse(key).ok().filter(|path| !key.is_empty() && path.as_ref() == key).ok_or_else(|| {
         StoreError::Failed(format!(
             "key {key:?} has a control character, or a segment that is empty, `.` or `..`"

@@ -28,6 +28,7 @@ use parking_lot::RwLock;
 use sandplane_runtime::StoreError;
 
 use crate::S3Config;
+use crate::s3_listing::remove_foreign_keys;
 use crate::s3_response::{check_content_range, check_response, classify_error_response};
 use crate::server::PROGRESS_HEADER;
 use crate::spare_connections::SpareConnector;
@@ -121,7 +122,8 @@ impl S3HttpClient {
             _ => self.send_until_stalled(request, &StallWatch::default()).await?,
         };
         check_response(&method, &uri, &response)?;
-        Ok(response.map(Into::into))
+        let is_listing = method == Method::GET;
+        Ok(response.map(|body| if is_listing { remove_foreign_keys(body) } else { body }.into()))
     }
 
     /// Returns once the head of a successful response has arrived.

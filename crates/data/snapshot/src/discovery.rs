@@ -156,7 +156,7 @@ impl SnapshotEngine {
         Ok(result)
     }
 
-    /// Returns `None` if the manifest is corrupt, or if its reads keep stalling while the marker is
+    /// Returns `None` if the manifest cannot be decoded, or if its reads keep stalling while the marker is
     /// readable: a store that detects damage itself fails each read of the object.
     async fn try_read_manifest(
         &self,
@@ -166,7 +166,7 @@ impl SnapshotEngine {
         for _ in 0..REQUIRED_STALLS {
             match self.read_found_manifest(listed, lengths).await {
                 Ok(manifest) => return Ok(Some(manifest)),
-                Err(RestoreError::Corrupt(_)) => break,
+                Err(RestoreError::Corrupt(_) | RestoreError::Incompatible(_)) => break,
                 Err(RestoreError::Stalled(error)) if self.read_cluster_marker().await? => {
                     tracing::warn!(%error, "cannot read a manifest, although the marker is readable");
                 }

@@ -67,7 +67,13 @@ impl SnapshotEngine {
         let (keys, operation) = (&self.shared.keys, Operation::new(&self.shared));
         let key = keys.format_unbound_marker_key();
         Ok(operation.retry(&key, || operation.probe_contents(&key, b"sandplane cluster ")).await?
-            || !operation.list_objects(&keys.format_marker_prefix()).await?.is_empty())
+            || self.has_store_id_marker().await?)
+    }
+
+    /// Returns whether the store has the marker of any id, which only a majority of replicas writes.
+    pub async fn has_store_id_marker(&self) -> Result<bool, StallError> {
+        let prefix = self.shared.keys.format_marker_prefix();
+        Ok(!Operation::new(&self.shared).list_objects(&prefix).await?.is_empty())
     }
 
     /// Records that `replica_id` is configured with this store, and returns how many replicas have.

@@ -38,6 +38,7 @@ const IO_TEST: &str = "data/snapshot/tests/engine/lazy/io_scheduler.rs";
 const PAGING_TEST: &str = "vm/vm-stand-in/src/tests/paging.rs";
 const RECOVERY_TEST: &str = "core/lifecycle/tests/machines/recovery.rs";
 const BACKUPS_TEST: &str = "testing/sim/tests/recovery/backups.rs";
+const RECHECK_TEST: &str = "testing/sim/tests/recovery/integrity.rs";
 const RESTORE_TEST: &str = "testing/sim/tests/restore.rs";
 
 const fn expect_swarm(
@@ -143,6 +144,9 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r16_collects_unrecorded_packs", P1, "saved_snapshot_not_restorable", 100),
     expect_swarm("r16_delete_keeps_metadata", P4, "metadata_leaked", 100),
     expect_swarm("r16_references_omit_older_packs", P1, "saved_object_deleted", 100),
+    expect_test("r20_corruption_is_not_rechecked", RECHECK_TEST),
+    expect_test("r20_leader_read_is_verdict", RECHECK_TEST),
+    expect_test("r20_template_damage_skips_idle_sessions", RECHECK_TEST),
     expect_swarm("r20_host_read_is_verdict", P4, "needless_corruption", 500),
     expect_swarm("r20_resume_skips_verification", P4, "not_settled", 1000),
     expect_test("r21_waits_for_next_heartbeat", "testing/sim/tests/heartbeats.rs"),

@@ -37,6 +37,8 @@ pub(super) struct Version4SessionFields {
     /// The call of the latest resume that raised the epoch, if it named one.
     pub(super) resume_request_id: Option<CallId>,
     pub(super) platform: RecoveredPlatform,
+    /// The `idle_timeout_generation` of the latest update. Unlike that, a restore does not raise it.
+    pub(super) idle_timeout_version: Generation,
     /// The latest VM that was adopted since the latest restore.
     pub(super) adopted_vm: Option<VmId>,
     /// The newest reported VM that cannot be adopted yet: it does not answer, or the VM of an earlier

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use serde::{Deserialize, Serialize};
 
+use super::session_commands::validate_idle_timeout;
 use super::transaction::Transaction;
 use super::{Session, SessionSpec};
-use crate::{HostId, SessionLineage, SnapshotRef, VmPlatform, VmSize};
+use crate::{Generation, HostId, SessionLineage, SnapshotRef, VmPlatform, VmSize};
 
 /// The platform of a session that has no template in its record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +45,7 @@ impl Session {
     pub(super) fn reset_spec(&mut self, size: VmSize) {
         self.spec = Arc::new(SessionSpec { size, template: None, metadata: BTreeMap::new() });
         self.idle_timeout = None;
+        self.extension_mut().version4.idle_timeout_version = Generation::default();
         self.extension_mut().version4.platform = RecoveredPlatform::Unknown;
     }
 }
@@ -64,6 +66,14 @@ impl Transaction<'_> {
             session.first_epoch = lineage.first_epoch;
             session.saved.take_if(|saved| saved.id.vm.0 < lineage.first_epoch.0);
             session.reset_spec(size);
+        }
+        let version = session.extension().version4.idle_timeout_version;
+        // The backup can be newer than the capture.
+        if let Some(lineage) = lineage.filter(|it| {
+            it.idle_timeout_version >= version && validate_idle_timeout(it.idle_timeout).is_ok()
+        }) {
+            session.idle_timeout = lineage.idle_timeout;
+            session.extension_mut().version4.idle_timeout_version = lineage.idle_timeout_version;
         }
         let found_template = lineage.and_then(|it| it.template.as_ref()).or(page_source);
         let template = match found_template {

@@ -397,6 +397,7 @@ impl Session {
                     || (self.saved.is_none() && (self.is_unverified || self.has_adopted_vm())),
                 pending_checkpoint: activated.and_then(|vm| vm.pending_checkpoint),
                 idle_timeout: self.idle_timeout,
+                idle_timeout_version: self.extension().version4.idle_timeout_version,
                 resume_index: activated.map(|vm| vm.resume_index).unwrap_or_default(),
                 absent_in: status.and_then(|status| status.absent_in),
                 vm_reboot_count: status.map_or(0, |status| status.reboot_count),

@@ -112,10 +112,7 @@ impl Transaction<'_> {
         generation: Option<Generation>,
         timeout: Option<Duration>,
     ) -> Result<(), Refusal> {
-        if let Some(idle_timeout) = timeout {
-            let validation = Timeouts { idle_timeout, ..Timeouts::default() }.validate();
-            validation.map_err(|error| Refusal::OutOfRange(error.to_string()))?;
-        }
+        validate_idle_timeout(timeout)?;
         self.update_session(id, |transaction, session| {
             session.check_not_dead()?;
             if let Some(expected) = generation {
@@ -127,6 +124,9 @@ impl Transaction<'_> {
                     return Err(Refusal::StaleGeneration { expected, current });
                 }
                 session.extension_mut().idle_timeout_generation = current.next();
+                if transaction.state.rules_version >= RulesVersion::Version4 {
+                    session.extension_mut().version4.idle_timeout_version = current.next();
+                }
             }
             session.idle_timeout = timeout;
             // Voids an idle report that was made under the previous timeout.
@@ -185,6 +185,12 @@ fn has_leased_vm(session: &Session, epoch: Epoch) -> Result<bool, Refusal> {
         SessionState::Idle => Ok(false),
         state => Err(Refusal::InvalidState(state)),
     }
+}
+
+pub(super) fn validate_idle_timeout(timeout: Option<Duration>) -> Result<(), Refusal> {
+    let Some(idle_timeout) = timeout else { return Ok(()) };
+    let validation = Timeouts { idle_timeout, ..Timeouts::default() }.validate();
+    validation.map_err(|error| Refusal::OutOfRange(error.to_string()))
 }
 
 pub(super) fn validate_size(size: VmSize) -> Result<(), Refusal> {

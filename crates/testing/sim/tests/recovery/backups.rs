@@ -7,10 +7,6 @@ use sandplane_sim::Node;
 
 use crate::support::{Script, assert_result};
 
-fn find_key(script: &Script, condition: impl Fn(&String) -> bool) -> String {
-    script.cluster.store().list_keys().into_iter().find(condition).unwrap()
-}
-
 #[test]
 fn rollback_finds_the_manifest_that_the_search_did_not_list() {
     let read_recovered_value = async |script: &Script| {
@@ -19,7 +15,7 @@ fn rollback_finds_the_manifest_that_the_search_did_not_list() {
         script.resume_on_host(1).await.unwrap();
         script.write_value(2).await;
         let directory = format!("/{}/", script.save_checkpoint().await.saved_snapshot.unwrap().id);
-        let key = find_key(script, |key| key.contains(&directory) && key.ends_with(".manifest"));
+        let key = script.find_key(|key| key.contains(&directory) && key.ends_with(".manifest"));
         script.cluster.cut_power(Node::Host(1));
         script.cluster.store().damage_object(&key, ObjectDamage::Missing);
         script.restore_backup(backup).await;
@@ -51,7 +47,7 @@ fn late_tombstone_deletes_neither_later_snapshots_nor_a_later_vm() {
             if is_saved {
                 script.evict_session().await;
                 // A session that was created again has no note.
-                let key = find_key(script, |key| key.contains("@live-"));
+                let key = script.find_key(|key| key.contains("@live-"));
                 script.cluster.store().remove_object(&key);
             }
             script.restore_backup(backup).await;

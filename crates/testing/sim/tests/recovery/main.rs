@@ -3,5 +3,6 @@
 #![allow(clippy::unwrap_used)]
 
 mod backups;
+mod integrity;
 mod lost_log;
 mod support;

@@ -65,6 +65,10 @@ impl Script {
         self.evict_session().await;
     }
 
+    pub(crate) fn find_key(&self, condition: impl Fn(&String) -> bool) -> String {
+        self.cluster.store().list_keys().into_iter().find(condition).unwrap()
+    }
+
     pub(crate) async fn get_session(&self) -> Session {
         self.client.get_session(&self.id).await.unwrap()
     }

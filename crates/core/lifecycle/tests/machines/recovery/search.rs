@@ -169,3 +169,23 @@ fn session_that_has_only_packs_can_be_deleted() {
     fixture.commit(Command::Delete(get_session_id(), None));
     assert!(fixture.get_session().retention().unwrap().is_collectable(create_snapshot_id(1)));
 }
+
+#[test]
+fn idle_timeout_is_the_later_of_the_backup_and_the_manifest() {
+    let update_timeout = |fixture: &mut Fixture, seconds| {
+        let generation = fixture.get_session().idle_timeout_generation();
+        let (session, timeout) = (get_session_id(), Some(Duration::from_secs(seconds)));
+        fixture.commit(Command::UpdateIdleTimeout { session, generation, timeout });
+    };
+    // The timeouts that are set before the backup, and before the capture.
+    for (backup_timeouts, capture_timeouts) in [(&[60][..], &[60, 90][..]), (&[60, 90], &[60])] {
+        let [mut fixture, later] = [backup_timeouts, capture_timeouts].map(|timeouts| {
+            let mut fixture = Fixture::with_template_session();
+            timeouts.iter().for_each(|&seconds| update_timeout(&mut fixture, seconds));
+            fixture
+        });
+        let lineage = Some(later.get_assignment("a").to_lineage());
+        fixture.recover_with(find_manifest(FoundManifest { lineage, ..create_manifest(1) }));
+        assert_eq!(fixture.get_session().idle_timeout(), Some(Duration::from_secs(90)));
+    }
+}

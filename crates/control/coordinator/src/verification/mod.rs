@@ -1,10 +1,16 @@
 //! The leader's own reads of the snapshots whose verification is requested.
 
-use std::collections::{BTreeMap, BTreeSet};
+pub(crate) mod confirmation;
+mod queue;
+mod rechecks;
+
+use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
 use sandplane_lifecycle::{
     ClusterId, Command, LogIndex, SessionId, SnapshotRef, Template, truncate_message,
@@ -14,9 +20,12 @@ use sandplane_runtime::ObjectStore;
 use sandplane_snapshot::{EngineConfig, RestoreError, SnapshotEngine};
 use tokio::sync::Mutex;
 
+use self::confirmation::{is_intact_on_peer, is_restorable};
+use self::queue::VerificationQueue;
 use crate::node::Node;
 
-const MAX_CONCURRENT_VERIFICATIONS: usize = 8;
+/// A verification whose reads fail for this long gives up its slot, and is repeated later.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Limits of all verifications together, so that they leave the leader's link to heartbeats.
 const MAX_STORE_REQUESTS: u32 = 4;
 const READ_BUFFER_BYTES: u32 = 128 << 20;
@@ -49,10 +58,16 @@ impl<'a> Verifier<'a> {
         let config = EngineConfig {
             max_requests: MAX_STORE_REQUESTS,
             restore_buffer_bytes: READ_BUFFER_BYTES,
+            stall_timeout: STALL_TIMEOUT,
             ..EngineConfig::default()
         };
         let engine = SnapshotEngine::new(node.runtime.clone(), store, cluster, config);
+        let engine = node.verification_engine.get_or_init(|| engine).clone();
         Self { node, engine, intact_templates: Mutex::default() }
+    }
+
+    fn is_leading(&self) -> bool {
+        self.node.replica.leader_term().is_some() && self.node.is_ready()
     }
 
     /// Runs the pending verifications while this replica leads. They are part of the replicated
@@ -60,25 +75,23 @@ impl<'a> Verifier<'a> {
     pub(crate) async fn verify_pending_snapshots(&self) {
         let (node, runtime) = (self.node, &self.node.runtime);
         let verify = async |id: SessionId| {
-            if let Err(error) = self.verify_session(&id).await {
+            let result = self.verify_session(&id).await;
+            if let Err(error) = &result {
                 tracing::warn!(session = %id, %error, "cannot verify the saved snapshot");
             }
             runtime.sleep(MIN_VERIFICATION_INTERVAL).await;
-            id
+            (id, result.is_err())
         };
-        let (mut running_ids, mut verifications) = (BTreeSet::new(), FuturesUnordered::new());
+        let (mut queue, mut verifications) =
+            (VerificationQueue::default(), FuturesUnordered::new());
         loop {
-            if node.replica.leader_term().is_some() && node.is_ready() {
-                let new_ids: Vec<_> = node.read(|state| {
-                    let ids = state.list_pending_verifications();
-                    let new_ids = ids.filter(|&id| !running_ids.contains(id)).cloned();
-                    new_ids.take(MAX_CONCURRENT_VERIFICATIONS - running_ids.len()).collect()
-                });
-                running_ids.extend(new_ids.iter().cloned());
-                verifications.extend(new_ids.into_iter().map(&verify));
+            if self.is_leading() {
+                let ids = node
+                    .read(|state| queue.start_verifications(state.list_pending_verifications()));
+                verifications.extend(ids.into_iter().map(&verify));
             }
             match runtime.timeout(POLL_INTERVAL, verifications.next()).await {
-                Ok(Some(id)) => _ = running_ids.remove(&id),
+                Ok(Some((id, has_failed))) => queue.finish_verification(id, has_failed),
                 Ok(None) => runtime.sleep(POLL_INTERVAL).await,
                 Err(_) => {}
             }
@@ -130,16 +143,15 @@ impl<'a> Verifier<'a> {
                     let command = Command::RecordManifest(id.clone(), Box::new(manifest));
                     return Ok(self.node.propose(command).await.map(drop)?);
                 }
-                Err(RestoreError::Incompatible(cause)) => Err(RestoreError::Corrupt(cause)),
                 Err(error) => Err(error),
             }
         } else {
             self.read_snapshot(&saved.snapshot, template, examined_index).await
         };
-        let damage = match result {
-            Ok(()) | Err(RestoreError::Incompatible(_)) => None,
-            Err(error @ RestoreError::Corrupt(_)) => Some(truncate_message(error.to_string())),
-            Err(error) => return Err(error.into()),
+        let damage = match (is_restorable(&result), result) {
+            (_, Ok(())) => None,
+            (Some(_), Err(error)) => Some(truncate_message(error.to_string())),
+            (None, Err(error)) => return Err(error.into()),
         };
         let command = Command::RecordVerification {
             session: id.clone(),
@@ -166,10 +178,24 @@ impl<'a> Verifier<'a> {
             let Some(template) = template else { return Ok(()) };
             self.read_template(template, request_index).await
         };
-        match read_whole_objects.await {
-            // The damage may be confined to pages that the snapshot does not use.
-            Err(RestoreError::Corrupt(_)) => self.engine.verify(snapshot).await,
-            result => result,
+        let result = read_whole_objects.await;
+        if is_restorable(&result) != Some(false) {
+            return result;
+        }
+        // The damage may be confined to pages that the snapshot does not use, or to this node's reads.
+        let (own_read, peer_read) =
+            (pin!(self.engine.verify(snapshot)), pin!(is_intact_on_peer(self.node, snapshot)));
+        match select(own_read, peer_read).await {
+            Either::Left((result, peer_read)) if is_restorable(&result) == Some(false) => {
+                if peer_read.await {
+                    Ok(())
+                } else {
+                    result
+                }
+            }
+            Either::Left((result, _)) => result,
+            Either::Right((true, _)) => Ok(()),
+            Either::Right((false, own_read)) => own_read.await,
         }
     }
 

@@ -1,0 +1,75 @@
+//! Asking the other replicas before a snapshot is recorded as corrupt. The leader's own link to the
+//! store may be what damages its reads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use sandplane_lifecycle::SnapshotRef;
+use sandplane_protocol::rpc::{Message, Rpc};
+use sandplane_snapshot::RestoreError;
+use sandplane_testpoint::is_bug_planted;
+use serde::{Deserialize, Serialize};
+
+use crate::node::Node;
+
+/// After this the leader's read decides alone, and a later recheck can correct it.
+const PEER_READ_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Leader to replica: reads all that a restore of the snapshot needs.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadSnapshot(SnapshotRef);
+
+impl Rpc for ReadSnapshot {
+    const PATH: &'static str = "/node/v4/read-snapshot";
+    /// Whether it can be restored, or `None` if the store did not answer.
+    type Reply = Option<bool>;
+}
+
+pub(crate) async fn answer_snapshot_read(
+    State(node): State<Arc<Node>>,
+    Message(ReadSnapshot(snapshot)): Message<ReadSnapshot>,
+) -> Message<Option<bool>> {
+    let Some(engine) = node.verification_engine.get() else { return Message(None) };
+    Message(is_restorable(&engine.verify(&snapshot).await))
+}
+
+/// Returns `None` if `result` says nothing about the snapshot.
+pub(super) fn is_restorable(result: &Result<(), RestoreError>) -> Option<bool> {
+    match result {
+        Ok(()) => Some(true),
+        Err(RestoreError::Corrupt(_) | RestoreError::Incompatible(_)) => Some(false),
+        Err(RestoreError::Stalled(_) | RestoreError::Writer(_)) => None,
+    }
+}
+
+/// Returns whether the first peer that reaches a result reads `snapshot` intact.
+pub(super) async fn is_intact_on_peer(node: &Node, snapshot: &SnapshotRef) -> bool {
+    if is_bug_planted("r20_leader_read_is_verdict") {
+        return false;
+    }
+    let (config, client) = (&node.config.replica, node.create_replica_client());
+    let request = ReadSnapshot(snapshot.clone());
+    let peers = config.peers.iter().filter(|(id, _)| **id != config.id);
+    let mut replies: FuturesUnordered<_> =
+        peers.map(|(_, url)| client.call(url, &request, PEER_READ_TIMEOUT)).collect();
+    while let Some(reply) = replies.next().await {
+        if let Ok(Some(is_intact)) = reply {
+            return is_intact;
+        }
+    }
+    false
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn snapshot_that_cannot_be_decoded_is_not_restorable() {
+        let error = RestoreError::Incompatible("manifest has version 200".to_owned());
+        assert_eq!(is_restorable(&Err(error)), Some(false));
+    }
+}
