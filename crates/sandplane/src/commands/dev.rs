@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
+use sandplane_lifecycle::SessionId;
 use sandplane_local_cluster::{ClusterOptions, LocalCluster, has_used_external_store};
 use sandplane_runtime_tokio::{S3Store, create_runtime};
 use sandplane_snapshot::{EngineConfig, SnapshotEngine};
@@ -119,11 +120,11 @@ pub(crate) async fn run_dev(arguments: DevArguments, log: &LogArguments) -> anyh
             ));
         }
     }
-    save_sessions(&cluster, &mut signals, arguments.shutdown_timeout).await;
+    let unsaved_ids = save_sessions(&cluster, &mut signals, arguments.shutdown_timeout).await;
     let host_directories = cluster.list_host_directories()?;
     // Only without nodes is it certain which VMs are left: a request can resume a session at any time.
     drop(cluster);
-    handle_remaining_vms(&host_directories, arguments.discard_unsaved).await
+    handle_remaining_vms(&host_directories, unsaved_ids, arguments.discard_unsaved).await
 }
 
 /// Starts the nodes, and fails if their store is not the one that holds the cluster's objects.
@@ -165,11 +166,17 @@ async fn remove_throttle(cluster: &LocalCluster) {
     }
 }
 
-async fn save_sessions(cluster: &LocalCluster, signals: &mut StopSignals, timeout: Duration) {
+/// Returns the sessions that were unsaved in the last listing, if there was one.
+async fn save_sessions(
+    cluster: &LocalCluster,
+    signals: &mut StopSignals,
+    timeout: Duration,
+) -> Option<BTreeSet<SessionId>> {
+    let mut unsaved_ids = None;
     print_diagnostic("Saving the running sessions; a second signal skips this.");
     let saving = async {
         tokio::select! {
-            result = cluster.save_sessions() => result,
+            result = cluster.save_sessions(&mut unsaved_ids) => result,
             never = async { remove_throttle(cluster).await; std::future::pending().await } => never,
         }
     };
@@ -177,26 +184,43 @@ async fn save_sessions(cluster: &LocalCluster, signals: &mut StopSignals, timeou
     if let Some(Ok(Err(error))) = signals.run_until_signal(saving).await {
         print_diagnostic(format_args!("warning: cannot list the sessions: {error}"));
     }
+    unsaved_ids
+}
+
+fn join_ids<'a>(ids: impl IntoIterator<Item = &'a SessionId>) -> String {
+    Vec::from_iter(ids.into_iter().map(SessionId::as_str)).join(", ")
 }
 
 async fn handle_remaining_vms(
     host_directories: &[PathBuf],
+    unsaved_ids: Option<BTreeSet<SessionId>>,
     discards_vms: bool,
 ) -> anyhow::Result<()> {
     let (mut session_ids, mut pids) = (BTreeSet::new(), Vec::new());
     for directory in host_directories {
         for vm in find_vm_processes(directory).await.context("cannot list the remaining VMs")? {
-            session_ids.insert(vm.key.session.to_string());
+            session_ids.insert(vm.key.session.clone());
             pids.push(vm.get_pid().to_string());
         }
         if discards_vms {
             terminate_all_vms(directory).await?;
         }
     }
-    let ids = Vec::from_iter(session_ids).join(", ");
+    match unsaved_ids.map(|ids| join_ids(ids.difference(&session_ids))) {
+        Some(ids) if !ids.is_empty() => print_diagnostic(format_args!(
+            "warning: these sessions have no VM, and may have lost writes: {ids}"
+        )),
+        Some(_) if pids.is_empty() => print_diagnostic("All sessions are saved."),
+        Some(_) => {}
+        None => print_diagnostic(
+            "warning: the sessions were not listed, so any whose VM has crashed is not named",
+        ),
+    }
     if pids.is_empty() {
-        print_diagnostic("All sessions are saved.");
-    } else if discards_vms {
+        return Ok(());
+    }
+    let ids = join_ids(&session_ids);
+    if discards_vms {
         print_diagnostic(format_args!(
             "warning: these sessions are not saved, and lose their writes since their last snapshot: {ids}"
         ));

@@ -235,6 +235,25 @@ async fn unsaved_vm_outlives_a_shutdown_and_a_failed_start() {
     sandbox.verify().await;
 }
 
+#[tokio::test]
+async fn sessions_whose_vms_have_crashed_are_not_reported_as_saved() {
+    let directory = tempfile::tempdir().unwrap();
+    let dev = Dev::start(directory.path(), "--shutdown-timeout 1h").await;
+    let saved = Sandbox::create(&dev.client, "saved").await;
+    saved.evict().await;
+    let mut resumed = Sandbox::create(&dev.client, "resumed").await;
+    resumed.evict().await;
+    resumed.write(Device::Disk, 0, 5000).await;
+    Sandbox::create(&dev.client, "new").await;
+    for pid in dev.description.hosts.iter().flat_map(|it| find_vm_pids(&it.data_dir).unwrap()) {
+        // The VM of the evicted session can have been destroyed since the scan.
+        kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).ok();
+    }
+    dev.send_signal(Signal::TERM);
+    let log = dev.wait_for_exit().await;
+    assert!(!log.contains("All sessions") && log.ends_with(": new, resumed\n"), "{log}");
+}
+
 #[test]
 fn port_in_use_is_named() {
     let directory = tempfile::tempdir().unwrap();

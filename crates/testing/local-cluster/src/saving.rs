@@ -6,7 +6,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use sandplane_client::ClientError;
-use sandplane_lifecycle::{HostState, SessionState};
+use sandplane_lifecycle::SessionState::{Active, Dead, Evicting, Idle, Resuming, Unreachable};
+use sandplane_lifecycle::{DeadReason, HostState, SessionId};
 use sandplane_protocol::api::{Host, ListSessions, Session};
 use sandplane_runtime::TransportError;
 
@@ -16,10 +17,23 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_CONCURRENT_EVICTIONS: usize = 64;
 
+fn is_unsaved(session: &Session) -> bool {
+    match session.state {
+        Active | Evicting | Unreachable => true,
+        Idle | Resuming => session.rollback_required,
+        Dead => session.dead_reason != Some(DeadReason::Deleted),
+    }
+}
+
 impl LocalCluster {
     /// Evicts sessions until no VM is left, or until the rest cannot be saved because a node that
     /// they need is down. There is no timeout; the caller may drop the future at any time.
-    pub async fn save_sessions(&self) -> Result<(), ClientError> {
+    ///
+    /// Each listing sets `unsaved_ids` to the sessions that have work beyond an intact snapshot.
+    pub async fn save_sessions(
+        &self,
+        unsaved_ids: &mut Option<BTreeSet<SessionId>>,
+    ) -> Result<(), ClientError> {
         let description = self.get_description();
         loop {
             let down_ids = self.find_down_nodes(description.list_nodes().collect()).await;
@@ -28,10 +42,13 @@ impl LocalCluster {
             if down_count * 2 > description.coordinators.len() {
                 return Ok(());
             }
-            let sessions = self.list_running_sessions().await?;
+            let query = ListSessions { limit: Some(1000), ..ListSessions::default() };
+            let sessions = self.client().list_all_sessions(&query).await?;
+            *unsaved_ids =
+                Some(sessions.iter().filter(|it| is_unsaved(it)).map(|it| it.id.clone()).collect());
             let savable: Vec<_> = sessions
                 .iter()
-                .filter(|session| session.state != SessionState::Unreachable)
+                .filter(|session| matches!(session.state, Resuming | Active | Evicting))
                 .filter(|session| {
                     session.host.as_ref().is_some_and(|it| !down_ids.contains(it.as_str()))
                 })
@@ -52,21 +69,13 @@ impl LocalCluster {
             // A refusal means that the session has changed, which the next listing shows.
             stream::iter(savable)
                 .for_each_concurrent(MAX_CONCURRENT_EVICTIONS, async |(id, epoch, state)| {
-                    if state == SessionState::Active {
+                    if state == Active {
                         drop(self.client().evict_session(&id, epoch).await);
                     }
                 })
                 .await;
             self.runtime.sleep(POLL_INTERVAL).await;
         }
-    }
-
-    async fn list_running_sessions(&self) -> Result<Vec<Session>, ClientError> {
-        let query = ListSessions { limit: Some(1000), ..ListSessions::default() };
-        let mut sessions = self.client().list_all_sessions(&query).await?;
-        sessions
-            .retain(|session| !matches!(session.state, SessionState::Idle | SessionState::Dead));
-        Ok(sessions)
     }
 
     /// Returns the ids of the nodes that refuse connections. A slow node is not among them.
