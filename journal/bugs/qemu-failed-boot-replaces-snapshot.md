@@ -10,8 +10,7 @@
 **Fix:** A capture of a guest that has rebooted waits until its init answers, or until the VM exits after three failed
 boots. A frozen guest executes for that in a run that no request can name; only the kernel, the init and the agent
 run. An eviction or a checkpoint therefore takes as long as the rest of the boot, and up to three boot timeouts if it
-hangs. If the first boot is blocked by a missing page or a full disk for 30 s, the disk is saved as before, because
-otherwise one corrupt page would keep the synced writes unsaved for good.
+hangs. A boot that is blocked on the host is [a separate bug](qemu-blocked-boot-replaces-snapshot.md).
 
 **Test:** `frozen_guest_that_cannot_boot_is_not_captured`,
 `lazy_guest_whose_boot_is_blocked_is_captured_with_its_disk` and the case

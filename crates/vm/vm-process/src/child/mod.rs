@@ -33,6 +33,7 @@ use crate::wire::{CommandMessage, Reply, receive_frame, send_frame};
 const BACKGROUND_WRITE_INTERVAL: Duration = Duration::from_millis(100);
 /// Without it, background installs would take most of the thread from a long request.
 const GUEST_TIME_SLICE: Duration = Duration::from_millis(4);
+const BIND_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// The machine of a VM process.
@@ -154,6 +155,21 @@ fn detach_from_agent() -> io::Result<()> {
     Ok(())
 }
 
+/// A child of this VM's previous process keeps its sockets until that child has called `exec` or ended.
+fn bind_service(name: &VmName, service: Service) -> io::Result<UnixListener> {
+    let (address, deadline) = (name.get_socket_address(service)?, read_boot_clock() + BIND_TIMEOUT);
+    loop {
+        match UnixListener::bind_addr(&address) {
+            Err(error)
+                if error.kind() == io::ErrorKind::AddrInUse && read_boot_clock() < deadline =>
+            {
+                std::thread::sleep(ACCEPT_RETRY_DELAY);
+            }
+            result => return result,
+        }
+    }
+}
+
 fn start_server(
     data_dir: &Path,
     name: &VmName,
@@ -161,8 +177,8 @@ fn start_server(
     start_monitor: impl FnOnce(MonitoredVm) -> io::Result<Option<Arc<dyn Monitor>>>,
 ) -> io::Result<Arc<VmServer>> {
     // Binding fails if another process is this VM.
-    let control_listener = UnixListener::bind_addr(&name.get_socket_address(Service::Control)?)?;
-    let guest_listener = UnixListener::bind_addr(&name.get_socket_address(Service::Guest)?)?;
+    let control_listener = bind_service(name, Service::Control)?;
+    let guest_listener = bind_service(name, Service::Guest)?;
     let geometry = name.geometry();
     validate_geometry(geometry).map_err(io::Error::other)?;
     let change_counter = Arc::new(SharedPage::create()?);

@@ -3,7 +3,7 @@
 //! Two loops make QEMU follow the run state. One publishes the run that the lease allows, and never
 //! waits for QEMU. The other stops and resumes QEMU, which can take as long as a page fault. The
 //! proxy follows the first, so no byte leaves a guest whose lease has expired. A
-//! [`Watchdog`] stops QEMU if a stalled disk blocks both.
+//! [`Watchdog`] stops QEMU if both are blocked.
 
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
@@ -271,7 +271,8 @@ impl Controller {
     }
 
     /// Lets the guest boot, even if it is frozen: it runs no program of its user and gets no request
-    /// meanwhile. Returns `false` if the boot is blocked. The process exits if the guest cannot boot.
+    /// meanwhile. Returns `false` if a full disk blocks the boot, which has then begun to write its
+    /// file system. The process exits if the guest cannot boot.
     async fn complete_boot(&self) -> bool {
         let start_time = Instant::now();
         self.boot_waiter_count.fetch_add(1, SeqCst);
@@ -279,7 +280,9 @@ impl Controller {
         let has_booted = loop {
             tokio::time::sleep(BOOT_POLL_INTERVAL).await;
             let state = self.state.lock().await;
-            if !state.is_booting() || state.reboots.is_boot_blocked(start_time, Instant::now()) {
+            let lacks_space = self.launcher.devices.needs_space_during_capture()
+                && state.reboots.is_boot_blocked(start_time, Instant::now());
+            if !state.is_booting() || lacks_space {
                 break !state.is_booting();
             }
         };

@@ -89,6 +89,11 @@ impl Devices {
         matches!(self, Self::Fuse(devices) if devices.has_blocked_operations())
     }
 
+    /// Returns whether QEMU writes to the host's disk itself. It then never waits for a missing page.
+    pub(super) fn needs_space_during_capture(&self) -> bool {
+        matches!(self, Self::Copies(_))
+    }
+
     pub(super) async fn record_preloaded_reads(&self) {
         if let Self::Fuse(devices) = self.clone() {
             devices.record_preloaded_reads().await;

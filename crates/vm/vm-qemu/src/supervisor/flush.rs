@@ -1,23 +1,18 @@
 //! `fsync` of a FUSE file, in a child that runs the supervisor's own executable.
-//!
-//! The child has the supervisor's arguments, with the last three replaced.
 
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
 use std::path::Path;
 
-use tokio::process::Command;
+use super::helper::create_helper_command;
 
 const FLUSH_ARGUMENT: &str = "flush-file";
 
 /// Returns once the kernel has written back every dirty page of the file `name` in `directory`.
 pub(super) async fn flush_file(directory: &Path, name: &str) -> io::Result<()> {
-    let mut arguments: Vec<_> = std::env::args_os().skip(1).collect();
-    arguments.truncate(arguments.len().saturating_sub(3));
-    arguments.extend([FLUSH_ARGUMENT.into(), directory.into(), name.into()]);
-    // This path stays valid when the executable is replaced or removed.
-    let output = Command::new("/proc/self/exe").args(arguments).output().await?;
+    let arguments = [FLUSH_ARGUMENT.as_ref(), directory.as_os_str(), name.as_ref()];
+    let output = create_helper_command(arguments).output().await?;
     if output.status.success() {
         return Ok(());
     }

@@ -5,6 +5,7 @@ mod copies;
 mod devices;
 mod flush;
 mod fuse;
+mod helper;
 mod launcher;
 mod preload;
 mod proxy;
@@ -66,6 +67,7 @@ pub fn run_supervisor_process() -> io::Result<()> {
     let arguments: Vec<_> = std::env::args_os().collect();
     let arguments = arguments.last_chunk().cloned().unwrap_or_default();
     flush::run_flush_if_requested(&arguments)?;
+    watchdog::run_watchdog_if_requested(&arguments)?;
     run_monitored_vm_process(|vm| {
         let config = serde_json::from_slice(arguments[0].as_encoded_bytes())?;
         Ok(Some(Arc::new(Supervisor::start(config, Arc::new(vm))?)))

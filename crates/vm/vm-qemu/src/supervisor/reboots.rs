@@ -11,7 +11,7 @@ use crate::machine::Machine;
 /// The VM exits after this many consecutive boots that end or time out before the guest's init answers.
 const MAX_FAILED_BOOT_COUNT: u32 = 3;
 const BOOT_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// A capture waits this long for a boot that is blocked by a missing page or a full disk.
+/// A capture waits this long for a boot that is blocked by a full disk.
 const BLOCKED_BOOT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Console lines with these words are those of the guest's init and kernel that explain a stop.
 const FAILURE_MARKERS: [&str; 2] = ["Error: ", "Kernel panic"];
@@ -48,7 +48,7 @@ impl Reboots {
     }
 
     /// Returns whether a capture that began at `start_time` should save the disk without waiting for
-    /// the boot, which may never get its pages. It must not if a boot from that disk has failed.
+    /// the boot, whose space only an eviction may free. It must not if a boot from that disk has failed.
     pub(super) fn is_boot_blocked(&self, start_time: Instant, now: Instant) -> bool {
         let progress_time = self.boot_progress.map_or(start_time, |(_, it)| it.max(start_time));
         self.failed_boot_count == 0 && now - progress_time >= BLOCKED_BOOT_TIMEOUT

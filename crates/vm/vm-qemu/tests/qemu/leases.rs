@@ -5,7 +5,7 @@ use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 
 use futures::FutureExt;
-use rustix::process::Pid;
+use rustix::process::{Pid, Signal, kill_process};
 use sandplane_runtime_tokio::read_boot_clock;
 
 use crate::guests::run_shell;
@@ -13,7 +13,10 @@ use crate::machines::QemuMachine;
 use crate::support::*;
 use crate::template::get_template;
 
-test_both_modes!(blocked_supervisor_stops_its_guest => check_blocked_supervisor(Mode::default()));
+test_both_modes!(
+    blocked_supervisor_stops_its_guest => check_blocked_supervisor(Mode::default()),
+    guest_of_a_stopped_supervisor_is_stopped => check_stopped_supervisor(Mode::default()),
+);
 
 fn is_process_stopped(pid: Pid) -> bool {
     fs::read_to_string(format!("/proc/{pid}/status")).unwrap().contains("State:\tT")
@@ -60,6 +63,27 @@ async fn check_blocked_supervisor<const IS_LAZY: bool>(machine: QemuMachine<IS_L
     assert!(result.is_ok(), "QEMU was not stopped");
 
     drop(capture(&*vm, 1, None).await);
+    grant_lease(&*driver, PERIOD);
+    assert_eq!(run_shell(&*vm, "cat /run/file").await, "memory");
+}
+
+async fn check_stopped_supervisor<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
+    let driver = machine.open_qemu_driver().await;
+    let vm = get_template().await.start_vm(&*driver, &create_key(1)).await;
+    run_shell(&*vm, "echo memory > /run/file").await;
+    let [supervisor, qemu] = machine.find_pids().await;
+    driver.set_lease(PERIOD, read_boot_clock() + Duration::from_secs(5));
+    call(&*vm, "GET", "/health", ()).await.ok();
+    kill_process(supervisor, Signal::STOP).unwrap();
+    // A thread that waits for the supervisor's file system stops only after the reply.
+    let is_stop_pending = || {
+        let status = fs::read_to_string(format!("/proc/{qemu}/status")).unwrap();
+        let mask = status.lines().find_map(|line| line.strip_prefix("ShdPnd:\t")).unwrap();
+        u64::from_str_radix(mask, 16).unwrap() & (1 << (libc::SIGSTOP - 1)) != 0
+    };
+    wait_until(async || is_process_stopped(qemu) || is_stop_pending()).await;
+
+    kill_process(supervisor, Signal::CONT).unwrap();
     grant_lease(&*driver, PERIOD);
     assert_eq!(run_shell(&*vm, "cat /run/file").await, "memory");
 }

@@ -88,7 +88,7 @@ impl<const IS_LAZY: bool> QemuMachine<IS_LAZY> {
         let parent_line = format!("\nPPid:\t{supervisor}\n");
         let qemu = std::fs::read_dir("/proc").unwrap().flatten().find(|entry| {
             std::fs::read_to_string(entry.path().join("status"))
-                .is_ok_and(|it| it.contains(&parent_line))
+                .is_ok_and(|it| it.starts_with("Name:\tqemu") && it.contains(&parent_line))
         });
         let qemu = qemu.unwrap().file_name().to_str().unwrap().parse().unwrap();
         [supervisor, Pid::from_raw(qemu).unwrap()]

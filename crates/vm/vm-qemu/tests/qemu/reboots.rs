@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use rustix::process::{Signal, kill_process};
-use sandplane_vm::{MissingPages, Pager, Vm, VmDriver, VmError};
+use sandplane_vm::{Capture, Device, MissingPages, Pager, Vm, VmDriver, VmError};
 use sandplane_vm_qemu::QemuSettings;
 use serde_json::Value;
 
@@ -316,15 +316,45 @@ async fn frozen_guest_that_cannot_boot_is_not_captured() {
 #[ignore = "needs QEMU and FUSE; .ci/qemu runs it"]
 async fn lazy_guest_whose_boot_is_blocked_is_captured_with_its_disk() {
     let machine = QemuMachine::<true>::default();
-    let (template, driver) = (get_template().await, machine.open_qemu_driver().await);
-    let boot_page = template.get_page_sets()[1].max().unwrap();
-    let (vm, _) = start_with_missing_disk_page(&*driver, boot_page).await;
-    shut_down_guest(&*vm, REBOOT).await;
-    vm.freeze().await.unwrap();
-    let mut snapshot = template.clone();
-    snapshot.apply_capture(&*wait_for_guest(capture(&*vm, 1, Some(0))).await).await;
+    let driver = machine.open_qemu_driver().await;
+    let (_vm, result) = capture_blocked_boot(&*driver, REBOOT).await;
+    let mut snapshot = get_template().await.clone();
+    snapshot.apply_capture(&*result.unwrap()).await;
     let restored = snapshot.start_vm(&*driver, &create_key(2)).await;
     assert_eq!(run_shell(&*restored, READ_FILES).await, "disk");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU and FUSE; .ci/qemu runs it"]
+async fn lazy_guest_whose_boot_is_blocked_and_fails_is_not_captured() {
+    let machine = QemuMachine::<true>::default();
+    let driver = machine.open_qemu_driver().await;
+    let (vm, result) =
+        capture_blocked_boot(&*driver, &format!("{ERASE_SUPERBLOCK}; {REBOOT}")).await;
+    assert!(result.is_err(), "a disk that cannot boot was captured");
+    assert_exit_reason(&*driver, &*vm, &["failed to boot 3 times"]).await;
+}
+
+/// Captures a frozen guest that `command` has shut down, and whose boot lacks a page for longer than
+/// a capture waits for a full disk.
+async fn capture_blocked_boot(
+    driver: &dyn VmDriver,
+    command: &str,
+) -> (Arc<dyn Vm>, Result<Arc<dyn Capture>, VmError>) {
+    let template = get_template().await;
+    let boot_page = template.get_page_sets()[1].max().unwrap();
+    let (vm, pager) = start_with_missing_disk_page(driver, boot_page).await;
+    shut_down_guest(&*vm, command).await;
+    vm.freeze().await.unwrap();
+    let install_page = async {
+        tokio::time::sleep(Duration::from_secs(35)).await;
+        let pages = [boot_page].into();
+        let data = template.read_pages(Device::Disk, &pages);
+        pager.install_pages(Device::Disk, &pages, data).await.unwrap();
+    };
+    let capture = vm.capture(create_snapshot_id(1), Some(create_snapshot_id(0)), false);
+    let (result, ()) = tokio::join!(wait_for_guest(capture), install_page);
+    (vm, result)
 }
 
 /// The kernel finds no init, and then waits for a root device for ever.
