@@ -16,7 +16,7 @@ sandbox that does not run.
 
 `get_info`, `is_running` and `connect` request `/healthz` of a running sandbox's host, and fail after 10 s without an answer. They
 also fail if a rollback is required. Asking the guest was rejected, because that is activity. Cost: one request for each call.
-`list` still shows such sandboxes, so that users can find them. A link's target is resolved.
+`list` had [the same bug](list-misreports-dead-host-sandbox.md). A link's target is resolved.
 
 ## Tests
 

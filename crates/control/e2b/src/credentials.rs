@@ -33,26 +33,33 @@ impl Scope {
     }
 }
 
-pub(crate) struct Credentials {
-    api_key: Token,
-    signing_key: [u8; blake3::KEY_LEN],
-}
+pub(crate) struct SigningKey([u8; blake3::KEY_LEN]);
 
-impl Credentials {
-    pub(crate) fn new(api_key: Token) -> Self {
-        let signing_key =
-            blake3::derive_key("sandplane e2b token v1", api_key.expose_secret().as_bytes());
-        Self { api_key, signing_key }
+impl SigningKey {
+    pub(crate) fn new(context: &str, secret: &str) -> Self {
+        Self(blake3::derive_key(context, secret.as_bytes()))
     }
 
     /// Returns a keyed hash in hexadecimal, which is unrelated to those for any other `purpose`.
     pub(crate) fn sign_message(&self, purpose: &str, message: &[u8]) -> String {
-        blake3::keyed_hash(&self.signing_key, &[purpose.as_bytes(), b"/", message].concat())
-            .to_string()
+        blake3::keyed_hash(&self.0, &[purpose.as_bytes(), b"/", message].concat()).to_string()
+    }
+}
+
+pub(crate) struct Credentials {
+    api_key: Token,
+    pub(crate) signing_key: SigningKey,
+}
+
+impl Credentials {
+    pub(crate) fn new(api_key: Token) -> Self {
+        let signing_key = SigningKey::new("sandplane e2b token v1", api_key.expose_secret());
+        Self { api_key, signing_key }
     }
 
     pub(crate) fn issue_token(&self, id: &SessionId, scope: Scope) -> Token {
-        self.sign_message(scope.get_header(), id.as_str().as_bytes())
+        self.signing_key
+            .sign_message(scope.get_header(), id.as_str().as_bytes())
             .try_into()
             .expect("hexadecimal digits form a valid token")
     }

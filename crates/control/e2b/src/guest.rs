@@ -18,6 +18,7 @@ use crate::Adapter;
 use crate::credentials::{Scope, get_header_text};
 use crate::error::E2bError;
 use crate::forwarding::describe_response;
+use crate::input_stream::{INPUT_STREAM_PATH, allow_pauses};
 use crate::lifecycle::parse_id;
 use crate::sandbox::{PUBLIC_PORTS_KEY, SandboxState, get_state, reject_rollback};
 
@@ -84,6 +85,9 @@ impl Adapter {
             if let Some(value) = headers.remove(from) {
                 headers.insert(to, value);
             }
+        }
+        if port == AGENT_PORT && request.uri().path() == INPUT_STREAM_PATH {
+            request = allow_pauses(request, self.runtime.clone());
         }
         let path_prefix = if port == AGENT_PORT { String::new() } else { format!("/ports/{port}") };
         self.forward_request(id, &path_prefix, request).await

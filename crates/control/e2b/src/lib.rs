@@ -9,6 +9,8 @@ mod credentials;
 mod error;
 mod forwarding;
 mod guest;
+mod idempotency;
+mod input_stream;
 mod lifecycle;
 mod listing;
 mod options;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, State};
 use futures::channel::oneshot;
-use http::{HeaderMap, StatusCode};
+use http::{HeaderMap, HeaderValue, StatusCode};
 use sandplane_guest_agent::InitRequest;
 use sandplane_lifecycle::{DeadReason, SessionId, SessionState};
 use sandplane_protocol::ErrorCode;
@@ -17,6 +17,7 @@ use serde_json::Value;
 
 use crate::Adapter;
 use crate::error::E2bError;
+use crate::idempotency::CreateIdentity;
 use crate::options::{ConnectOptions, CreateOptions, PauseOptions, Timeout, TimeoutOptions};
 use crate::sandbox::{
     MANUAL_RESUME_KEY, OPTIONS_HASH_KEY, PUBLIC_PORTS_KEY, STAGED_CREATE_KEY, STARTED_AT_KEY,
@@ -44,22 +45,17 @@ pub(crate) async fn create_sandbox(
     environment
         .validate_variables()
         .map_err(|error| ErrorCode::InvalidRequest.with_message(error))?;
-    let idempotency_key = headers.get("idempotency-key");
-    let id = match idempotency_key {
-        Some(key) => {
-            parse_id(&format!("s-{:.32}", adapter.credentials.sign_message("id", key.as_bytes())))?
-        }
-        None => adapter.client.generate_session_id(),
-    };
+    let idempotency_key = headers.get("idempotency-key").map(HeaderValue::as_bytes);
+    let identity = adapter.identify_create(idempotency_key, &options).await?;
     let has_key = idempotency_key.is_some();
     let (sender, receiver) = oneshot::channel();
     // The task outlives a caller that stops waiting, so that it leaves no incomplete sandbox.
     adapter.runtime.clone().spawn_detached(async move {
-        let mut result = adapter.create_configured_session(&id, &options, &environment).await;
+        let mut result = adapter.create_configured_session(&identity, &options, &environment).await;
         // Without a key the caller cannot reach this sandbox again.
         if result.is_err()
             && !has_key
-            && let Err(error) = adapter.client.delete_session(&id, None).await
+            && let Err(error) = adapter.client.delete_session(&identity.id, None).await
             && error.code() != Some(ErrorCode::NotFound)
         {
             result = Err(error.into());
@@ -188,11 +184,11 @@ impl Adapter {
     /// Performs the steps of a create that an earlier request has not, and returns its response.
     async fn create_configured_session(
         &self,
-        id: &SessionId,
+        identity: &CreateIdentity,
         options: &CreateOptions,
         environment: &InitRequest,
     ) -> Result<Value, E2bError> {
-        let session = self.create_session(id, options).await?;
+        let (id, session) = (&identity.id, self.create_session(identity, options).await?);
         // The timeout is set last. A late repeat must not resume the sandbox or revert its timeout.
         if session.idle_timeout_seconds.is_none() {
             if session.state != SessionState::Active {
@@ -209,11 +205,9 @@ impl Adapter {
     /// Creates session `id`, or returns the one that a request with the same options created.
     async fn create_session(
         &self,
-        id: &SessionId,
+        CreateIdentity { id, options_hash }: &CreateIdentity,
         options: &CreateOptions,
     ) -> Result<Session, E2bError> {
-        let options_hash =
-            self.credentials.sign_message("options", format!("{options:?}").as_bytes());
         let mut metadata = options.metadata.clone();
         metadata.insert(STARTED_AT_KEY.into(), self.get_time().to_string());
         metadata.insert(OPTIONS_HASH_KEY.into(), options_hash.clone());
@@ -235,7 +229,7 @@ impl Adapter {
             result => return Ok(result?),
         }
         let session = self.find_live_session(id).await?;
-        if session.metadata.get(OPTIONS_HASH_KEY) != Some(&options_hash) {
+        if session.metadata.get(OPTIONS_HASH_KEY) != Some(options_hash) {
             let message = format!("the Idempotency-Key created sandbox {id} with other options");
             return Err(ErrorCode::AlreadyExists.with_message(message).into());
         }

@@ -9,18 +9,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
+use sandplane_runtime::BodyPausePermit;
 use tokio::time::Sleep;
 
 pub(crate) struct TimedBody {
     body: Incoming,
     timeout: Duration,
+    pause_permit: BodyPausePermit,
     /// Runs while the reader waits for a frame.
     timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl TimedBody {
-    pub(crate) fn new(body: Incoming, timeout: Duration) -> Self {
-        Self { body, timeout, timer: None }
+    pub(crate) fn new(body: Incoming, timeout: Duration, pause_permit: BodyPausePermit) -> Self {
+        Self { body, timeout, pause_permit, timer: None }
     }
 }
 
@@ -35,6 +37,9 @@ impl Body for TimedBody {
         if let Poll::Ready(frame) = Pin::new(&mut self.body).poll_frame(context) {
             self.timer = None;
             return Poll::Ready(frame.map(|frame| frame.map_err(io::Error::other)));
+        }
+        if self.pause_permit.is_granted() {
+            return Poll::Pending;
         }
         let timeout = self.timeout;
         let timer = self.timer.get_or_insert_with(|| Box::pin(tokio::time::sleep(timeout)));

@@ -16,7 +16,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::net::sockopt;
-use sandplane_runtime::ConnectionFailure;
+use sandplane_runtime::{BodyPausePermit, ConnectionFailure};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
@@ -263,7 +263,9 @@ impl Connection {
             {
                 request.extensions_mut().insert(reporter.clone());
             }
-            router.clone().oneshot(request.map(|body| TimedBody::new(body, client_timeout)))
+            let permit = BodyPausePermit::default();
+            request.extensions_mut().insert(permit.clone());
+            router.clone().oneshot(request.map(|body| TimedBody::new(body, client_timeout, permit)))
         });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())

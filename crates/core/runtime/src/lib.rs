@@ -18,6 +18,6 @@ pub use retry::{Backoff, HedgeConfig, HedgePolicy, HedgedCall};
 pub use sandplane_lifecycle::Instant;
 pub use scheduler::{CpuWork, Elapsed, Runtime, Scheduler, Task};
 pub use transport::{
-    Body, CONNECT_TIMEOUT, ConnectionFailure, MAX_RESPONSE_HEADER_COUNT,
+    Body, BodyPausePermit, CONNECT_TIMEOUT, ConnectionFailure, MAX_RESPONSE_HEADER_COUNT,
     MESSAGE_STREAM_CONTENT_TYPE, Request, Response, Transport, TransportError,
 };

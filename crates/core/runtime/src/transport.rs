@@ -40,6 +40,22 @@ impl ConnectionFailure {
     }
 }
 
+/// Request extension with which a handler lets the request's body pause without a timeout.
+#[derive(Clone, Default)]
+pub struct BodyPausePermit(Arc<AtomicBool>);
+
+impl BodyPausePermit {
+    /// Sets whether the server waits without a timeout for the next part of the body.
+    pub fn set_granted(&self, is_granted: bool) {
+        self.0.store(is_granted, Ordering::Relaxed);
+    }
+
+    /// Returns the last value of [`Self::set_granted`], or `false`.
+    pub fn is_granted(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
 /// A request got no response.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TransportError {

@@ -95,6 +95,11 @@ pub struct FrameCounter {
 }
 
 impl FrameCounter {
+    /// Returns whether the body so far ends with a complete frame, or is empty.
+    pub fn is_between_frames(&self) -> bool {
+        self.header.is_empty()
+    }
+
     /// Consumes the next `chunk` of the body.
     pub fn count_frames(&mut self, mut chunk: &[u8]) {
         while !chunk.is_empty() {
@@ -146,6 +151,11 @@ pub fn is_streaming_call(headers: &HeaderMap) -> bool {
 /// JavaScript SDK would not show `message`.
 pub fn refuse_stream(message: impl std::fmt::Display) -> Response {
     encode_stream(Ok(stream::iter([Err(Code::FailedPrecondition.with_message(message))])))
+}
+
+/// Returns a frame of an input stream that the agent ignores.
+pub fn encode_input_keepalive() -> Vec<u8> {
+    encode_frame(0, &json!({ "keepalive": {} }))
 }
 
 fn encode_frame(flags: u8, message: &Value) -> Vec<u8> {

@@ -23,6 +23,7 @@ mod oom_score;
 mod ports;
 mod process;
 mod request_body;
+mod server_stream;
 mod state_directory;
 
 use std::collections::BTreeMap;
@@ -39,7 +40,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri, header};
 use sandplane_guest_init::CommandStore;
 use serde::{Deserialize, Serialize};
 
-pub use crate::connect::{FrameCounter, is_streaming_call, refuse_stream};
+pub use crate::connect::{FrameCounter, encode_input_keepalive, is_streaming_call, refuse_stream};
 use crate::connect::{MAX_MESSAGE_BYTES, Message};
 pub use crate::connection::AgentListener;
 use crate::environment::Environment;

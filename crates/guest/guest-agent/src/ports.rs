@@ -3,7 +3,7 @@
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr};
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::response::Response;
 use http::{HeaderValue, StatusCode, header};
@@ -12,6 +12,8 @@ use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 
 use crate::error::{AgentError, Code, reject_argument};
+use crate::request_body::ForwardedBody;
+use crate::server_stream::ServerStream;
 
 /// The proxies on the way to the caller accept 512, and add some of their own.
 const MAX_HEADER_COUNT: usize = 500;
@@ -42,12 +44,14 @@ fn split_port(target: &str) -> Option<(u16, &str)> {
 }
 
 async fn exchange_request(port: u16, request: Request) -> io::Result<Response> {
+    let request = request.map(ForwardedBody);
     // A server that binds `localhost` may get either address.
     let stream = match TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await {
         Err(error) => TcpStream::connect((Ipv6Addr::LOCALHOST, port)).await.or(Err(error))?,
         Ok(stream) => stream,
     };
     stream.set_nodelay(true)?;
+    let stream = ServerStream::new(stream, !request.body().is_end_stream());
     let (mut sender, connection) = hyper::client::conn::http1::Builder::new()
         .max_headers(MAX_HEADER_COUNT)
         .handshake(TokioIo::new(stream))

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use axum::extract::Path;
 use axum::routing::{delete, get, post};
@@ -11,10 +12,12 @@ use http::{HeaderMap, Request, StatusCode};
 use rustix::process::{Pid, Signal, kill_process};
 use sandplane_client::ClientConfig;
 use sandplane_lifecycle::{SessionId, SessionState};
+use sandplane_protocol::api::CreateSession;
 use sandplane_protocol::json::read_body;
 use sandplane_runtime::{Body, ConnectionFailure};
-use sandplane_runtime_tokio::create_runtime;
+use sandplane_runtime_tokio::{ServerOptions, create_runtime, serve_with_options};
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tower::ServiceExt;
 
@@ -484,10 +487,11 @@ async fn sandbox_whose_host_does_not_answer_is_not_reported_as_running() {
     adapter.cluster.pause_node(host.as_str()).unwrap();
     let replies = futures::join!(
         adapter.call_sandbox("GET", &sandbox, ""),
-        adapter.call_agent("GET /health", &sandbox)
+        adapter.call_agent("GET /health", &sandbox),
+        adapter.call_api("GET /v2/sandboxes", json!({}))
     );
     adapter.cluster.continue_node(host.as_str()).unwrap();
-    for reply in <[Reply; 2]>::from(replies) {
+    for reply in <[Reply; 3]>::from(replies) {
         assert!(matches!(reply.status, 412 | 502), "{reply:?}");
     }
 }
@@ -687,4 +691,103 @@ async fn confirmation_counts_complete_events_and_precedes_the_next_connect() {
     drop(chunks);
     let reply = adapter.call_agent("POST /process.Process/Connect", &sandbox).await;
     assert_eq!(reply.expect_status(200), "/confirm?event_count=2");
+}
+
+#[tokio::test]
+async fn sandbox_that_requires_a_rollback_is_neither_listed_nor_denied() {
+    let adapter = Adapter::start().await;
+    let client = &adapter.cluster.client;
+    let crashed = adapter.create_sandbox(json!({ "metadata": { "a": "b" } })).await;
+    let session = client.get_session(&get_id(&crashed)).await.unwrap();
+    client.checkpoint_session(&session.id, session.epoch).await.unwrap();
+    adapter.cluster.kill_vms(session.host.unwrap().as_str()).await.unwrap();
+    client.wait_for_session(&session.id, |it| it.rollback_required).await.unwrap();
+    let running = adapter.create_sandbox(json!({})).await;
+
+    let list =
+        async |query| adapter.call_api(&format!("GET /v2/sandboxes?{query}"), json!({})).await;
+    let listed = list("").await.expect_status(200);
+    assert_eq!(Vec::from_iter(listed.as_array().unwrap().iter().map(get_id)), [get_id(&running)]);
+    assert_eq!(list("state=paused").await.expect_status(200), json!([]));
+    list("metadata=a%3Db").await.expect_error(412, session.id.as_str());
+}
+
+#[tokio::test]
+async fn idempotency_key_outlives_a_rotation_of_the_api_key() {
+    let mut adapter = Adapter::start().await;
+    let create = async |adapter: &Adapter, key, timeout: u64| {
+        let headers = [("x-api-key", adapter.api_key.as_str()), ("idempotency-key", key)];
+        let options = json!({ "templateID": "base", "timeout": timeout });
+        adapter.send_request("POST /v2/sandboxes", &headers, options).await
+    };
+    let id = get_id(&create(&adapter, "key", 600).await.expect_status(201));
+
+    // The release 9804ebf derived the id from the API key.
+    let signing_key = blake3::derive_key("sandplane e2b token v1", adapter.api_key.as_bytes());
+    let old_id = format!("s-{:.32}", blake3::keyed_hash(&signing_key, b"id/old").to_string());
+    adapter
+        .cluster
+        .client
+        .create_session(&CreateSession::new(old_id.parse().unwrap()))
+        .await
+        .unwrap();
+    create(&adapter, "old", 600).await.expect_error(412, &old_id);
+
+    let api_token = adapter.cluster.get_description().api_token;
+    adapter.api_key = api_token.expose_secret().to_owned();
+    let config = ClientConfig { api_token, ..create_adapter_config(&adapter.cluster) };
+    adapter.router = sandplane_e2b::create_router(create_runtime(), config, "test".into()).unwrap();
+    assert_eq!(get_id(&create(&adapter, "key", 600).await.expect_status(201)), id);
+    create(&adapter, "key", 601).await.expect_error(412, "other options");
+}
+
+#[tokio::test]
+async fn input_stream_pauses_for_longer_than_the_client_timeout() {
+    const MESSAGE: &[u8] = b"\0\0\0\0\x02{}";
+    let mut adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let (chunk_sender, mut received_chunks) = mpsc::channel(1);
+    let read_input = async move |body: Body| {
+        let mut chunks = body.into_data_stream();
+        while let Some(chunk) = chunks.next().await {
+            chunk_sender.send(chunk.unwrap()).await.unwrap();
+        }
+        [AGENT_HEADER]
+    };
+    let routes = |session: Value| {
+        Router::new()
+            .route("/process.Process/StreamInput", post(read_input))
+            .route("/v1/sessions/{id}/resume", post(Json(session)))
+    };
+    adapter.mock_cluster(&sandbox, json!({}), routes).await;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    // The request is in the socket before the server starts, so only the pause can time out.
+    let mut client = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let head = format!(
+        "POST /process.Process/StreamInput HTTP/1.1\r\ne2b-sandbox-id: {}\r\nx-access-token: {}\r\n\
+         transfer-encoding: chunked\r\n\r\n",
+        get_id(&sandbox),
+        sandbox["envdAccessToken"].as_str().unwrap()
+    );
+    let chunk = [b"7\r\n", MESSAGE, b"\r\n"].concat();
+    client.write_all(&[head.as_bytes(), &chunk].concat()).await.unwrap();
+    let options = ServerOptions { client_timeout: Duration::from_secs(3), ..Default::default() };
+    tokio::spawn(serve_with_options(
+        listener,
+        adapter.router.clone(),
+        options,
+        std::future::pending(),
+    ));
+
+    let mut read_chunk =
+        async || tokio::time::timeout(WAIT_TIMEOUT, received_chunks.recv()).await.unwrap().unwrap();
+    assert_eq!(read_chunk().await, MESSAGE);
+    for _ in 0..2 {
+        assert!(read_chunk().await.ends_with(br#"{"keepalive":{}}"#));
+    }
+    client.write_all(&[&chunk[..], b"0\r\n\r\n"].concat()).await.unwrap();
+    while !read_chunk().await.ends_with(MESSAGE) {}
+    let mut status_line = [0; 12];
+    client.read_exact(&mut status_line).await.unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 200");
 }

@@ -1,3 +1,8 @@
+use std::convert::Infallible;
+
+use axum::body::Body;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -54,4 +59,29 @@ async fn response_with_many_headers_is_forwarded() {
     let agent = TestAgent::new();
     let (response, ()) = futures::join!(agent.open_response(request, ""), answer);
     assert_eq!(response.headers().get_all("set-cookie").iter().count(), 500);
+}
+
+#[tokio::test]
+async fn response_that_precedes_the_end_of_its_request_is_forwarded() {
+    const CHUNK_COUNT: usize = 1024;
+    let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let request = http::Request::post(format!("/ports/{}/", server.local_addr().unwrap().port()));
+    let (sender, chunks) = futures::channel::mpsc::channel(0);
+    let send_body = async {
+        let chunk = Bytes::from(vec![0; 64 << 10]);
+        let chunks = stream::repeat(chunk).take(CHUNK_COUNT).map(Ok::<_, Infallible>);
+        chunks.map(Ok).forward(sender).await
+    };
+    let answer = async {
+        let (mut connection, _) = server.accept().await.unwrap();
+        read_head(&mut connection).await;
+        let response = "HTTP/1.1 413 Too Large\r\ncontent-length: 5\r\n\r\nlimit";
+        connection.write_all(response.as_bytes()).await.unwrap();
+    };
+    let agent = TestAgent::new();
+    let exchange = agent.send_request(request, Body::from_stream(chunks));
+    let ((status, body), result, ()) = futures::join!(exchange, send_body, answer);
+    assert_eq!((status.as_u16(), &body[..]), (413, &b"limit"[..]));
+    // An unread body would reset the caller's connection, and the response with it.
+    assert_eq!(result, Ok(()));
 }

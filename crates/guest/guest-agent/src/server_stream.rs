@@ -1,0 +1,63 @@
+//! A connection to a server in the guest, which may answer and close before it has read the request.
+
+use std::io::{self, ErrorKind};
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+/// hyper gives up at a failed write, although Linux still delivers the response that preceded it.
+pub(crate) struct ServerStream {
+    stream: TcpStream,
+    /// Whether writes succeed after the server has closed the connection.
+    discards_failed_writes: bool,
+    /// A reset that a write has consumed. It can have cut a response that ends with the connection.
+    reset_error: Option<io::Error>,
+}
+
+impl ServerStream {
+    pub(crate) fn new(stream: TcpStream, discards_failed_writes: bool) -> Self {
+        Self { stream, discards_failed_writes, reset_error: None }
+    }
+}
+
+impl AsyncRead for ServerStream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let previous_length = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        let is_end = buffer.filled().len() == previous_length;
+        Poll::Ready(self.reset_error.take_if(|_| is_end).map_or(Ok(()), Err))
+    }
+}
+
+impl AsyncWrite for ServerStream {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        data: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        match ready!(Pin::new(&mut self.stream).poll_write(context, data)) {
+            Err(error) if self.discards_failed_writes => {
+                // A reset that follows the server's orderly close gives `BrokenPipe`.
+                if error.kind() != ErrorKind::BrokenPipe {
+                    self.reset_error = Some(error);
+                }
+                Poll::Ready(Ok(data.len()))
+            }
+            result => Poll::Ready(result),
+        }
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
