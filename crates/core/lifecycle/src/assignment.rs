@@ -48,9 +48,13 @@ pub struct Assignment {
     pub incarnation: Incarnation,
     /// What the host must do.
     pub intent: Intent,
-    /// Whether the intent is a drain's eviction for which no client waits. The VM may then serve
-    /// while most of its data is uploaded.
+    /// Whether the VM is being drained, and no client waits for that. The VM may then serve while most
+    /// of its data is uploaded and read back.
     pub is_drain: bool,
+    /// The epoch of a drain's eviction that a return has interrupted. Its work continues.
+    pub deferred_drain_epoch: Option<Epoch>,
+    /// Whether that drain waits for [`VmEvent::DrainReady`](crate::VmEvent::DrainReady).
+    pub awaits_drain_readiness: bool,
     /// The eviction that was in progress when the VM's lease expired, if the intent is `Hold`.
     pub suspended_eviction: Option<Attempt>,
     /// The VM's size.
@@ -86,6 +90,12 @@ impl Assignment {
     /// Returns the id of the saved snapshot.
     pub fn saved_id(&self) -> Option<SnapshotId> {
         self.saved.as_ref().and_then(SnapshotRef::snapshot_id)
+    }
+
+    /// Returns the epoch at which the VM's present eviction or deferred drain began.
+    pub fn get_eviction_epoch(&self) -> Option<Epoch> {
+        let is_evicting = matches!(self.intent, Intent::Evict { .. });
+        self.deferred_drain_epoch.or(is_evicting.then_some(self.epoch))
     }
 
     /// Returns what the VM and its manifests keep about the session.

@@ -65,6 +65,8 @@ pub enum VmEvent {
     ExitedWithReason(ExitReason),
     /// The VM's process has ended, and an upload that outlives it delays [`Self::Exited`].
     Exiting,
+    /// Most data of a VM whose drain is deferred has been uploaded and read back.
+    DrainReady,
 }
 
 /// Maximum length of an error message in the log.

@@ -36,6 +36,8 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         idle_timeout: None,
         idle_timeout_version: Default::default(),
         is_drain: false,
+        deferred_drain_epoch: None,
+        awaits_drain_readiness: false,
         is_rewrite_required: false,
         absent_in: None,
         vm_reboot_count: 0,

@@ -165,7 +165,7 @@ async fn drain_saves_and_destroys_every_vm_of_a_host() {
     wait_for_upload_start(&cluster, 0).await;
     assert_eq!(client.get_host(&drained_id).await.unwrap().state, HostState::Draining);
 
-    // A user who returns during the drain gets the session on the other host.
+    // A user who returns during the drain does not keep it from ending.
     tokio::join!(sandboxes[0].resume(None), cluster.set_upload_bandwidth(Some(ByteSize::mb(20))));
     let drained = client.wait_for_host_state(&drained_id, HostState::Drained).await.unwrap();
     assert_eq!((drained.vm_count, cluster.list_vm_pids(&drained_id)), (0, vec![]));

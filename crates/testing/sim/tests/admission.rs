@@ -60,6 +60,11 @@ fn measure_unrelated_resume(waiter_count: usize, planted_bug: Option<&str>) -> D
         let host = client.list_hosts().await.unwrap().remove(0);
         client.drain_host(&host.id, host.generation).await.unwrap();
 
+        // The first return defers each drain, and no later one interrupts it.
+        for id in &drained_ids {
+            client.resume_session(id, &Default::default()).await.unwrap();
+            client.wait_for_session_state(id, SessionState::Evicting).await.unwrap();
+        }
         let mut waiters = Vec::new();
         for id in drained_ids {
             let client = client.clone();

@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
@@ -34,6 +35,8 @@ use crate::recovery::{prepare_recovered_session, read_recovered_state};
 
 /// Number of times that one request resumes a session that others keep evicting.
 const MAX_RESUME_ROUNDS: usize = 8;
+/// A resume waits this long for a drain's eviction, and then returns to the VM on the draining host.
+const DRAIN_DEFERRAL_DELAY: Duration = Duration::from_secs(1);
 /// `/v1/sessions/{id}/guest`
 const GUEST_ROUTE_SEGMENT_COUNT: usize = 4;
 
@@ -43,6 +46,8 @@ struct ResumeRequest {
     /// Without it, the request may undo every eviction that begins before it is answered.
     eviction_count: Option<Attempt>,
     request_id: Option<CallId>,
+    /// Whether the request has waited for a drain's eviction, and now interrupts it if it can.
+    may_defer_drain: bool,
 }
 
 enum ResumeError {
@@ -87,6 +92,7 @@ pub(super) async fn resume_session(
         options: ResumeOptions { allow_rollback, epoch, host },
         eviction_count: parse_eviction_count(&headers)?,
         request_id: parse_request_id(&headers)?,
+        may_defer_drain: false,
     };
     let (eviction_count, result) = match resume(&node, &id, request).await {
         Ok((session, count)) => (count, Ok(Json(session))),
@@ -208,6 +214,14 @@ async fn make_active(
                     let state = read_recovered_state(node).await?;
                     state.require_host(host).map_err(to_api_error)?;
                 }
+                let is_irrevocable = |state: &ClusterState| {
+                    state.get_session(id).is_some_and(|it| state.is_eviction_irrevocable(&it))
+                };
+                if !node.read(is_irrevocable) {
+                    wait_before_deferring_drain(node, id).await;
+                    request.may_defer_drain = true;
+                    continue;
+                }
                 if let Some(count) = hasten_drain_eviction(node, id).await {
                     // The eviction that this request began is not a later one.
                     request.eviction_count = request.eviction_count.map(|it| it.max(count));
@@ -254,7 +268,10 @@ fn examine_request(
     let is_epoch_current =
         |session: &Arc<Session>| request.options.epoch.is_none_or(|it| it == session.epoch());
     let refusal = session.filter(is_epoch_current).and_then(|session| {
-        let must_wait = is_eviction_irrevocable(state, &session) && !session.is_rollback_required();
+        let is_first_deferral = state.is_being_drained(&session) && !session.has_deferred_drain();
+        let must_wait = (state.is_eviction_irrevocable(&session)
+            || (is_first_deferral && !request.may_defer_drain))
+            && !session.is_rollback_required();
         let refusal = session.check_eviction_count(eviction_count).err();
         refusal.or(must_wait.then_some(Refusal::AwaitingDrain))
     });
@@ -332,14 +349,17 @@ async fn wait_for_drain_eviction(node: &Node, id: &SessionId) -> Result<(), ApiE
         node,
         id,
         (TRANSFER_TIMEOUT, "the upload from a draining host or of an exited VM"),
-        |state, session| (!is_eviction_irrevocable(state, session)).then_some(Ok(())),
+        |state, session| (!state.is_eviction_irrevocable(session)).then_some(Ok(())),
     )
     .await
 }
 
-/// Returns whether a resume must wait for the eviction: its host is draining, or its VM has exited.
-fn is_eviction_irrevocable(state: &ClusterState, session: &Session) -> bool {
-    let host = session.host().and_then(|host| state.get_host(host));
-    session.state() == SessionState::Evicting
-        && (session.is_vm_exiting() || host.is_some_and(|host| host.is_draining()))
+/// Waits briefly for the end of a drain's eviction. A VM with little to transfer then resumes on
+/// another host, and is interrupted only once.
+async fn wait_before_deferring_drain(node: &Node, id: &SessionId) {
+    let limit = (DRAIN_DEFERRAL_DELAY, "the upload from a draining host");
+    let has_ended = |state: &ClusterState, session: &Session| {
+        (!state.is_being_drained(session)).then_some(Ok(()))
+    };
+    wait_for_session(node, id, limit, has_ended).await.ok();
 }

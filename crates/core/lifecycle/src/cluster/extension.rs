@@ -46,6 +46,8 @@ pub(super) struct Version4SessionFields {
     pub(super) awaited_vm: Option<Placement>,
     /// Number of times that the restore of the latest create or resume was moved.
     pub(super) move_count: u32,
+    /// Concerns the activated VM.
+    pub(super) deferred_drain: Option<super::drain::DeferredDrain>,
 }
 
 /// The fields of a host that format version 4 adds.

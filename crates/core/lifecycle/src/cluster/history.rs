@@ -79,6 +79,7 @@ impl VmEvent {
             Self::RestoreFailed(_) => EventCause::RestoreFailed,
             Self::Serving => EventCause::VmServing,
             Self::Idle { .. } => EventCause::IdleTimeout,
+            Self::DrainReady => EventCause::Drain,
             Self::EvictionRefused(_) => EventCause::EvictionRefused,
             Self::SnapshotStored(_) => EventCause::SnapshotSaved,
             Self::Present | Self::Located | Self::Unassigned(_) => EventCause::VmFound,

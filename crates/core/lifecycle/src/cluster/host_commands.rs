@@ -106,6 +106,8 @@ impl Transaction<'_> {
         });
         if is_draining {
             self.evict_host_vms(id);
+        } else {
+            self.cancel_deferred_drains(id);
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 mod adoption;
 mod backup_check;
 mod command;
+mod drain;
 mod encoding;
 mod extension;
 mod history;

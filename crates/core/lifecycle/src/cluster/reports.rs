@@ -126,6 +126,8 @@ impl Transaction<'_> {
             VmEvent::Absent if is_activated => {
                 session.extension_mut().last_vm.absent_in = Some(reporter.incarnation);
             }
+            // It counts under any epoch, or frequent returns could outdate every report.
+            VmEvent::DrainReady if is_activated => session.continue_drain(),
             VmEvent::Rebooted { count } if is_activated => session.record_reboots(count),
             VmEvent::Destroyed { was_found } => session.retired.retain_mut(|vm| {
                 if !vm.placement.is_same_vm(&reporter) {

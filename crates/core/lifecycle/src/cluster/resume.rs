@@ -9,7 +9,7 @@
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use serde::{Deserialize, Serialize};
 
-use super::session::{Contact, Eviction};
+use super::session::Contact;
 use super::transaction::Transaction;
 use super::{Refusal, ResumeOptions, Session};
 use crate::{Attempt, Epoch, SessionId, SessionState};
@@ -162,15 +162,18 @@ impl Transaction<'_> {
         if session.starting.is_some() {
             return Ok(());
         }
+        if self.state.is_eviction_irrevocable(session) {
+            return Err(Refusal::AwaitingDrain);
+        }
+        if self.state.is_being_drained(session) {
+            session.defer_drain();
+        } else if session.state() == SessionState::Evicting {
+            session.clear_deferred_drain();
+        }
         let Some(vm) = &mut session.activated else {
             return self.start_vm(session, options.host, None);
         };
         if vm.eviction.is_some() {
-            if vm.eviction == Some(Eviction::Exit)
-                || self.state.hosts[&vm.placement.host].is_draining()
-            {
-                return Err(Refusal::AwaitingDrain);
-            }
             // The new epoch voids the eviction's completion, which may be in flight.
             vm.eviction = None;
             session.epoch = session.epoch.next();

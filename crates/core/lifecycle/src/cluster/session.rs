@@ -372,6 +372,8 @@ impl Session {
                 None => Intent::Retire,
             };
             let status = activated.map(|_| &self.extension().last_vm);
+            let deferred_drain = self.extension().version4.deferred_drain;
+            let deferred_drain = activated.filter(|_| intent != Intent::Hold).and(deferred_drain);
             let assignment = Assignment {
                 session: self.id.clone(),
                 vm: placement.vm,
@@ -379,7 +381,12 @@ impl Session {
                 incarnation: placement.incarnation,
                 intent,
                 is_drain: intent != Intent::Hold
-                    && activated.is_some_and(|vm| vm.eviction == Some(Eviction::Drain)),
+                    && activated.is_some_and(|vm| match vm.eviction {
+                        Some(eviction) => eviction == Eviction::Drain,
+                        None => deferred_drain.is_some(),
+                    }),
+                deferred_drain_epoch: deferred_drain.map(|it| it.epoch),
+                awaits_drain_readiness: deferred_drain.is_some_and(|it| !it.is_ready),
                 suspended_eviction: activated
                     .filter(|vm| intent == Intent::Hold && vm.eviction.is_some())
                     .map(|_| self.attempt),
@@ -435,6 +442,7 @@ impl Session {
         rollback_epoch: Option<Epoch>,
     ) {
         self.last_host = Some(placement.host.clone());
+        self.clear_deferred_drain();
         if let Some(extension) = &mut self.extension {
             Arc::make_mut(extension).last_vm = VmStatus::default();
         }
@@ -454,6 +462,7 @@ impl Session {
     pub(super) fn retire_activated_vm(&mut self) {
         if let Some(vm) = self.activated.take() {
             self.retire(vm.placement, false);
+            self.clear_deferred_drain();
         }
     }
 

@@ -57,7 +57,10 @@ impl VmMachine {
                 }
                 _ => Action::Find,
             },
-            Process::Alive(run_state) => self.next_live_action(run_state, host),
+            Process::Alive(run_state) => {
+                let action = self.next_live_action(run_state, host);
+                self.limit_wait_to_drain(action, host.now)
+            }
             // An upload that can never be recorded must not delay the report of the exit.
             Process::Exited if self.is_upload_obsolete() => Action::StopWork,
             _ => Action::Wait(None),
@@ -79,7 +82,11 @@ impl VmMachine {
 
     fn next_live_action(&mut self, run_state: RunState, host: &HostView) -> Action {
         let measurement = self.checkpoints.measurement.take();
-        if let Some(action) = self.next_precopy_action(measurement, host) {
+        let precopy_action = self.next_precopy_action(measurement, host);
+        let is_serving =
+            self.is_running(host) && matches!(self.intent(), Some(Intent::Serve { .. }));
+        self.update_deferred_drain(is_serving && precopy_action.is_none(), host);
+        if let Some(action) = precopy_action {
             return action;
         }
         if self.is_serving_during_read_back(host) {

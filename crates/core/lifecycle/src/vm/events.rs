@@ -87,6 +87,9 @@ impl VmMachine {
             (_, Process::Exited) if self.upload.is_none() => {
                 Some(self.exit_reason.clone().map_or(VmEvent::Exited, VmEvent::ExitedWithReason))
             }
+            _ if self.get_drain_ready_time().is_some_and(|time| time <= host.now) => {
+                Some(VmEvent::DrainReady)
+            }
             _ if self.get_leased_assignment(host).is_some() => {
                 self.get_binding_event(assignment, host)
             }

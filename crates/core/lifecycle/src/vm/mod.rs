@@ -15,6 +15,7 @@
 mod actions;
 mod admission;
 mod checkpoints;
+mod drain;
 mod events;
 mod permit;
 mod read_back;
@@ -28,6 +29,7 @@ pub use self::actions::Action;
 pub use self::admission::{AdmissionError, RequestTicket};
 use self::checkpoints::Checkpoints;
 pub use self::checkpoints::{CheckpointPolicy, DirtySizes};
+use self::drain::DeferredDrain;
 pub use self::permit::DestroyPermit;
 use self::read_back::EndedReadBacks;
 pub use self::read_back::ReadBackPlan;
@@ -172,6 +174,7 @@ pub struct VmMachine {
     upload_failure_count: u32,
     damage: Damage,
     ended_read_backs: EndedReadBacks,
+    deferred_drain: Option<DeferredDrain>,
     /// Whether the VM lacks pages and cannot tell which of the others differ from the saved snapshot.
     is_parent_untracked: bool,
     reboot_count: u64,
@@ -203,6 +206,7 @@ impl VmMachine {
             upload_failure_count: 0,
             damage: Damage::None,
             ended_read_backs: EndedReadBacks::default(),
+            deferred_drain: None,
             is_parent_untracked: false,
             reboot_count: 0,
             exit_reason: None,
@@ -287,11 +291,14 @@ impl VmMachine {
         match assignment.intent {
             Intent::Serve { .. } => {
                 (self.eviction, self.paused_at) = (None, None);
-                self.checkpoints.reset_precopy();
+                if !assignment.is_drain {
+                    self.checkpoints.reset_precopy();
+                }
             }
             Intent::Hold | Intent::Retire => self.abort_requests(),
             Intent::Restore | Intent::Evict { .. } => {}
         }
+        self.follow_deferred_drain(&assignment, now);
         let eviction_epoch = self.get_eviction_epoch();
         self.assignment = Some(assignment);
         if self.get_eviction_epoch() != eviction_epoch {

@@ -31,9 +31,10 @@ pub(super) struct EndedReadBacks {
 }
 
 impl VmMachine {
-    /// Returns the epoch of the assigned eviction. A read-back counts only until this changes.
+    /// Returns the epoch of the assigned eviction or deferred drain. A read-back counts only until
+    /// this changes.
     pub fn get_eviction_epoch(&self) -> Option<Epoch> {
-        self.assignment().filter(|it| matches!(it.intent, Intent::Evict { .. })).map(|it| it.epoch)
+        self.assignment()?.get_eviction_epoch()
     }
 
     /// Returns whether the VM's background load must pause. A rewrite makes its own load, and an
@@ -62,7 +63,9 @@ impl VmMachine {
         let is_rewrite = self.is_rewrite_required(assignment)
             || self.upload.as_ref().is_some_and(|it| it.basis != SnapshotBasis::Incremental);
         let is_needed = self.get_eviction_epoch().is_some()
-            && (self.is_eviction_accepted() || assignment.is_drain)
+            && (self.is_eviction_accepted()
+                || assignment.is_drain
+                || assignment.deferred_drain_epoch.is_some())
             && matches!(self.process, Process::Alive(_))
             && !is_rewrite
             && !is_bug_planted("r22_eviction_skips_read_back");
@@ -99,6 +102,9 @@ impl VmMachine {
 
     /// Returns whether a drained VM keeps serving until its parent is read back.
     pub(super) fn is_serving_during_read_back(&self, host: &HostView) -> bool {
-        !self.is_eviction_accepted() && self.is_running(host) && self.get_read_back_plan().is_some()
+        self.assignment().is_some_and(|assignment| assignment.is_drain)
+            && !self.is_eviction_accepted()
+            && self.is_running(host)
+            && self.get_read_back_plan().is_some()
     }
 }

@@ -84,7 +84,9 @@ impl VmMachine {
                 UploadPriority::High
             }
             _ if assignment.pending_checkpoint.is_some() => UploadPriority::High,
-            Intent::Serve { .. } if self.process != Process::Exited => UploadPriority::Background,
+            Intent::Serve { .. } if self.process != Process::Exited && !assignment.is_drain => {
+                UploadPriority::Background
+            }
             _ => UploadPriority::Normal,
         }
     }
@@ -205,7 +207,7 @@ impl VmMachine {
     /// Returns whether `upload`, which `assignment` shows as saved, is to be reported again as final.
     fn can_become_final(&self, upload: &Upload, assignment: &Assignment) -> bool {
         let is_same_eviction = matches!(assignment.intent, Intent::Evict { .. })
-            && self.get_eviction_epoch() == Some(assignment.epoch)
+            && self.get_eviction_epoch() == assignment.get_eviction_epoch()
             && self.is_eviction_accepted()
             && !upload.is_from_earlier_eviction_epoch;
         let has_exited = self.process == Process::Exited && assignment.intent != Intent::Retire;

@@ -227,6 +227,9 @@ fn vms_lost_with_a_disk_take_no_capacity_on_the_returned_host() {
 fn drain_ends_although_the_user_returns() {
     let mut fixture = Fixture::with_active_session();
     fixture.commit(create_drain(0, true));
+    fixture.resume().unwrap();
+    fixture.assert_state(SessionState::Active, 2);
+    fixture.report("a", VmEvent::DrainReady);
     assert_eq!(fixture.resume(), Err(Refusal::AwaitingDrain));
     fixture.commit(fixture.create_completion("a"));
     assert_eq!(fixture.get_host("a").state(), HostState::Draining);
@@ -238,6 +241,17 @@ fn drain_ends_although_the_user_returns() {
     fixture.commit(create_drain(1, false));
     fixture.assert_no_effect(create_drain(0, true)).unwrap_err();
     assert_eq!(fixture.get_host("a").state(), HostState::Ready);
+}
+
+#[test]
+fn undrain_leaves_a_vm_whose_drain_was_deferred_on_its_host() {
+    let mut fixture = Fixture::with_active_session();
+    fixture.commit(create_drain(0, true));
+    fixture.resume().unwrap();
+    fixture.commit(create_drain(1, false));
+    fixture.report("a", VmEvent::DrainReady);
+    fixture.assert_state(SessionState::Active, 2);
+    assert_eq!(fixture.get_assignment("a").get_eviction_epoch(), None);
 }
 
 #[test]

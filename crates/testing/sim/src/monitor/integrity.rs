@@ -160,7 +160,8 @@ impl Monitor {
     }
 
     /// Checks the snapshot that ends an eviction, whether or not anything has reported damage. No page
-    /// that the VM held may depend on a pack that was damaged before the eviction began.
+    /// that the VM held may depend on a pack that was damaged before the eviction began. A return that
+    /// defers a drain does not begin another one.
     pub(super) fn check_final_snapshot(
         &self,
         (cluster, log): (&ClusterId, &DamageLog),
@@ -168,9 +169,11 @@ impl Monitor {
         (previous, record): (Option<&Session>, &Session),
     ) -> Result<(), Finding> {
         let start = &mut truth.eviction_start;
-        if record.state() == SessionState::Evicting {
-            start.take_if(|(epoch, _)| *epoch != record.epoch());
-            start.get_or_insert((record.epoch(), self.world.now()));
+        if let Some(eviction_epoch) =
+            record.assignments().find_map(|(_, it)| it.get_eviction_epoch())
+        {
+            start.take_if(|(epoch, _)| *epoch != eviction_epoch);
+            start.get_or_insert((eviction_epoch, self.world.now()));
             return Ok(());
         }
         let is_final = record.state() == SessionState::Idle

@@ -24,6 +24,7 @@ pub const EXPECTED_COVERAGE: &[&str] = &[
     "corruption_confirmed",
     "damaged_snapshot_rewritten",
     "deleted_session_purged",
+    "drain_deferred",
     "drain_repeated",
     "eviction_cancelled",
     "fault_confirmed_host_loss",

@@ -6,6 +6,7 @@
 mod activity;
 mod cleanup;
 mod damage;
+mod drains;
 mod duplicates;
 mod host_disks;
 mod loading;

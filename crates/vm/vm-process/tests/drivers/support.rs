@@ -55,6 +55,8 @@ fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
         idle_timeout: None,
         idle_timeout_version: Default::default(),
         is_drain: false,
+        deferred_drain_epoch: None,
+        awaits_drain_readiness: false,
         is_rewrite_required: false,
         absent_in: None,
         vm_reboot_count: 0,

@@ -371,3 +371,34 @@ fn drained_vm_serves_until_its_parent_is_read_back() {
     agent.end_read_back(false);
     assert_eq!(agent.next_action(), Action::Freeze);
 }
+
+#[test]
+fn returns_to_a_draining_host_neither_await_nor_restart_the_read_back() {
+    let mut agent = save_before_read_back();
+    let generation = agent.cluster.get_host("a").generation();
+    agent.commit(Command::SetDraining { host: parse_name("a"), generation, is_draining: true });
+    let mut plan = None;
+    for epoch in 2..5 {
+        agent.commit(Command::Resume(get_session_id(), ResumeOptions::default()));
+        agent.perform(Action::Run(LeasePeriod(1)), Observation::Running(LeasePeriod(1)));
+        agent.send_report();
+        agent.advance_time(Duration::from_secs(1));
+        assert!(matches!(agent.next_action(), Action::Wait(_)));
+        assert_eq!(agent.get_pending_event(), None);
+        let started = plan.take();
+        plan = agent.machine.select_read_back_plan(started.as_ref());
+        assert!(plan.is_some() && (started.is_none() || started == plan));
+        agent.commit(Command::Evict(get_session_id(), Epoch(epoch)));
+        agent.perform(Action::Freeze, Observation::Frozen);
+        assert_eq!(agent.machine.get_eviction_epoch(), Some(Epoch(1)));
+    }
+    agent.commit(Command::Resume(get_session_id(), ResumeOptions::default()));
+    agent.perform(Action::Run(LeasePeriod(1)), Observation::Running(LeasePeriod(1)));
+    agent.send_report();
+    agent.end_read_back(false);
+    agent.next_action();
+    assert_eq!(agent.get_pending_event(), Some(VmEvent::DrainReady));
+    agent.send_report();
+    assert_eq!(agent.cluster.resume(), Err(Refusal::AwaitingDrain));
+    assert_eq!(agent.next_action(), Action::Freeze);
+}
