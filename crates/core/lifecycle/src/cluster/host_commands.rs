@@ -72,6 +72,7 @@ impl Transaction<'_> {
         host.leases.extend(&previous.leases);
         host.restore_count = previous.restore_count;
         host.version4.upgraded_incarnation = previous.version4.upgraded_incarnation;
+        host.version4.drain_claim = previous.version4.drain_claim;
         host.version4.silences = previous.version4.silences.clone();
         let Host { generation, is_draining, used, assignments, change_order, .. } =
             previous.clone();
