@@ -97,6 +97,24 @@ pub(crate) fn parse_size(text: &str) -> Result<u64, String> {
         .map_err(|_| "expected a size such as 4096, 100MB or 2GiB".to_owned())
 }
 
+/// Like [`parse_size`], but refuses a value that it would have to round.
+pub(crate) fn parse_exact_size(text: &str) -> Result<u64, String> {
+    if let Ok(bytes) = text.parse() {
+        return Ok(bytes);
+    }
+    let unit = text.trim_start_matches(|it: char| it.is_ascii_digit() || it == '.');
+    let number = &text[..text.len() - unit.len()];
+    let (integer, fraction) = number.split_once('.').unwrap_or((number, ""));
+    let unit_bytes = parse_size(text).and_then(|_| parse_size(&format!("1{unit}")))?;
+    let compute_bytes = || {
+        let digits: u128 = format!("{integer}{fraction}").parse().ok()?;
+        let scaled = digits.checked_mul(unit_bytes.into())?;
+        let divisor = 10u128.checked_pow(fraction.len().try_into().ok()?)?;
+        u64::try_from(scaled / divisor).ok().filter(|_| scaled.is_multiple_of(divisor))
+    };
+    compute_bytes().ok_or_else(|| "expected a whole number of bytes below 2^64".to_owned())
+}
+
 pub(crate) fn parse_positive_duration(text: &str) -> Result<Duration, String> {
     Some(parse_duration(text).map_err(|error| error.to_string())?)
         .filter(|it| !it.is_zero())
@@ -344,6 +362,17 @@ mod tests {
         let is_duration = |arg: &&Arg| arg.get_value_parser().type_id() == TypeId::of::<Duration>();
         let own_flags = command.get_arguments().filter(is_duration).cloned();
         own_flags.chain(command.get_subcommands().flat_map(list_duration_flags)).collect()
+    }
+
+    #[test]
+    fn exact_size_is_never_rounded() {
+        for (text, bytes) in [("7", 7), ("4.1MB", 4_100_000), ("1.5 KiB", 1536), ("+7", 7)] {
+            assert_eq!(parse_exact_size(text), Ok(bytes), "{text}");
+        }
+        assert_eq!(parse_exact_size(&u64::MAX.to_string()), Ok(u64::MAX));
+        for text in ["1.5", "1.1KiB", "18446744073709551616", "20EB", "", "KiB", "1.2.3"] {
+            parse_exact_size(text).expect_err(text);
+        }
     }
 
     #[test]

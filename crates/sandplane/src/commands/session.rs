@@ -17,7 +17,7 @@ use serde::de::{DeserializeOwned, IntoDeserializer};
 
 use super::history::show_history;
 use super::uploads::show_upload_progress;
-use crate::arguments::{ConnectionArguments, parse_size};
+use crate::arguments::{ConnectionArguments, parse_exact_size, parse_size};
 use crate::output::{OutputFormat, format_optional, format_table, print_diagnostic, write_stdout};
 
 #[derive(Args)]
@@ -96,7 +96,7 @@ enum SessionCommand {
         #[command(flatten)]
         position: Position,
         /// Number of bytes
-        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+        #[arg(long, value_name = "SIZE", value_parser = parse_exact_size)]
         length: u64,
     },
     /// Copy standard input or a file into the guest, resuming the session if needed
@@ -135,7 +135,7 @@ struct Position {
     #[arg(long, default_value = "disk", value_parser = parse_variant::<Device>(["memory", "disk"]))]
     device: Device,
     /// Offset of the first byte
-    #[arg(long, value_name = "SIZE", default_value = "0", value_parser = parse_size)]
+    #[arg(long, value_name = "SIZE", default_value = "0", value_parser = parse_exact_size)]
     offset: u64,
 }
 
@@ -269,7 +269,17 @@ pub(crate) fn require_saved(session: &Session, rollback_count: u64) -> anyhow::R
     Ok(())
 }
 
+/// Fails for a session that has no guest to resume. An empty transfer sends no request that would.
+async fn require_session(client: &Client, id: &SessionId) -> anyhow::Result<()> {
+    let session = client.get_session(id).await?;
+    ensure!(session.state != SessionState::Dead, "session {id} is {}", format_state(&session));
+    Ok(())
+}
+
 async fn read_guest(client: &Client, position: Position, length: u64) -> anyhow::Result<()> {
+    if length == 0 {
+        return require_session(client, &position.id).await;
+    }
     let guest = client.open_guest(&position.id);
     let end = position.offset.checked_add(length).context("--offset plus --length exceeds 2^64")?;
     for offset in (position.offset..end).step_by(MAX_TRANSFER_BYTES as usize) {
@@ -316,6 +326,9 @@ async fn write_guest(
                 .write_sequence,
         );
         written_bytes += length as u64;
+    }
+    if written_bytes == 0 {
+        require_session(client, &position.id).await?;
     }
     let result =
         serde_json::json!({ "written_bytes": written_bytes, "write_sequence": write_sequence });

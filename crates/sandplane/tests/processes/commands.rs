@@ -163,3 +163,23 @@ async fn wait_that_times_out_does_not_exit_as_a_refusal() {
         cluster.run_cli(&format!("{command} --wait --timeout 5s")).expect_failure(3, &[cause]);
     }
 }
+
+#[tokio::test]
+async fn empty_transfers_and_closed_output_hide_no_failure() {
+    let cluster = TestCluster::start_with(|options| options.host_count = 1).await;
+    cluster.run_cli("session read missing --length 0").expect_failure(1, &["missing"]);
+    cluster.run_cli("session write missing --file /dev/null").expect_failure(1, &["missing"]);
+    cluster.run_cli("session write missing --offset 1.5").expect_failure(2, &["whole number"]);
+
+    let run_without_reader = |arguments| {
+        let mut command = create_command(arguments);
+        command.env("SANDPLANE_CLUSTER", cluster.get_directory());
+        run_command(command.stdout(std::io::pipe().unwrap().1))
+    };
+    cluster.run_cli("session create s --memory 1MiB --disk 1MiB").expect_text();
+    cluster.run_cli("session evict s --wait").expect_text();
+    for (path, _) in cluster.list_objects(".manifest").await {
+        fs::remove_file(path).unwrap();
+    }
+    run_without_reader("fleet verify").expect_failure(1, &["verification failed"]);
+}

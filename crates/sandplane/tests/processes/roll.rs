@@ -159,3 +159,15 @@ async fn daemon_of_a_finished_command_does_not_block_the_interrupted_roll() {
     roll.wait().unwrap();
     assert_eq!(wait_for_exit_code(&mut start_roll("--no-restart")).await, Some(0));
 }
+
+#[tokio::test]
+async fn roll_that_fails_at_its_first_step_writes_the_state_file() {
+    let cluster = TestCluster::start().await;
+    cluster.kill_node("host-1").await.unwrap();
+    wait_until("the host is silent", async || list_states(&cluster).await[0] != HostState::Ready)
+        .await;
+    assert_eq!(wait_for_exit_code(&mut start_roll(&cluster, "")).await, Some(1));
+    let state: serde_json::Value =
+        serde_json::from_str(&read_file(&cluster, "sandplane-roll.json")).unwrap();
+    assert_eq!(state["hosts"]["host-1"]["step"], "start");
+}

@@ -46,6 +46,8 @@ fn claimed_drain_belongs_to_one_request() {
     let mut fixture = Fixture::with_active_session();
     fixture.commit(claim(0, 1));
     fixture.assert_no_effect(claim(0, 1)).unwrap();
+    fixture.register_host("a");
+    fixture.assert_no_effect(claim(0, 1)).unwrap();
     fixture.assert_no_effect(claim(0, 2)).unwrap_err();
     fixture.commit(claim(1, 2));
     fixture.assert_no_effect(claim(0, 1)).unwrap_err();

@@ -9,12 +9,13 @@ use crate::output::{OutputFormat, format_optional, format_table};
 
 pub(super) async fn show_status(client: &Client, format: OutputFormat) -> anyhow::Result<()> {
     let overview = client.get_overview().await?;
-    format.print_result(&overview, format_overview(&overview))?;
+    // A failure outranks a closed standard output, which exits with 0.
+    let printed = format.print_result(&overview, format_overview(&overview));
     ensure!(
         overview.has_quorum(),
         "the coordinators have no quorum, and VMs freeze when their leases end; start the missing replicas"
     );
-    Ok(())
+    printed
 }
 
 fn format_overview(overview: &Overview) -> String {

@@ -93,9 +93,10 @@ pub(super) async fn verify_fleet(
     }
     report.verify_snapshots(client, &engine, &state, arguments.concurrency.into()).await?;
     report.record_results(client).await?;
-    format.print_result(&report, &report)?;
+    // A finding outranks a closed standard output, which exits with 0.
+    let printed = format.print_result(&report, &report);
     ensure!(report.findings.is_empty(), "verification failed; findings: {}", report.findings.len());
-    Ok(())
+    printed
 }
 
 async fn fetch_state(client: &Client) -> anyhow::Result<ClusterState> {

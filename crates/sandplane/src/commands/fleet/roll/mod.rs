@@ -28,7 +28,7 @@ use crate::output::{OutputFormat, create_progress_bar, print_diagnostic};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const FOREIGN_DRAIN_MESSAGE: &str = "another client drained or undrained the host; to start it anew, \
-    set its step to \"start\" in the state file";
+    set its step to \"start\" in the state file, and undrain it if it should return to service";
 
 #[derive(Args)]
 pub(super) struct RollArguments {
@@ -96,12 +96,15 @@ pub(super) async fn roll_fleet(
         .await;
     roll.progress.finish_and_clear();
     let path = &arguments.state_file;
-    ensure!(
-        failure_count.get() == 0,
-        "the roll stopped, and the failed hosts are left as they are; fix the cause and repeat \
-         the command to continue from {}",
-        path.display()
-    );
+    if failure_count.get() > 0 {
+        // No step may have written the file yet.
+        roll.state.borrow().write_file()?;
+        bail!(
+            "the roll stopped, and the failed hosts are left as they are; fix the cause and repeat \
+             the command to continue from {}",
+            path.display()
+        );
+    }
     remove_file_durably(path).with_context(|| format!("cannot remove {}", path.display()))?;
     format.print_result(&json!({"host_count": host_count}), format!("rolled {host_count} hosts"))
 }

@@ -113,6 +113,10 @@ impl RollState {
 
     pub(super) fn set_step(&mut self, host: &HostId, step: Step) -> anyhow::Result<()> {
         self.hosts.insert(host.clone(), step);
+        self.write_file()
+    }
+
+    pub(super) fn write_file(&self) -> anyhow::Result<()> {
         replace_file_durably(&self.path, &serde_json::to_vec_pretty(self)?)
             .with_context(|| format!("cannot write {}", self.path.display()))
     }
