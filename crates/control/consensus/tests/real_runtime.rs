@@ -62,6 +62,7 @@ async fn commands_survive_a_restart_of_all_replicas_with_one_empty_disk() {
 struct Forward {
     receiver_id: u64,
     group_id: Option<u64>,
+    members: Vec<u64>,
     batch_id: [u64; 3],
     /// The variant, proposal id and command of each operation.
     operations: Vec<(u32, [u64; 2], Bytes)>,
@@ -84,7 +85,8 @@ async fn forwarded_command_above_the_limit_is_refused() {
 
     let command = encode_message(&(0u64, Bytes::from(vec![0; MAX_COMMAND_BYTES])));
     let expected = ApiError::from(ReplicaError::TooLarge(command.len()));
-    let request = Forward { operations: vec![(1, [0; 2], command.into())], ..Forward::default() };
+    let operations = vec![(1, [0; 2], command.into())];
+    let request = Forward { members: vec![0], operations, ..Forward::default() };
     assert_eq!(client.call(&url, &request, Duration::from_secs(120)).await, Err(expected.into()));
     replica.shut_down().await;
 }
