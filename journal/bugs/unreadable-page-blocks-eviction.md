@@ -13,8 +13,7 @@ writeback of the file, or even an empty read fails. A count of retries was rejec
 destroy a VM whose device is only away. So was `fdatasync` as the probe, which would send the dirty
 pages to a failing device and so cause the loss.
 
-**Remains.** A page that was written and can never be read, such as a bad sector, still blocks the
-eviction. That needs a rollback offer that keeps the VM.
+A page that was written and can never be read is in `bad-sector-blocks-eviction.md`.
 
 **Tests.** `failed_read_is_a_loss_only_after_a_failed_writeback_or_a_shutdown`, and the case
 `disk/unreadable_page_blocks_eviction`.

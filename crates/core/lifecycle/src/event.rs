@@ -67,6 +67,8 @@ pub enum VmEvent {
     Exiting,
     /// Most data of a VM whose drain is deferred has been uploaded and read back.
     DrainReady,
+    /// The VM is frozen for its eviction, and the pages of several captures in a row were unreadable.
+    Unsavable,
 }
 
 /// Maximum length of an error message in the log.

@@ -163,5 +163,7 @@ define_states! {
         SnapshotCorrupt = "snapshot_corrupt",
         /// Any other command.
         Other = "other",
+        /// A host could not read the VM's unsaved pages.
+        VmUnsavable = "vm_unsavable",
     }
 }

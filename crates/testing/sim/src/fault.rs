@@ -141,6 +141,8 @@ pub enum FaultKind {
     StoppedVms(usize),
     /// Kills one of a host's VMs. Instantaneous.
     VmCrash(usize),
+    /// Ends the open captures of a host's VMs, as broken control connections do. Instantaneous.
+    EndedCaptures(usize),
     /// A host's VM operations fail, and stall for up to 15 s, each with this probability.
     VmErrors(usize, f64),
     /// A node's syncs wait until the end, as does a host's creation of VMs.
@@ -198,6 +200,7 @@ impl FaultKind {
             Self::Suspend(_) => "fault_suspend",
             Self::StoppedVms(_) => "fault_stopped_vms",
             Self::VmCrash(_) => "fault_vm_crash",
+            Self::EndedCaptures(_) => "fault_ended_captures",
             Self::VmErrors(..) => "fault_vm_errors",
             Self::StalledSync(_) => "fault_stalled_sync",
             Self::FailedSync(_) => "fault_failed_sync",
@@ -266,6 +269,7 @@ impl FaultKind {
             | Self::CorruptHostReads(number)
             | Self::Drain(number)
             | Self::VmCrash(number)
+            | Self::EndedCaptures(number)
             | Self::VmErrors(number, _) => Some(number),
             _ => match self.list_nodes_mut().first() {
                 Some(Node::Host(number)) => Some(*number),

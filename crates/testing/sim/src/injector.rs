@@ -167,6 +167,9 @@ impl Injector<'_> {
             FaultKind::Shutdown(node) => {
                 cluster.shut_down_replica(node, SHUTDOWN_TIMEOUT.min(duration)).await;
             }
+            FaultKind::EndedCaptures(number) => {
+                cluster.get_vms(number).get_vms().iter().for_each(|vm| vm.end_capture());
+            }
             FaultKind::VmCrash(number) => {
                 let vms = cluster.get_vms(number);
                 // The VM with an open capture is the one that a trigger selected.

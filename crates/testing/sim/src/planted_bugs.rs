@@ -92,6 +92,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r8_failed_put_counts_as_stored", P1, "saved_snapshot_not_restorable", 1000),
     expect_swarm("r8_failed_put_leaks_slot", P4, "not_settled", 500),
     expect_swarm("r8_write_during_upload_is_clean", P1, "saved_contents_differ", 100),
+    expect_swarm("r8_unreadable_capture_is_kept", P4, "not_settled", 2000),
     expect_swarm("r9_suspect_host_is_unreachable", P3, "unbound_vm_can_run", 200),
     expect_swarm("r10_expiry_ignores_drift", P3, "unbound_vm_can_run", 2000),
     expect_swarm("r10_grant_during_expiry", P3, "unbound_vm_can_run", 1500),

@@ -46,6 +46,8 @@ pub(super) struct Version4SessionFields {
     pub(super) awaited_vm: Option<Placement>,
     /// Number of times that the restore of the latest create or resume was moved.
     pub(super) move_count: u32,
+    /// The latest VM that its host could not save, until that host or a client returns to it.
+    pub(super) unsavable_vm: Option<VmId>,
     /// Concerns the activated VM.
     pub(super) deferred_drain: Option<super::drain::DeferredDrain>,
 }

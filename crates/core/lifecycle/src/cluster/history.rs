@@ -85,6 +85,7 @@ impl VmEvent {
             Self::Present | Self::Located | Self::Unassigned(_) => EventCause::VmFound,
             Self::Exiting | Self::Exited | Self::ExitedWithReason(_) => EventCause::VmExited,
             Self::DamageFound => EventCause::VerificationRequested,
+            Self::Unsavable => EventCause::VmUnsavable,
             Self::Absent => EventCause::VmAbsent,
             Self::Rebooted { .. } => EventCause::GuestRebooted,
             Self::Destroyed { .. } => EventCause::VmDestroyed,

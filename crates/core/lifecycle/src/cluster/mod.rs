@@ -30,6 +30,7 @@ mod store_binding;
 mod template_damage;
 mod tombstones;
 mod transaction;
+mod unsavable;
 
 use std::ops::Bound;
 use std::sync::Arc;

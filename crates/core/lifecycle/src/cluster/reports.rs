@@ -160,6 +160,7 @@ impl Transaction<'_> {
             VmEvent::Idle { resume_index } if resume_index == vm.resume_index => {
                 session.start_eviction(Eviction::Idle);
             }
+            VmEvent::Unsavable => session.mark_vm_unsavable(),
             VmEvent::Exiting => session.start_eviction(Eviction::Exit),
             VmEvent::EvictionRefused(attempt)
                 if attempt == session.attempt && vm.eviction == Some(Eviction::Idle) =>
@@ -235,6 +236,7 @@ impl Transaction<'_> {
             if vm.eviction.is_some() {
                 session.attempt = session.attempt.next();
             }
+            session.clear_unsavable_vm();
         }
     }
 

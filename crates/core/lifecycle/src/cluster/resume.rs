@@ -130,6 +130,9 @@ impl Transaction<'_> {
         options: ResumeOptions,
         fence: Option<ResumeFence>,
     ) -> Result<(), Refusal> {
+        if self.return_to_unsavable_vm(session, &options, fence)? {
+            return Ok(());
+        }
         if session.is_rollback_required() {
             let is_current =
                 options.epoch == Some(session.epoch) || is_bug_planted("r7_rollback_ignores_epoch");

@@ -59,12 +59,19 @@ impl VmMachine {
             },
             Process::Alive(run_state) => {
                 let action = self.next_live_action(run_state, host);
-                self.limit_wait_to_drain(action, host.now)
+                self.limit_wait(action, host.now)
             }
             // An upload that can never be recorded must not delay the report of the exit.
             Process::Exited if self.is_upload_obsolete() => Action::StopWork,
             _ => Action::Wait(None),
         }
+    }
+
+    /// Ends a wait at the next time at which the pending report changes without any input.
+    fn limit_wait(&self, action: Action, now: Instant) -> Action {
+        let Action::Wait(deadline) = action else { return action };
+        let times = [self.get_drain_ready_time(), self.unreadable_captures.retry_time];
+        Action::Wait(times.into_iter().flatten().filter(|&time| time > now).chain(deadline).min())
     }
 
     /// The host's own check before a destroy. Retirement has already aborted the open requests,

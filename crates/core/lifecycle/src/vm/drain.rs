@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Action, HostView, VmMachine};
+use super::{HostView, VmMachine};
 use crate::{Assignment, Instant};
 
 /// A returning client has the VM for at least this long.
@@ -46,15 +46,5 @@ impl VmMachine {
     pub(super) fn get_drain_ready_time(&self) -> Option<Instant> {
         let drain = self.deferred_drain.as_ref().filter(|drain| drain.is_transferred)?;
         Some(drain.start_time + MIN_SERVICE_DURATION)
-    }
-
-    /// Ends a wait when the drain becomes ready, so that this is reported.
-    pub(super) fn limit_wait_to_drain(&self, action: Action, now: Instant) -> Action {
-        match (action, self.get_drain_ready_time().filter(|&time| time > now)) {
-            (Action::Wait(deadline), Some(time)) => {
-                Action::Wait(Some(time.min(deadline.unwrap_or(time))))
-            }
-            (action, _) => action,
-        }
     }
 }

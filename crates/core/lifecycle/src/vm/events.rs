@@ -90,6 +90,9 @@ impl VmMachine {
             _ if self.get_drain_ready_time().is_some_and(|time| time <= host.now) => {
                 Some(VmEvent::DrainReady)
             }
+            _ if self.is_unsavable(assignment, host) => {
+                self.get_leased_assignment(host).map(|_| VmEvent::Unsavable)
+            }
             _ if self.get_leased_assignment(host).is_some() => {
                 self.get_binding_event(assignment, host)
             }

@@ -20,6 +20,7 @@ mod events;
 mod permit;
 mod read_back;
 mod stored;
+mod unsavable;
 mod uploads;
 
 use std::sync::Arc;
@@ -33,6 +34,7 @@ use self::drain::DeferredDrain;
 pub use self::permit::DestroyPermit;
 use self::read_back::EndedReadBacks;
 pub use self::read_back::ReadBackPlan;
+use self::unsavable::UnreadableCaptures;
 use self::uploads::{Damage, Upload};
 pub use self::uploads::{UploadPlan, UploadPriority};
 use sandplane_testpoint::is_bug_planted;
@@ -94,6 +96,8 @@ pub enum Observation {
     UploadFailed,
     /// The capture of `Upload` could not be incremental, and the VM lacks pages.
     CaptureLacksPages,
+    /// The pages of the capture of `Upload` stayed unreadable.
+    CaptureUnreadable,
     /// Reads of the session's stored data failed verification. A failed request is not damage.
     DamageFound,
     /// A read-back has ended, and if it is final, it has found no damage.
@@ -172,6 +176,7 @@ pub struct VmMachine {
     may_have_unrecorded_packs: bool,
     /// Number of uploads that have failed since one was stored.
     upload_failure_count: u32,
+    unreadable_captures: UnreadableCaptures,
     damage: Damage,
     ended_read_backs: EndedReadBacks,
     deferred_drain: Option<DeferredDrain>,
@@ -204,6 +209,7 @@ impl VmMachine {
             paused_at: None,
             may_have_unrecorded_packs: false,
             upload_failure_count: 0,
+            unreadable_captures: UnreadableCaptures::default(),
             damage: Damage::None,
             ended_read_backs: EndedReadBacks::default(),
             deferred_drain: None,
@@ -291,6 +297,7 @@ impl VmMachine {
         match assignment.intent {
             Intent::Serve { .. } => {
                 (self.eviction, self.paused_at) = (None, None);
+                self.unreadable_captures = UnreadableCaptures::default();
                 if !assignment.is_drain {
                     self.checkpoints.reset_precopy();
                 }
@@ -345,6 +352,7 @@ impl VmMachine {
             Observation::Captured { is_incremental } => self.record_capture(is_incremental),
             Observation::Uploaded(manifest) => {
                 self.upload_failure_count = 0;
+                self.unreadable_captures = UnreadableCaptures::default();
                 if let Some(upload) = &mut self.upload {
                     upload.manifest = Some(manifest);
                     self.last_stored = Some(upload.clone());
@@ -355,6 +363,7 @@ impl VmMachine {
                 self.upload_failure_count = self.upload_failure_count.saturating_add(1);
             }
             Observation::CaptureLacksPages => self.is_parent_untracked = true,
+            Observation::CaptureUnreadable => self.unreadable_captures.add_capture(now),
             Observation::DamageFound => self.record_damage(),
             Observation::ReadBackEnded(plan) => self.record_read_back(plan),
             Observation::Rebooted(count) => self.reboot_count = self.reboot_count.max(count),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::future::{Either, select};
 use sandplane_lifecycle::{ManifestDigest, Observation, SnapshotOrigin, UploadPlan};
 use sandplane_snapshot::{UploadError, UploadOptions, UploadRequest};
-use sandplane_testpoint::record_coverage;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
 use sandplane_vm::{Vm, VmError};
 
 use crate::host::{Host, VmSlot};
@@ -76,7 +76,10 @@ async fn capture_and_upload(
     };
     let upload = pin!(host.engine.upload_with_options(request, options));
     match select(pin!(wait_for_replaceable_capture(slot)), upload).await {
-        Either::Left((error, _)) => Err(UploadError::Capture(error)),
+        Either::Left((error, _)) => {
+            host.observe(slot, Observation::CaptureUnreadable);
+            Err(UploadError::Capture(error))
+        }
         Either::Right((result, _)) => Ok(result?.manifest),
     }
 }
@@ -86,7 +89,7 @@ async fn capture_and_upload(
 async fn wait_for_replaceable_capture(slot: &VmSlot) -> VmError {
     loop {
         let error = slot.upload_handle.wait_for_unreadable_capture().await;
-        if !slot.machine.lock().has_exited() {
+        if !slot.machine.lock().has_exited() && !is_bug_planted("r8_unreadable_capture_is_kept") {
             record_coverage("unreadable_capture_replaced");
             return error;
         }

@@ -389,7 +389,9 @@ impl Change<'_> {
             matches!(previous.state(), SessionState::Active | SessionState::Evicting)
         }) {
             require!(
-                may_leases_expire || truth.get_activated_vm().is_some_and(VmTruth::is_lost),
+                may_leases_expire
+                    || truth.get_activated_vm().is_some_and(VmTruth::is_lost)
+                    || record.is_vm_unsavable(),
                 P4,
                 "needless_expiry",
                 "the session became {} although no fault has ended its lease",

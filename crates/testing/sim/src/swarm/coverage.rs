@@ -61,6 +61,7 @@ pub const EXPECTED_COVERAGE: &[&str] = &[
     "fault_store_throttling",
     "fault_suspend",
     "fault_verification",
+    "fault_ended_captures",
     "fault_vm_crash",
     "fault_vm_errors",
     "fault_wall_clock_step",

@@ -402,3 +402,59 @@ fn returns_to_a_draining_host_neither_await_nor_restart_the_read_back() {
     assert_eq!(agent.cluster.resume(), Err(Refusal::AwaitingDrain));
     assert_eq!(agent.next_action(), Action::Freeze);
 }
+
+/// Returns an agent on a draining host that has reported its VM as unsavable.
+fn report_unsavable_vm() -> Agent {
+    let mut agent = Agent::with_second_upload();
+    let generation = agent.cluster.get_host("a").generation();
+    agent.commit(Command::SetDraining { host: parse_name("a"), generation, is_draining: true });
+    for count in 1..=3 {
+        assert_eq!(agent.get_pending_event(), None);
+        agent.observe(Observation::CaptureUnreadable);
+        agent.observe(Observation::UploadFailed);
+        if count < 3 {
+            agent.start_upload();
+        }
+    }
+    agent.send_report();
+    agent.cluster.assert_state(SessionState::Idle, 2);
+    assert!(agent.cluster.get_session().is_rollback_required());
+    assert_eq!(agent.cluster.get_host("a").state(), HostState::Draining);
+    assert_eq!(agent.get_pending_event(), None);
+    agent
+}
+
+#[test]
+fn unsavable_vm_is_kept_until_a_rollback_is_active() {
+    let mut agent = report_unsavable_vm();
+    agent.commit(create_rollback(2));
+    assert!(matches!(agent.next_action(), Action::Wait(_)));
+    agent.cluster.report("b", VmEvent::Restored);
+    agent.receive_assignment();
+    assert!(matches!(agent.next_action(), Action::Destroy(_)));
+}
+
+#[test]
+fn resume_without_a_rollback_returns_to_an_unsavable_vm() {
+    let mut agent = report_unsavable_vm();
+    agent.commit(Command::Resume(get_session_id(), ResumeOptions::default()));
+    agent.perform(Action::Run(LeasePeriod(1)), Observation::Running(LeasePeriod(1)));
+    agent.admit_request(3).unwrap();
+    assert_eq!(agent.cluster.get_session().rollback_count(), 0);
+}
+
+#[test]
+fn unsavable_vm_is_saved_once_its_pages_are_readable_again() {
+    let mut agent = report_unsavable_vm();
+    let delay = Duration::from_secs(10);
+    assert_eq!(agent.next_action(), Action::Wait(Some(agent.view.now + delay)));
+    agent.advance_time(delay);
+    agent.send_report();
+    agent.start_upload();
+    agent.observe(Observation::Uploaded(MANIFEST));
+    agent.end_read_back(false);
+    agent.end_read_back(true);
+    agent.send_report();
+    agent.cluster.assert_state(SessionState::Idle, 3);
+    assert!(!agent.cluster.get_session().is_rollback_required());
+}

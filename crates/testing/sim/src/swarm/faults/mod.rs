@@ -63,7 +63,7 @@ struct Generator<'a> {
 type GenerateKind = fn(&mut Generator<'_>) -> FaultKind;
 
 /// A run uses a random subset of these, because some faults mask others.
-const FAULT_FAMILIES: [GenerateKind; 32] = [
+const FAULT_FAMILIES: [GenerateKind; 33] = [
     |it| FaultKind::MessageLoss(it.draw_probability()),
     |it| FaultKind::MessageDuplication(it.draw_probability()),
     |it| FaultKind::LateMessages(it.draw_probability()),
@@ -83,6 +83,7 @@ const FAULT_FAMILIES: [GenerateKind; 32] = [
     |it| FaultKind::Suspend(it.draw_host_number()),
     |it| FaultKind::StoppedVms(it.draw_host_number()),
     |it| FaultKind::VmCrash(it.draw_host_number()),
+    |it| FaultKind::EndedCaptures(it.draw_host_number()),
     |it| FaultKind::VmErrors(it.draw_host_number(), it.draw_probability()),
     |it| FaultKind::StalledSync(it.draw_replica()),
     |it| FaultKind::FullDisk(it.draw_server()),

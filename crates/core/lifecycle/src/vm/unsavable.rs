@@ -1,0 +1,40 @@
+//! Deciding that a VM cannot be saved for now, so that a client can choose a rollback.
+
+use std::time::Duration;
+
+use super::{HostView, Process, VmMachine};
+use crate::{Assignment, Instant};
+
+/// A VM is unsavable once this many captures in a row were unreadable.
+const MAX_UNREADABLE_CAPTURES: u32 = 3;
+/// The delay before the next attempt doubles with each further one.
+const INITIAL_RETRY_DELAY: Duration = Duration::from_secs(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
+
+/// The unreadable captures since a snapshot was stored or the VM was assigned to serve.
+#[derive(Debug, Default)]
+pub(super) struct UnreadableCaptures {
+    count: u32,
+    /// Until this time the VM is unsavable.
+    pub(super) retry_time: Option<Instant>,
+}
+
+impl UnreadableCaptures {
+    pub(super) fn add_capture(&mut self, now: Instant) {
+        self.count = self.count.saturating_add(1);
+        self.retry_time = self.count.checked_sub(MAX_UNREADABLE_CAPTURES).map(|exponent| {
+            now + (INITIAL_RETRY_DELAY * 2u32.saturating_pow(exponent)).min(MAX_RETRY_DELAY)
+        });
+    }
+}
+
+impl VmMachine {
+    /// Returns whether the VM's eviction cannot end, and the session has a snapshot to roll back to.
+    pub(super) fn is_unsavable(&self, assignment: &Assignment, host: &HostView) -> bool {
+        self.unreadable_captures.retry_time.is_some_and(|time| host.now < time)
+            && self.is_eviction_accepted()
+            && self.process == Process::Alive(super::RunState::Frozen)
+            && assignment.saved.is_some()
+            && !assignment.is_rewrite_required
+    }
+}
