@@ -73,6 +73,14 @@ groups:
         annotations:
           summary: "A loss of host {{ $labels.instance }} would lose more than an hour of work"
           runbook: docs/production.md#sandplaneunsavedworkold
+      - alert: SandplaneCollectionFailures
+        expr: increase(sandplane_collection_failures_total[5m]) > 0
+        for: 10m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "Replica {{ $labels.instance }} cannot delete objects, so deleted sessions keep their data"
+          runbook: docs/production.md#sandplanecollectionfailures
       - alert: SandplaneStoreErrors
         expr: rate(sandplane_host_store_retries_total[5m]) / rate(sandplane_host_store_requests_total[5m]) > 0.05
         for: 10m

@@ -23,6 +23,8 @@ pub(crate) struct Changes {
     pub(crate) outdated_hosts: WorkSet<HostId>,
     /// This replica's share of the sessions that may have unreachable objects.
     pub(crate) collectable_sessions: WorkSet<SessionId>,
+    /// The other replicas' share of those sessions.
+    pub(crate) delegated_sessions: WorkSet<SessionId>,
     /// Restores that began, and that the leader may move.
     pub(crate) movable_restores: WorkSet<(SessionId, VmId)>,
     /// Sessions without a record whose VMs hosts have reported.
@@ -41,6 +43,7 @@ impl Changes {
             session_signals: Mutex::default(),
             outdated_hosts: WorkSet::new(),
             collectable_sessions: WorkSet::new(),
+            delegated_sessions: WorkSet::new(),
             movable_restores: WorkSet::new(),
             unknown_sessions: WorkSet::new(),
             history: Mutex::default(),
@@ -82,6 +85,8 @@ impl Changes {
                 == self.replica_index
             {
                 self.collectable_sessions.insert(session);
+            } else {
+                self.delegated_sessions.insert(session);
             }
         }
     }

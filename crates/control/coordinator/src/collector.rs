@@ -19,6 +19,8 @@ const MAX_CONCURRENT_COLLECTIONS: usize = 16;
 const MIN_COLLECTION_DURATION: Duration = Duration::from_millis(25);
 /// Delay between rounds. It merges the changes of one eviction, and limits the rate of retries.
 const ROUND_DELAY: Duration = Duration::from_millis(500);
+/// Time that another replica gets for the collection of a deleted session.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
 const MIN_SWEEP_STEP: Duration = Duration::from_millis(1);
 /// The sweep's pace follows the number of sessions at least this often.
 const MAX_SWEEP_STEP: Duration = Duration::from_secs(600);
@@ -45,7 +47,27 @@ pub(crate) async fn run_collector(node: &Node, engine: &SnapshotEngine) {
         collect_queued_sessions(node, engine, &node.changes.collectable_sessions),
         collect_queued_sessions(node, engine, &swept_sessions),
         sweep_sessions(node, &swept_sessions),
+        queue_delegated_deletes(node),
     );
+}
+
+/// As the leader, also collects the deleted sessions of other replicas' shares, in case one is down.
+async fn queue_delegated_deletes(node: &Node) {
+    loop {
+        let ids = node.changes.delegated_sessions.take_all().await;
+        node.runtime.sleep(TAKEOVER_DELAY).await;
+        if node.replica.leader_term().is_some() {
+            let state = node.read(Clone::clone);
+            let is_deleted = |id: &SessionId| {
+                state
+                    .get_session(id)
+                    .is_some_and(|it| it.dead_reason() == Some(DeadReason::Deleted))
+            };
+            ids.into_iter()
+                .filter(is_deleted)
+                .for_each(|id| node.changes.collectable_sessions.insert(id));
+        }
+    }
 }
 
 async fn collect_queued_sessions(node: &Node, engine: &SnapshotEngine, queue: &WorkSet<SessionId>) {
@@ -58,6 +80,9 @@ async fn collect_queued_sessions(node: &Node, engine: &SnapshotEngine, queue: &W
             tracing::info!(session = %id, %error, "collection skipped");
         }
         Err(error) => {
+            if matches!(error, CollectionError::List(_) | CollectionError::Delete(_)) {
+                node.collection_failure_count.inc();
+            }
             tracing::debug!(session = %id, %error, "collection failed; retrying");
             queue.insert(id);
         }

@@ -60,8 +60,8 @@ pub struct CoordinatorConfig {
     /// Each replica examines every session's objects once in this time. That finds late PUTs and
     /// whatever the collection after each change missed.
     pub sweep_interval: Duration,
-    /// A deleted session keeps its record for 1 to 2 times this after its last VM is destroyed. It
-    /// should exceed `sweep_interval`, because only a session with a record is swept.
+    /// A deleted session keeps its record for 1 to 2 times this after its last VM is destroyed, and
+    /// so does a failed create.
     pub deleted_retention: Duration,
     /// Accepts an object store that has lost its contents, so that sessions can be saved again and
     /// those whose snapshots are missing become dead. Off by default, since a wrong bucket or an
@@ -178,6 +178,7 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         verifier.recheck_template_sessions(),
         collector::run_collector(&node, &engine),
         tombstones::remove_deleted_records(&node, &engine),
+        tombstones::sweep_removed_sessions(&node, &engine),
         tombstones::note_unlisted_sessions(&node, &engine),
         tombstones::look_up_reported_sessions(&node),
     );

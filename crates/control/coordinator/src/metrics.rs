@@ -43,6 +43,11 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
         failure_count.clone(),
     );
     registry.register(
+        "collection_failures",
+        "Collections of a session's objects whose listing or delete kept failing",
+        node.collection_failure_count.clone(),
+    );
+    registry.register(
         "refused_requests",
         "API requests that were refused or displaced at the limit of their class",
         node.admission.refusal_counts.clone(),
@@ -56,7 +61,7 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
         ),
         (
             "log_is_lost",
-            "1 from when a host shows that committed commands are lost until a restore",
+            "1 from when a host or the store shows that committed commands are lost until a restore",
             cluster.is_log_lost().into(),
         ),
         (

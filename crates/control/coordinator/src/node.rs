@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use axum::extract::State;
 use axum::middleware::Next;
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use sandplane_consensus::{Replica, ReplicaConfig, StartError, StateMachine};
 use sandplane_lifecycle::{
     ClusterId, ClusterState, Command, Effect, Epoch, HostId, Instant, LeaseTimers, LogIndex,
@@ -80,6 +81,8 @@ pub(crate) struct Node {
     /// Like `engine`, with the limits of verifications.
     pub(crate) verification_engine: OnceLock<SnapshotEngine>,
     pub(crate) host_streams: HostStreams,
+    /// Number of collections whose listing or delete stalled.
+    pub(crate) collection_failure_count: Counter,
     pub(crate) log_check: LogCheck,
     pub(crate) resume_times: ResumeTimes,
     /// The timers of the latest term that this replica led. Lock order: this, then the state.
@@ -111,6 +114,7 @@ impl Node {
             engine: OnceLock::new(),
             verification_engine: OnceLock::new(),
             host_streams: HostStreams::new(),
+            collection_failure_count: Counter::default(),
             log_check: LogCheck::default(),
             resume_times: ResumeTimes::default(),
         })

@@ -1,12 +1,13 @@
 //! The tombstones of deleted sessions in the object store. A delete writes one, so that no restore
 //! of a backup undoes it, and it replaces the session's record later.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use rand::RngExt;
 use sandplane_lifecycle::{
-    ClusterState, Command, DeadReason, NewSession, Outcome, Refusal, SessionId, SessionState,
-    VmEvent, VmReport,
+    ClusterState, Command, DeadReason, NewSession, Outcome, Refusal, SessionId, VmEvent, VmReport,
 };
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_snapshot::{SnapshotEngine, check_listable_name};
@@ -16,46 +17,107 @@ use crate::node::Node;
 
 /// Each removal voids the lookups in flight, so removals are large and rare.
 const MAX_SESSIONS_PER_REMOVAL: usize = 4096;
+const MAX_REMOVAL_POLL_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_CONCURRENT_REQUESTS: usize = 16;
 const MAX_LOOKUP_COUNT: usize = 3;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 const NOTE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// As the leader, removes the records that have been removable for `deleted_retention`. Until then
-/// the sweep collects the objects of PUTs that arrive late.
+/// As the leader, removes the records that have been removable for `deleted_retention`. The start of
+/// that time is replicated, so no restart resets it. A wrong wall clock only shifts the removal.
 pub(crate) async fn remove_deleted_records(node: &Node, engine: &SnapshotEngine) {
+    let retention = node.config.deleted_retention;
     loop {
-        let ids: Vec<_> = {
-            let state = node.read(Clone::clone);
-            let sessions = state.list_sessions(Some(SessionState::Dead), None, None);
-            sessions.filter(|it| it.is_removable()).map(|it| it.id().clone()).collect()
-        };
-        node.runtime.sleep(node.config.deleted_retention).await;
-        for batch in ids.chunks(MAX_SESSIONS_PER_REMOVAL) {
-            if node.replica.leader_term().is_none() {
-                break;
-            }
-            let results = stream::iter(batch.to_vec()).map(|id| store_tombstone(node, engine, id));
-            let results: Vec<_> = results.buffered(MAX_CONCURRENT_REQUESTS).collect().await;
-            let ids: Vec<_> = results.into_iter().flatten().collect();
-            // A store that is not this cluster's lists no objects either.
-            if !ids.is_empty() && engine.has_cluster_marker().await == Ok(true) {
-                record_coverage("deleted_records_removed");
-                if let Err(error) = node.propose(Command::RemoveRecords(ids)).await {
-                    tracing::debug!(%error, "cannot remove the records of deleted sessions");
+        node.runtime.sleep((retention / 8).min(MAX_REMOVAL_POLL_INTERVAL)).await;
+        if node.replica.leader_term().is_none() || !node.is_ready() {
+            continue;
+        }
+        let now_millis = node.runtime.wall_time().as_millisecond();
+        let (mut new_ids, mut expired_ids, mut max_age) = (Vec::new(), Vec::new(), Duration::ZERO);
+        for session in node.read(Clone::clone).list_removable_records() {
+            match session
+                .get_removable_since()
+                .map(|it| Duration::from_millis(now_millis.abs_diff(it)))
+            {
+                None => new_ids.push(session.id().clone()),
+                Some(age) if age >= retention => {
+                    expired_ids.push(session.id().clone());
+                    max_age = max_age.max(age);
                 }
+                Some(_) => {}
+            }
+        }
+        for batch in new_ids.chunks(MAX_SESSIONS_PER_REMOVAL) {
+            // After a failure the records are new again in the next round.
+            node.propose(Command::ScheduleRemovals(batch.to_vec(), now_millis)).await.ok();
+        }
+        if max_age >= retention + retention / 2 {
+            remove_records(node, engine, &expired_ids).await;
+        }
+    }
+}
+
+async fn remove_records(node: &Node, engine: &SnapshotEngine, ids: &[SessionId]) {
+    for batch in ids.chunks(MAX_SESSIONS_PER_REMOVAL) {
+        if node.replica.leader_term().is_none() {
+            break;
+        }
+        let results = stream::iter(batch.to_vec()).map(|id| store_tombstone(node, engine, id));
+        let results: Vec<_> = results.buffered(MAX_CONCURRENT_REQUESTS).collect().await;
+        let ids: Vec<_> = results.into_iter().flatten().collect();
+        // A store that is not this cluster's lists no objects either.
+        if !ids.is_empty() && engine.has_cluster_marker().await == Ok(true) {
+            record_coverage("deleted_records_removed");
+            if let Err(error) = node.propose(Command::RemoveRecords(ids)).await {
+                tracing::debug!(%error, "cannot remove the records of deleted sessions");
             }
         }
     }
 }
 
-/// Returns `id` once its tombstone is stored. A session that still has objects keeps its record.
+/// Returns `id` once its tombstone is stored, or if its create failed. A session that still has objects
+/// keeps its record.
 async fn store_tombstone(node: &Node, engine: &SnapshotEngine, id: SessionId) -> Option<SessionId> {
-    node.read(|state| state.get_record(&id)).filter(|session| session.is_removable())?;
-    engine.list_session_objects(&id).await.ok().filter(Vec::is_empty)?;
-    write_tombstone(node, &id).await.ok()?;
+    let session =
+        node.read(|state| state.get_record(&id).filter(|it| state.is_record_removable(it)))?;
+    if session.exists() {
+        if !engine.list_session_objects(&id).await.ok()?.is_empty() {
+            node.changes.collectable_sessions.insert(id);
+            return None;
+        }
+        write_tombstone(node, &id).await.ok()?;
+    }
     Some(id)
+}
+
+/// As the leader, looks once in each `sweep_interval` for objects that arrived after their session's
+/// record was removed. Each such session gets its deleted record back, and is collected.
+pub(crate) async fn sweep_removed_sessions(node: &Node, engine: &SnapshotEngine) {
+    let interval = node.config.sweep_interval;
+    // A replica that restarts more often than that still sweeps now and then.
+    let mut delay = interval.mul_f64(node.runtime.create_rng().random());
+    loop {
+        node.runtime.sleep(std::mem::replace(&mut delay, interval)).await;
+        if node.replica.leader_term().is_none()
+            || !node.is_ready()
+            || !node.read(ClusterState::has_removed_records)
+        {
+            continue;
+        }
+        let mut groups = pin!(engine.list_stored_sessions());
+        // After a failure the next sweep finds the rest.
+        while let Some(Ok(group)) = groups.next().await {
+            for session in group.into_iter().filter(|it| it.has_objects() && it.has_tombstone()) {
+                if node.read(|state| state.get_record(&session.id)).is_none()
+                    && record_lookup(node, &session.id).await.is_ok()
+                {
+                    record_coverage("objects_of_removed_session_found");
+                    node.changes.collectable_sessions.insert(session.id);
+                }
+            }
+        }
+    }
 }
 
 /// Writes the tombstone of `id`, whose delete is committed.

@@ -46,6 +46,9 @@ pub enum Fenced {
     /// The coordinators' state is older than what the agent has applied.
     #[error("the coordinators were restored from a backup or lost data; restart the agent")]
     StateRestored,
+    /// The host was lost for so long that the records of its deleted sessions were removed.
+    #[error("sessions of this host were deleted and removed while it was lost; restart the agent")]
+    MissedRemoval,
 }
 
 /// Host to coordinator: commits a new incarnation.

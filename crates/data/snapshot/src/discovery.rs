@@ -40,6 +40,11 @@ impl ListedSession {
         !self.lengths.is_empty()
     }
 
+    /// Returns whether a delete of it is stored, which may be a late one.
+    pub fn has_tombstone(&self) -> bool {
+        self.floors.deleted.is_some()
+    }
+
     /// Returns the newest capture that has stored an object.
     pub fn get_newest_writer(&self) -> Option<SnapshotId> {
         self.lengths.keys().filter_map(|key| parse_writer(key)).max()

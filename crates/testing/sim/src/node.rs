@@ -302,7 +302,9 @@ impl Cluster {
             AgentError::Fenced(Fenced::StateRestored) => {
                 self.monitor().state.lock().backup.is_some()
             }
-            _ => matches!(error, AgentError::ListVms(_)),
+            _ => {
+                matches!(error, AgentError::ListVms(_) | AgentError::Fenced(Fenced::MissedRemoval))
+            }
         };
         Exit { is_expected, cause: error.to_string() }
     }

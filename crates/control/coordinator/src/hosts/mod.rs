@@ -55,6 +55,7 @@ pub(crate) fn find_sender<'a>(
     }
     match state.get_host(&sender.host).filter(|host| host.incarnation() >= sender.incarnation) {
         Some(host) if host.incarnation() > sender.incarnation => Err(Fenced::OtherIncarnation),
+        Some(host) if host.is_fenced() => Err(Fenced::MissedRemoval),
         Some(host) if !state.is_registered_before_log_loss(host) => Ok(host),
         _ => Err(Fenced::StateRestored),
     }

@@ -46,7 +46,8 @@ impl ClusterState {
     fn rebuild_indexes(&mut self) {
         let sessions = std::mem::take(&mut self.sessions);
         (self.sessions_by_state, self.idle_count, self.epoch_alarm_count) = Default::default();
-        (self.pending_verifications, self.template_hosts) = Default::default();
+        (self.pending_verifications, self.template_hosts, self.hidden_sessions) =
+            Default::default();
         for session in sessions.list_after(None) {
             self.insert_decoded_session(Arc::unwrap_or_clone(session));
         }

@@ -124,7 +124,7 @@ pub enum Command {
         /// The hosts among which the new one is chosen.
         targets: Vec<HostId>,
     },
-    /// Removes the records of deleted sessions whose tombstones are stored.
+    /// Removes the records of failed creates, and of deleted sessions whose tombstones are stored.
     RemoveRecords(Vec<SessionId>),
     /// [`Self::CreateSession`] for an id that had no tombstone after the removal at the given index.
     CreateUnusedSession(NewSession, LogIndex),
@@ -158,6 +158,8 @@ pub enum Command {
     /// Records that a host or the store knows of commands that the log lacks. The number is the state's
     /// [`crate::ClusterState::get_counter_floor`], so that no duplicate applies after a restore.
     RecordLostLog(u64),
+    /// Starts the retention of removable records at the given wall time in milliseconds.
+    ScheduleRemovals(Vec<SessionId>, i64),
     /// Records a snapshot of the lost cluster that the recovery's search did not see.
     RecordLateSearch {
         /// A session whose recovered state no client has accepted.

@@ -95,6 +95,7 @@ impl ClusterState {
             pending_verifications: _,
             shared_specs: _,
             epoch_alarm_count: _,
+            hidden_sessions: _,
         } = self.clone();
         let health = self.hosts().map(|host| (host.id.clone(), host.health));
         let health = health.filter(|(_, health)| *health != HostHealth::Healthy).collect();

@@ -39,6 +39,8 @@ pub(super) struct Version4SessionFields {
     pub(super) platform: RecoveredPlatform,
     /// The `idle_timeout_generation` of the latest update. Unlike that, a restore does not raise it.
     pub(super) idle_timeout_version: Generation,
+    /// The wall time in milliseconds at which a leader first found the record removable.
+    pub(super) removable_since: Option<i64>,
     /// The latest VM that was adopted since the latest restore.
     pub(super) adopted_vm: Option<VmId>,
     /// The newest reported VM that cannot be adopted yet: it does not answer, or the VM of an earlier
@@ -59,6 +61,8 @@ pub(super) struct Version4HostFields {
     pub(super) inventory: Option<VmInventory>,
     /// The generation that the latest claimed drain began, and the id of its request.
     pub(super) drain_claim: Option<(Generation, CallId)>,
+    /// Whether an assignment was removed that the current incarnation may still follow.
+    pub(super) is_fenced: bool,
     /// The last incarnation that ran an earlier release.
     pub(super) upgraded_incarnation: Option<Incarnation>,
     /// Whether a VM under a lost lease takes capacity until the current incarnation reports it absent.

@@ -75,6 +75,8 @@ pub struct ClusterState {
     /// they are the majority, so a scan of all sessions finds them.
     sessions_by_state: [OrdSet<SessionId>; SessionState::ALL.len()],
     idle_count: usize,
+    /// The records that clients cannot see.
+    hidden_sessions: OrdSet<SessionId>,
     pending_verifications: OrdSet<VerificationKey>,
     shared_specs: SharedSpecs,
     /// The healthy hosts that accept VMs.
@@ -130,6 +132,10 @@ impl ClusterState {
             }
             Command::RemoveRecords(ids) => {
                 transaction.remove_records(&ids);
+                Ok(())
+            }
+            Command::ScheduleRemovals(ids, unix_millis) => {
+                transaction.schedule_removals(&ids, unix_millis);
                 Ok(())
             }
             Command::RecordLookup { session, removal_index, has_tombstone } => {

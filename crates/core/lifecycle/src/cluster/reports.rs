@@ -66,6 +66,14 @@ impl Transaction<'_> {
             VmEvent::Unassigned(VmContents::Written(size) | VmContents::Traced(size, _)) => {
                 Some(self.get_recovered_session(&report.session, *size))
             }
+            // The VM can be that of a failed create whose record was removed.
+            VmEvent::Unassigned(VmContents::Disposable)
+                if self.state.rules_version >= RulesVersion::Version4
+                    && report.epoch <= self.state.removals.max_epoch
+                    && record.as_ref().is_some_and(|session| !session.exists()) =>
+            {
+                record.map(|session| Session { epoch: session.epoch.max(report.epoch), ..session })
+            }
             // The record approves the VM's destruction, and stays invisible to clients.
             VmEvent::Unassigned(VmContents::Disposable) if record.is_none() => {
                 Some(self.state.create_placeholder(report.session.clone()))

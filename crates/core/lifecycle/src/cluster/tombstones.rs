@@ -1,17 +1,19 @@
 //! Removing the records of deleted sessions, without freeing their ids.
 //!
-//! A record is removed only after a *tombstone* for its id is in the object store. From the first
+//! A deleted session's record is removed only after a *tombstone* for its id is in the object store. From the first
 //! removal on, an id without a record may be such a session's, so no record is created for it until
 //! a coordinator has looked for the tombstone. A lookup names the latest removal that preceded it,
 //! and is void after another.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use sandplane_testpoint::is_bug_planted;
 use serde::{Deserialize, Serialize};
 
+use super::session::Placement;
 use super::transaction::Transaction;
-use super::{ClusterState, Refusal, Session, SessionSpec};
+use super::{ClusterState, Host, LeaseState, Refusal, RulesVersion, Session, SessionSpec};
 use crate::{Epoch, LogIndex, SessionId, SessionState, VmSize};
 
 /// What remains of all removed records.
@@ -25,13 +27,44 @@ pub(super) struct Removals {
 }
 
 impl Session {
-    /// Returns whether it is deleted, and no host has a VM of it.
-    pub fn is_removable(&self) -> bool {
-        self.deleted_at_epoch.is_some() && self.retired.is_empty() && !self.has_epoch_alarm()
+    /// Returns the wall time in milliseconds at which the retention of its record began.
+    pub fn get_removable_since(&self) -> Option<i64> {
+        self.extension().version4.removable_since
+    }
+}
+
+impl Host {
+    /// Returns whether its agent must register again, because it has missed a removal.
+    pub fn is_fenced(&self) -> bool {
+        self.version4.is_fenced
     }
 }
 
 impl ClusterState {
+    /// Returns whether `session` is deleted or was never created, and only lost hosts may have a VM
+    /// of it.
+    pub fn is_record_removable(&self, session: &Session) -> bool {
+        let is_version4 = self.rules_version >= RulesVersion::Version4;
+        let is_lost = |placement: &Placement| {
+            self.hosts[&placement.host].leases().all(|(_, lease)| lease.state == LeaseState::Lost)
+        };
+        (session.deleted_at_epoch.is_some() || (is_version4 && !session.exists()))
+            && session.placements().all(|placement| is_version4 && is_lost(placement))
+            && !session.has_epoch_alarm()
+    }
+
+    /// Returns each record for which [`Self::is_record_removable`] holds.
+    pub fn list_removable_records(&self) -> impl Iterator<Item = Arc<Session>> {
+        let ids =
+            self.sessions_by_state[SessionState::Dead as usize].iter().chain(&self.hidden_sessions);
+        ids.filter_map(|id| self.get_record(id)).filter(|it| self.is_record_removable(it))
+    }
+
+    /// Returns whether the record of any session may have been removed.
+    pub fn has_removed_records(&self) -> bool {
+        self.removals.last_index.is_some()
+    }
+
     /// Returns the log index of the latest removal if `id` may be that of a removed record.
     pub fn get_required_lookup(&self, id: &SessionId) -> Option<LogIndex> {
         self.removals.last_index.filter(|_| !self.sessions.contains(id))
@@ -71,11 +104,31 @@ impl Transaction<'_> {
         self.state.removals.last_index = Some(self.index());
     }
 
+    fn get_removable_record(&self, id: &SessionId) -> Option<Session> {
+        self.state.copy_record(id).filter(|session| self.state.is_record_removable(session))
+    }
+
+    pub(super) fn schedule_removals(&mut self, ids: &[SessionId], unix_millis: i64) {
+        for id in ids {
+            if let Some(mut session) = self.get_removable_record(id) {
+                session.extension_mut().version4.removable_since.get_or_insert(unix_millis);
+                self.store_session(session);
+            }
+        }
+    }
+
     pub(super) fn remove_records(&mut self, ids: &[SessionId]) {
         for id in ids {
-            let Some(session) = self.state.get_record(id).filter(|it| it.is_removable()) else {
-                continue;
-            };
+            let Some(session) = self.get_removable_record(id) else { continue };
+            // An agent that was only cut off would follow the VM's previous assignment for ever. Its
+            // successor reports the VM as unassigned.
+            for placement in session.placements() {
+                self.update_host(&placement.host, |host| {
+                    host.remove_assignment(id, placement.vm);
+                    host.version4.is_fenced = !is_bug_planted("r7_removal_skips_fence");
+                });
+            }
+            self.state.hidden_sessions.remove(id);
             self.state.sessions.remove(id);
             self.state.sessions_by_state[SessionState::Dead as usize].remove(id);
             self.state.removals = Removals {

@@ -162,6 +162,11 @@ impl ClusterState {
                 None => {}
             }
         }
+        if state.is_none() {
+            self.hidden_sessions.insert(session.id.clone());
+        } else if previous.is_some() && previous_state.is_none() {
+            self.hidden_sessions.remove(&session.id);
+        }
         self.template_hosts.update(previous, session);
         if let Some(key) = previous.and_then(Session::get_verification_key) {
             self.pending_verifications.remove(&key);

@@ -1,8 +1,10 @@
-//! Scripts in which the coordinators' state goes back, or their view of the store is wrong.
+//! Scripts in which the coordinators' state goes back, their view of the store is wrong, or records
+//! are removed.
 
 #![allow(clippy::unwrap_used)]
 
 mod backups;
 mod integrity;
 mod lost_log;
+mod removals;
 mod support;

@@ -10,6 +10,7 @@ use sandplane_protocol::guest::Device;
 use sandplane_sim::{Cluster, ClusterConfig, ClusterSimulation, RunOptions};
 
 const SEED_COUNT: u64 = 3;
+pub(crate) const RETENTION: Duration = Duration::from_secs(60);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// A cluster of two hosts, and the session `id`.
@@ -27,7 +28,12 @@ pub(crate) fn run_script<T>(
 ) -> Vec<T> {
     let options =
         RunOptions { planted_bug: planted_bug.map(str::to_owned), ..RunOptions::default() };
-    let config = ClusterConfig { host_count: 2, ..ClusterConfig::default() };
+    let config = ClusterConfig {
+        host_count: 2,
+        deleted_retention: RETENTION,
+        sweep_interval: 5 * RETENTION,
+        ..ClusterConfig::default()
+    };
     let run_seed = |seed| {
         let mut result = None;
         let simulation = ClusterSimulation::new(seed, config.clone(), &options).unwrap();

@@ -1,0 +1,139 @@
+//! The objects and records of deleted sessions go away under faults.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use sandplane_lifecycle::HostState;
+use sandplane_protocol::api::CreateSession;
+use sandplane_runtime::Body;
+use sandplane_sim::Node;
+
+use crate::support::{RETENTION, Script, assert_result};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn has_objects(script: &Script) -> bool {
+    script.cluster.store().list_keys().iter().any(|key| key.contains("/sessions/"))
+}
+
+fn has_record(script: &Script) -> bool {
+    script.cluster.read_committed_state(|state| state.get_record(&script.id).is_some())
+}
+
+async fn create_and_delete_session(script: &Script) {
+    script.create_idle_session(1).await;
+    script.client.delete_session(&script.id, None).await.unwrap();
+}
+
+#[test]
+fn deleted_data_is_collected_whichever_replica_is_down() {
+    for number in 1..=3 {
+        let is_data_kept = async |script: &Script| {
+            script.create_idle_session(1).await;
+            script.cluster.kill_node(Node::Replica(number));
+            script.client.delete_session(&script.id, None).await.unwrap();
+            script.cluster.world().sleep(15 * SECOND).await;
+            has_objects(script)
+        };
+        assert_result(None, is_data_kept, false);
+    }
+}
+
+#[test]
+fn object_that_arrives_after_the_removal_is_collected() {
+    let is_data_kept = async |script: &Script| {
+        let (store, world) = (script.cluster.store(), script.cluster.world());
+        script.create_idle_session(1).await;
+        let key = script.find_key(|key| key.ends_with(".pack"));
+        let data = store.get_object(&key).unwrap();
+        script.client.delete_session(&script.id, None).await.unwrap();
+        world.sleep(2 * RETENTION).await;
+        assert!(!has_record(script) && !has_objects(script));
+        store.insert_object(&key, data);
+        world.sleep(script.cluster.config().sweep_interval + 15 * SECOND).await;
+        has_objects(script)
+    };
+    assert_result(None, is_data_kept, false);
+}
+
+#[test]
+fn record_is_removed_although_the_replicas_keep_restarting() {
+    let is_record_kept = async |script: &Script| {
+        create_and_delete_session(script).await;
+        for node in script.cluster.list_replicas().collect::<Vec<_>>().repeat(4) {
+            script.cluster.kill_node(node);
+            script.cluster.start_node(node);
+            script.cluster.world().sleep(RETENTION / 4).await;
+        }
+        has_record(script)
+    };
+    assert_result(None, is_record_kept, false);
+}
+
+#[test]
+fn record_of_a_failed_create_is_removed_and_frees_its_id() {
+    let is_record_kept = async |script: &Script| {
+        let (cluster, hosts) = (&script.cluster, [Node::Host(1), Node::Host(2)]);
+        hosts.iter().for_each(|&host| cluster.set_paused(host, true, false));
+        let request = CreateSession::new(script.id.clone());
+        script.client.create_session(&request).await.unwrap_err();
+        hosts.iter().for_each(|&host| cluster.set_paused(host, false, false));
+        let epoch =
+            cluster.read_committed_state(|state| state.get_record(&script.id).unwrap().epoch());
+        cluster.world().sleep(3 * RETENTION).await;
+        let is_record_kept = has_record(script);
+        assert!(script.client.create_session(&request).await.unwrap().epoch > epoch);
+        is_record_kept
+    };
+    assert_result(None, is_record_kept, false);
+}
+
+#[test]
+fn host_that_missed_a_removal_destroys_the_vm_when_it_returns() {
+    let count_vms = async |script: &Script| {
+        let (cluster, id) = (&script.cluster, script.cluster.get_host_id(1));
+        script.create_idle_session(1).await;
+        script.resume_on_host(1).await.unwrap();
+        let (network, machine) = (cluster.world().network(), cluster.get_machine(Node::Host(1)));
+        network.set_isolated(machine, true);
+        cluster.world().sleep(cluster.config().timeouts.host_lost_timeout).await;
+        script
+            .wait_for_state(|state| state.get_host(&id).unwrap().state() == HostState::Lost)
+            .await;
+        script.client.delete_session(&script.id, None).await.unwrap();
+        cluster.world().sleep(2 * RETENTION).await;
+        assert!(!has_record(script));
+        network.set_isolated(machine, false);
+        cluster.world().sleep(RETENTION).await;
+        cluster.get_vms(1).get_vms().len()
+    };
+    assert_result(None, count_vms, 0);
+    assert_result(Some("r7_removal_skips_fence"), count_vms, 1);
+}
+
+#[test]
+fn failing_collection_is_counted() {
+    let is_counted = async |script: &Script| {
+        let cluster = &script.cluster;
+        create_and_delete_session(script).await;
+        cluster.store().set_available(false);
+        cluster.world().sleep(RETENTION + RETENTION / 4).await;
+        let mut is_counted = false;
+        for node in cluster.list_replicas() {
+            let request = http::Request::get(format!("{}/metrics", node.to_url())).header(
+                http::header::AUTHORIZATION,
+                cluster.create_client_config().api_token.to_header_value(),
+            );
+            let response =
+                cluster.client_runtime().send(request.body(Body::empty()).unwrap()).await;
+            let body =
+                response.unwrap().into_body().into_data_stream().next().await.unwrap().unwrap();
+            let text = String::from_utf8_lossy(&body);
+            let count =
+                text.lines().find_map(|it| it.strip_prefix("sandplane_collection_failures_total "));
+            is_counted |= count.unwrap() != "0";
+        }
+        is_counted
+    };
+    assert_result(None, is_counted, true);
+}
