@@ -9,7 +9,7 @@ on SeaweedFS. One that ends in `__XLDIR__` was not found on MinIO by the restore
 delimiter. SeaweedFS lists nothing even under its own prefix.
 
 **Fix.** `EscapingStore` writes these sessions' objects to `sessions/@ID@/`, and reads, lists and deletes in both
-directories. Each replica writes a note for every such record at its start, and the search lists each noted session
+directories. The leader writes a note for every such record at its start, and the search lists each noted session
 by its own prefix. A session that only an earlier release has known, and that the backup lacks, has no listed key
 on MinIO, so take a backup after the upgrade.
 

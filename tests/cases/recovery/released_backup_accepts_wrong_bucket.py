@@ -2,9 +2,9 @@
 """The restore of a backup of release 9804ebf must refuse a wrong bucket that this release marked and saved to.
 
 Needs RELEASED_PROGRAM, the binary of 9804ebf.
-Steps: with the released binary, save s1 and take a backup. Restart a follower and the host with another store, which the
-follower marks, and save the session "stray" there. Restore the backup with the current binary and that store on all
-replicas. After 15 s, repeat the restore with the right store.
+Steps: with the released binary, save s1 and take a backup. Restart a follower and the host with another store, which
+the follower marks, and save the session "stray" there. Restore the backup with the current binary and that store on
+all replicas. After 15 s, repeat the restore with the right store.
 Expected: the first restore does not declare s1 dead, and s1 has its data after the second.
 With --control both restores use the right store.
 """

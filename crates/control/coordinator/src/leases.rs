@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::hosts::{check_log_loss, find_sender, get_host_timeouts};
 use crate::node::Node;
+use crate::store_move::get_announced_store_id;
 
 const MAX_CONCURRENT_PROPOSALS: usize = 256;
 /// Limit on the quorum rounds for heartbeats in one heartbeat interval.
@@ -91,7 +92,12 @@ pub(crate) async fn grant_lease(
             let is_granted = decision == Some(GrantDecision::Granted);
             Ok((
                 decision,
-                HeartbeatReply { is_granted, timeouts, update, store_id: state.store_id() },
+                HeartbeatReply {
+                    is_granted,
+                    timeouts,
+                    update,
+                    store_id: get_announced_store_id(node, state),
+                },
             ))
         };
         let decided = with_timers(node, term, decide)

@@ -20,6 +20,8 @@ mod placement;
 mod recovery;
 mod resume_times;
 mod store_binding;
+mod store_move;
+mod store_records;
 mod tombstones;
 mod verification;
 
@@ -68,6 +70,8 @@ pub struct CoordinatorConfig {
     /// unmounted volume looks the same; turn it on once the loss is certain. See
     /// `journal/fencing.md`.
     pub accept_empty_store: bool,
+    /// The object store's endpoint and bucket. A change on most replicas replaces the store id.
+    pub store_address: String,
     /// Limit on API requests that wait for a host. Each class of open API requests is limited to a
     /// fraction of it. Requests of hosts and replicas do not count.
     pub max_requests: usize,
@@ -179,7 +183,8 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         collector::run_collector(&node, &engine),
         tombstones::remove_deleted_records(&node, &engine),
         tombstones::sweep_removed_sessions(&node, &engine),
-        tombstones::note_unlisted_sessions(&node, &engine),
+        store_records::write_missing_records(&node, &engine),
+        store_move::follow_store_address(&node, &engine),
         tombstones::look_up_reported_sessions(&node),
     );
 }

@@ -1,5 +1,6 @@
 //! The state that a coordinator's handlers and tasks share.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use axum::extract::State;
@@ -83,6 +84,8 @@ pub(crate) struct Node {
     pub(crate) host_streams: HostStreams,
     /// Number of collections whose listing or delete stalled.
     pub(crate) collection_failure_count: Counter,
+    /// Whether this replica has found that its store address begins no move, or has committed that move.
+    pub(crate) is_store_move_checked: AtomicBool,
     pub(crate) log_check: LogCheck,
     pub(crate) resume_times: ResumeTimes,
     /// The timers of the latest term that this replica led. Lock order: this, then the state.
@@ -115,6 +118,7 @@ impl Node {
             verification_engine: OnceLock::new(),
             host_streams: HostStreams::new(),
             collection_failure_count: Counter::default(),
+            is_store_move_checked: AtomicBool::new(false),
             log_check: LogCheck::default(),
             resume_times: ResumeTimes::default(),
         })

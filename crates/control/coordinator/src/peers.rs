@@ -19,6 +19,7 @@ use crate::hosts::batches::Batch;
 use crate::hosts::bindings::GetAppliedEpoch;
 use crate::log_check::GetCheckStage;
 use crate::node::Node;
+use crate::store_move::GetStoreAddress;
 use crate::verification::confirmation::{ReadSnapshot, answer_snapshot_read};
 
 /// Time after which a node counts as silent in an answer that covers many nodes.
@@ -71,6 +72,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route(GetAppliedEpoch::PATH, post(answer_query::<Batch<GetAppliedEpoch>>))
         .route(GetCheckStage::PATH, post(answer_query::<GetCheckStage>))
         .route(GetStatus::PATH, post(answer_query::<GetStatus>))
+        .route(GetStoreAddress::PATH, post(answer_query::<GetStoreAddress>))
         .route(ReadSnapshot::PATH, post(answer_snapshot_read))
         .route_layer(from_fn_with_state(node.config.replica.node_tokens.clone(), require_token))
         .with_state(node.clone())

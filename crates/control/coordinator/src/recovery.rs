@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use sandplane_consensus::{Backup, FormatError};
 use sandplane_lifecycle::{
     ClusterState, Command, DeadReason, LeaseState, RecoveryPhase, RecoveryStep, Refusal,
-    ResumeOptions, SearchResult, Session, SessionId,
+    ResumeOptions, SearchResult, Session, SessionId, TemplateName,
 };
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::Backoff;
@@ -26,7 +26,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Covers the retry delay of a host that has yet to register.
 const MIN_ADOPTION_PERIOD: Duration = Duration::from_secs(2);
 /// Limit on a request to the store for which a client waits.
-const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_SEARCHES: usize = 64;
 const MAX_SESSIONS_PER_COMMAND: usize = 256;
 
@@ -153,6 +153,10 @@ async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), Recove
     let state = node.read(Clone::clone);
     let mut unlisted_ids: BTreeSet<_> =
         state.list_sessions(None, None, None).map(|session| session.id().clone()).collect();
+    let is_missing = |name: &TemplateName| state.templates().all(|it| it.name != *name);
+    for template in engine.read_template_records(is_missing).await? {
+        node.propose(Command::Recover(RecoveryStep::RecordTemplate(template.into()))).await??;
+    }
     let floors = &engine.list_counter_floors().await?;
     let mut groups = pin!(engine.list_stored_sessions());
     while let Some(mut group) = groups.try_next().await? {
@@ -196,7 +200,7 @@ async fn record_results(
     Ok(())
 }
 
-async fn wait_for_engine(node: &Node) -> &SnapshotEngine {
+pub(crate) async fn wait_for_engine(node: &Node) -> &SnapshotEngine {
     loop {
         if let Some(engine) = node.engine.get() {
             return engine;

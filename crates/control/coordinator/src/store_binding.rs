@@ -23,7 +23,7 @@ const SAMPLE_LENGTH: usize = 64;
 const MAX_CONCURRENT_LISTINGS: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
-enum BindingError {
+pub(crate) enum BindingError {
     #[error(
         "it lacks this cluster's {0}; check the endpoint and bucket, or if they are right and that \
          is lost or deleted for good, restart one coordinator with --accept-empty-store"
@@ -100,8 +100,7 @@ async fn ensure_store_binding(node: &Node, engine: &SnapshotEngine) -> Result<()
     if claim_count <= replica_count / 2 {
         return Err(BindingError::NoMajority { claim_count, replica_count });
     }
-    // 53 bits are exact in every JSON parser.
-    let id = StoreId::replace(current_id, node.runtime.random_u64() >> 11);
+    let id = create_store_id(node, current_id);
     engine.write_cluster_marker(id).await?;
     // A refusal means that another replica was first.
     if node.propose(Command::BindStore(id)).await?.is_ok() {
@@ -109,6 +108,12 @@ async fn ensure_store_binding(node: &Node, engine: &SnapshotEngine) -> Result<()
         tracing::info!(store = %id, "the cluster is bound to the object store");
     }
     Ok(())
+}
+
+/// Returns a random id that can replace `current_id`.
+pub(crate) fn create_store_id(node: &Node, current_id: Option<StoreId>) -> StoreId {
+    // 53 bits are exact in every JSON parser.
+    StoreId::replace(current_id, node.runtime.random_u64() >> 11)
 }
 
 /// Fails unless `state` has no store id, and the store holds what `state` records.

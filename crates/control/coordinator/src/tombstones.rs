@@ -10,7 +10,7 @@ use sandplane_lifecycle::{
     ClusterState, Command, DeadReason, NewSession, Outcome, Refusal, SessionId, VmEvent, VmReport,
 };
 use sandplane_protocol::{ApiError, ErrorCode};
-use sandplane_snapshot::{SnapshotEngine, check_listable_name};
+use sandplane_snapshot::SnapshotEngine;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use crate::node::Node;
@@ -21,7 +21,6 @@ const MAX_REMOVAL_POLL_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_CONCURRENT_REQUESTS: usize = 16;
 const MAX_LOOKUP_COUNT: usize = 3;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
-const NOTE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// As the leader, removes the records that have been removable for `deleted_retention`. The start of
@@ -133,24 +132,6 @@ pub(crate) async fn write_tombstone(node: &Node, id: &SessionId) -> Result<(), A
     write.await.map_err(|it| to_error(&it))?.map_err(|it| to_error(&it))
 }
 
-/// Writes a note for each session whose objects from earlier releases some stores omit from listings,
-/// so that the restore of a backup which lacks the session finds it. No such id is created any more.
-pub(crate) async fn note_unlisted_sessions(node: &Node, engine: &SnapshotEngine) {
-    while !node.is_ready() {
-        node.runtime.sleep(NOTE_RETRY_DELAY).await;
-    }
-    let state = node.read(Clone::clone);
-    let is_unlisted = |id: &&SessionId| check_listable_name(id.as_str()).is_err();
-    let ids: Vec<_> = state.list_session_ids().filter(is_unlisted).cloned().collect();
-    drop(state);
-    for id in ids {
-        // The floor 0 voids no tombstone.
-        while engine.write_live_note(&id, 0).await.is_err() {
-            node.runtime.sleep(NOTE_RETRY_DELAY).await;
-        }
-    }
-}
-
 /// Commits the creation of a session, unless its id belonged to one whose record was removed.
 pub(crate) async fn propose_creation(
     node: &Node,
@@ -210,7 +191,7 @@ async fn record_lookup(node: &Node, id: &SessionId) -> Result<(), ApiError> {
     Ok(())
 }
 
-async fn has_tombstone(node: &Node, id: &SessionId) -> Result<bool, ApiError> {
+pub(crate) async fn has_tombstone(node: &Node, id: &SessionId) -> Result<bool, ApiError> {
     let to_error = |cause: &dyn std::fmt::Display| {
         ErrorCode::Unavailable.with_message(format_args!(
             "cannot check in the object store whether session {id} was deleted: {cause}"

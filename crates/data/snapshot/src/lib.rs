@@ -19,6 +19,7 @@ mod restore;
 mod stats;
 mod store;
 mod template_image;
+mod template_records;
 mod tombstones;
 mod upload;
 mod verification;

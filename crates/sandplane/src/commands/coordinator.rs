@@ -120,6 +120,11 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
         sweep_interval: arguments.sweep_interval,
         deleted_retention: arguments.deleted_retention,
         accept_empty_store: arguments.accept_empty_store,
+        store_address: format!(
+            "{}/{}",
+            s3_config.endpoint.as_deref().unwrap_or("s3:/"),
+            s3_config.bucket
+        ),
         max_requests: arguments.max_requests.min(get_connection_limit()),
     };
     let store = Arc::new(S3Store::new(s3_config)?);

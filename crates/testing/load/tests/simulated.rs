@@ -56,6 +56,7 @@ impl Fixture {
                 sweep_interval: sandplane_coordinator::DEFAULT_SWEEP_INTERVAL,
                 deleted_retention: sandplane_coordinator::DEFAULT_DELETED_RETENTION,
                 accept_empty_store: false,
+                store_address: "store".to_owned(),
                 max_requests: sandplane_coordinator::DEFAULT_MAX_REQUESTS,
             };
             let (runtime, machine) = (process.runtime(), process.machine());

@@ -254,6 +254,7 @@ impl Cluster {
     async fn run_coordinator(&self, node: Node, process: &Process) -> String {
         let settings = self.config();
         let backup = self.monitor().state.lock().backup.clone();
+        let has_wrong_store = self.get_server(node).state.lock().has_wrong_store;
         let config = CoordinatorConfig {
             replica: ReplicaConfig { backup, ..self.create_replica_config(node) },
             api_tokens: ApiTokens::new(create_token("api")),
@@ -261,6 +262,7 @@ impl Cluster {
             sweep_interval: settings.sweep_interval,
             deleted_retention: settings.deleted_retention,
             accept_empty_store: false,
+            store_address: if has_wrong_store { "wrong-store" } else { "store" }.to_owned(),
             max_requests: settings.max_requests,
         };
         let machine = process.machine();

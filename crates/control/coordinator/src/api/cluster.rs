@@ -15,6 +15,7 @@ use sandplane_runtime::Response;
 use super::commit;
 use crate::metrics::collect_metrics;
 use crate::node::{Node, get_cluster_id};
+use crate::store_records::write_template_record;
 
 /// List all templates.
 #[utoipa::path(
@@ -60,7 +61,8 @@ pub(super) async fn add_template(
             manifest: ManifestDigest::new(request.manifest_length, hash),
         },
     };
-    let accepted = commit(&node, Command::AddTemplate(template)).await?;
+    let accepted = commit(&node, Command::AddTemplate(template.clone())).await?;
+    write_template_record(&node, &template).await?;
     Ok((if accepted.is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(request)))
 }
 

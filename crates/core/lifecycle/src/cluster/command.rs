@@ -158,6 +158,8 @@ pub enum Command {
     /// Records that a host or the store knows of commands that the log lacks. The number is the state's
     /// [`crate::ClusterState::get_counter_floor`], so that no duplicate applies after a restore.
     RecordLostLog(u64),
+    /// Records the store's address. Only an id that replaces the current one can change it.
+    RecordStoreAddress(crate::StoreId, String),
     /// Starts the retention of removable records at the given wall time in milliseconds.
     ScheduleRemovals(Vec<SessionId>, i64),
     /// Records a snapshot of the lost cluster that the recovery's search did not see.
@@ -185,7 +187,7 @@ impl Command {
             | Self::RecordLostLog(_)
             | Self::RecordLookup { .. } => phase != RecoveryPhase::Restored,
             Self::Report { .. } => phase == RecoveryPhase::Adopting,
-            Self::UpgradeRules(_) | Self::BindStore(_) => true,
+            Self::UpgradeRules(_) | Self::BindStore(_) | Self::RecordStoreAddress(..) => true,
             _ => false,
         }
     }

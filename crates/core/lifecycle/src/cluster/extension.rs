@@ -75,6 +75,8 @@ pub(super) struct Version4HostFields {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Version4ClusterFields {
     pub(super) store_id: Option<super::StoreId>,
+    /// The address at which a majority of the replicas have found the marker of `store_id`.
+    pub(super) store_address: Option<Arc<str>>,
     /// The log index at which a loss of committed commands was recorded, until the next restore.
     pub(super) lost_log_index: Option<LogIndex>,
 }

@@ -117,6 +117,9 @@ impl ClusterState {
                 Ok(())
             }
             Command::BindStore(id) => transaction.state.bind_store(id),
+            Command::RecordStoreAddress(id, address) => {
+                transaction.state.record_store_address(id, address)
+            }
             Command::UpgradeRules(version) => {
                 transaction.upgrade_rules(version);
                 Ok(())

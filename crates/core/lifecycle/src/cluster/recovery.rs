@@ -20,7 +20,8 @@ use super::{
     Session, SessionSpec, Template,
 };
 use crate::{
-    Epoch, Generation, Incarnation, LogIndex, SessionId, SnapshotOrigin, SnapshotRef, VmSize,
+    Attempt, Epoch, Generation, Incarnation, LogIndex, SessionId, SnapshotOrigin, SnapshotRef,
+    VmSize,
 };
 
 /// More than the lost cluster can have added to any counter after the backup.
@@ -72,6 +73,8 @@ pub enum RecoveryStep {
         /// The results of the search.
         sessions: Vec<(SessionId, SearchResult)>,
     },
+    /// Registers a template that the store records, unless its name is used.
+    RecordTemplate(Box<Template>),
 }
 
 /// A session's snapshot that a listing of the store showed.
@@ -161,6 +164,15 @@ impl Transaction<'_> {
                 }
                 phase
             }
+            (
+                phase @ Some(RecoveryPhase::Reconciling { .. }),
+                RecoveryStep::RecordTemplate(template),
+            ) => {
+                if validate_size(template.size).is_ok() {
+                    self.recover_template(template.snapshot, template.size);
+                }
+                phase
+            }
             (Some(RecoveryPhase::Reconciling { .. }), RecoveryStep::StartAdoption) => {
                 Some(RecoveryPhase::Adopting)
             }
@@ -214,6 +226,8 @@ impl Transaction<'_> {
         let floor = self.state.counter_floor;
         session.rollback_count = floor;
         if self.state.rules_version >= RulesVersion::Version4 {
+            // Hosts and late resumes name evictions by their number.
+            session.attempt = session.attempt.max(Attempt(floor));
             let extension = session.extension_mut();
             (extension.idle_timeout_generation, extension.reboot_count) =
                 (Generation(floor), floor);

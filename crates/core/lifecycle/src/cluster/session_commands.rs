@@ -8,7 +8,7 @@ use sandplane_testpoint::is_bug_planted;
 use super::session::{Contact, Eviction};
 use super::transaction::Transaction;
 use super::{NewSession, Refusal, RulesVersion, Session, SessionSpec, Template};
-use crate::{Epoch, Generation, LogIndex, SessionId, SessionState, Timeouts, VmSize};
+use crate::{Attempt, Epoch, Generation, LogIndex, SessionId, SessionState, Timeouts, VmSize};
 
 impl Transaction<'_> {
     pub(super) fn add_template(&mut self, template: Template) -> Result<(), Refusal> {
@@ -56,6 +56,10 @@ impl Transaction<'_> {
                 self.state.counter_floor.max(self.state.removals.max_epoch.0),
             ),
         };
+        if self.state.rules_version >= RulesVersion::Version4 {
+            // The lost cluster of a restore may have had a session with this id.
+            session.attempt = session.attempt.max(Attempt(self.state.counter_floor));
+        }
         self.start_vm(&mut session, None, None)?;
         session.spec = self.state.shared_specs.share_spec(session.spec, &self.state.templates);
         self.store_session(session);

@@ -60,7 +60,24 @@ impl ClusterState {
         if self.store_id() != Some(id) && id != StoreId::replace(self.store_id(), id.nonce) {
             return Err(Refusal::StaleObservation);
         }
-        self.version4.store_id = Some(id);
+        if self.version4.store_id.replace(id) != Some(id) {
+            self.version4.store_address = None;
+        }
+        Ok(())
+    }
+
+    /// Returns the address at which most replicas have reached the cluster's store.
+    pub fn get_store_address(&self) -> Option<&str> {
+        self.version4.store_address.as_deref()
+    }
+
+    pub(super) fn record_store_address(
+        &mut self,
+        id: StoreId,
+        address: String,
+    ) -> Result<(), Refusal> {
+        self.bind_store(id)?;
+        self.version4.store_address.get_or_insert(address.into());
         Ok(())
     }
 }

@@ -98,6 +98,10 @@ impl KeySpace {
         format!("{}@{note}-{floor}", self.format_tombstone_key(session))
     }
 
+    pub(crate) fn format_template_record_prefix(&self) -> String {
+        format!("{}/registrations/", self.format_root(self.cluster.as_str()))
+    }
+
     /// Returns the prefix of the objects that record the counter floor of each restore.
     pub(crate) fn format_restore_prefix(&self) -> String {
         format!("{}/restores/", self.format_root(self.cluster.as_str()))

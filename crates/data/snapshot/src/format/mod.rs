@@ -9,6 +9,7 @@ pub(crate) mod pack;
 mod tests;
 pub(crate) mod vm_origin;
 
+use sandplane_lifecycle::Template;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -20,6 +21,8 @@ pub(crate) const MAX_FRAME_BYTES: u32 = 1 << 20;
 pub(crate) const MAX_PACK_BYTES: u32 = 64 << 20;
 /// Limit on the size of a manifest, device state included.
 pub(crate) const MAX_MANIFEST_BYTES: u64 = 256 << 20;
+
+const TEMPLATE_MAGIC: &[u8; 4] = b"SPTR";
 
 /// The first 128 bits of a BLAKE3 hash.
 pub(crate) type Hash = [u8; 16];
@@ -45,6 +48,21 @@ pub(crate) fn truncate_hash(hash: &[u8; 32]) -> Hash {
 
 pub(crate) fn hash_bytes(data: &[u8]) -> Hash {
     truncate_hash(blake3::hash(data).as_bytes())
+}
+
+/// Returns the record of a template's registration, followed by its hash.
+pub(crate) fn encode_template_record(template: &Template) -> Vec<u8> {
+    let record = encode_record(TEMPLATE_MAGIC, VERSION, template);
+    [&record[..], &hash_bytes(&record)].concat()
+}
+
+pub(crate) fn decode_template_record(data: &[u8]) -> Result<Template, FormatError> {
+    let (template, hash) = decode_record(TEMPLATE_MAGIC, data)?;
+    ensure!(
+        hash == hash_bytes(&data[..data.len() - hash.len()]),
+        "the record does not match its hash"
+    );
+    Ok(template)
 }
 
 /// Encodes `magic`, `version` and `value`.

@@ -205,13 +205,13 @@ impl<'a> Operation<'a> {
     pub(crate) async fn put_in_cluster_store(
         &self,
         key: &str,
-        data: &'static [u8],
+        data: &[u8],
     ) -> Result<(), StallError> {
         let mut backoff = self.engine.create_backoff();
         // The second read detects a change of volume meanwhile.
         loop {
             if self.read_marker().await? {
-                self.retry(key, || self.put(key, Bytes::from_static(data))).await?;
+                self.retry(key, || self.put(key, Bytes::copy_from_slice(data))).await?;
                 if self.read_marker().await? {
                     return Ok(());
                 }

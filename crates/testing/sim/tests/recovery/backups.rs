@@ -1,7 +1,9 @@
-//! The store changes its answers after the recovery from a backup has searched it.
+//! What a restore from a backup finds in the store, and a move to a copy of that store.
+
+use std::time::Duration;
 
 use bytes::Bytes;
-use sandplane_lifecycle::DeadReason;
+use sandplane_lifecycle::{DeadReason, SessionState};
 use sandplane_runtime_sim::ObjectDamage;
 use sandplane_sim::Node;
 
@@ -70,4 +72,84 @@ fn delete_after_a_restore_is_kept_although_a_late_tombstone_replaces_its_own() {
         script.get_session().await.dead_reason
     };
     assert_result(None, get_dead_reason, Some(DeadReason::Deleted));
+}
+
+#[test]
+fn restore_registers_a_template_that_followed_the_backup() {
+    let is_registered = async |script: &Script| {
+        let backup = script.client.export_backup().await.unwrap();
+        let template = script.register_template().await;
+        script.restore_backup(backup).await;
+        script.client.list_templates().await.unwrap() == [template]
+    };
+    assert_result(None, is_registered, true);
+}
+
+#[test]
+fn leader_writes_the_tombstone_that_an_earlier_release_omitted() {
+    let get_dead_reason = async |script: &Script| {
+        let cluster = &script.cluster;
+        script.create_idle_session(1).await;
+        let backup = script.client.export_backup().await.unwrap();
+        script.client.delete_session(&script.id, None).await.unwrap();
+        cluster.world().sleep(Duration::from_secs(15)).await;
+        cluster.store().remove_object(&script.find_key(|key| key.contains("/tombstones/")));
+        cluster.list_replicas().for_each(|node| cluster.kill_node(node));
+        cluster.list_replicas().for_each(|node| cluster.start_node(node));
+        cluster.world().sleep(Duration::from_secs(15)).await;
+        script.restore_backup(backup).await;
+        script.get_session().await.dead_reason
+    };
+    assert_result(None, get_dead_reason, Some(DeadReason::Deleted));
+}
+
+#[test]
+fn restore_repeats_no_eviction_number() {
+    let is_number_higher = async |script: &Script| {
+        let get_count = || {
+            script
+                .cluster
+                .read_committed_state(|it| it.get_session(&script.id).unwrap().eviction_count())
+        };
+        script.create_idle_session(1).await;
+        let backup = script.client.export_backup().await.unwrap();
+        script.resume_on_host(1).await.unwrap();
+        script.evict_session().await;
+        let lost_count = get_count();
+        script.restore_backup(backup).await;
+        get_count() > lost_count
+    };
+    assert_result(None, is_number_higher, true);
+}
+
+#[test]
+fn host_with_the_former_bucket_ends_no_eviction_after_a_move() {
+    let get_evicted_state = async |script: &Script| {
+        let cluster = &script.cluster;
+        script.create_idle_session(1).await;
+        script.resume_on_host(1).await.unwrap();
+        cluster.list_servers().for_each(|node| cluster.kill_node(node));
+        for key in cluster.store().list_keys() {
+            cluster
+                .get_wrong_store()
+                .insert_object(&key, cluster.store().get_object(&key).unwrap());
+        }
+        for node in cluster.list_servers() {
+            cluster.set_wrong_store(node, node != Node::Host(1));
+            cluster.start_node(node);
+        }
+        script.write_value(2).await;
+        script.client.evict_session(&script.id, script.get_session().await.epoch).await.unwrap();
+        cluster.world().sleep(Duration::from_secs(60)).await;
+        let state = script.get_session().await.state;
+        if state == SessionState::Evicting {
+            cluster.set_wrong_store(Node::Host(1), true);
+            script.evict_session().await;
+            script.resume_on_host(2).await.unwrap();
+            assert_eq!(script.read_value().await, 2);
+        }
+        state
+    };
+    assert_result(None, get_evicted_state, SessionState::Evicting);
+    assert_result(Some("r15_move_keeps_store_id"), get_evicted_state, SessionState::Idle);
 }

@@ -1,16 +1,11 @@
 //! The recorded integrity of an idle session follows the store without a client's request.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use sandplane_lifecycle::{SessionState, SnapshotOrigin, VmSize};
-use sandplane_protocol::api::{CreateSession, Template};
-use sandplane_protocol::guest::{ByteRange, Device};
+use sandplane_lifecycle::SessionState;
+use sandplane_protocol::api::CreateSession;
 use sandplane_runtime_sim::ObjectDamage;
 use sandplane_sim::Node;
-use sandplane_snapshot::UploadRequest;
-use sandplane_vm::Geometry;
-use sandplane_workload::{Entropy, Extent, Fill, GeneratedCapture};
 
 use crate::support::{Script, assert_result};
 
@@ -55,24 +50,7 @@ fn dead_session_revives_after_its_object_is_put_back() {
 #[test]
 fn idle_session_dies_with_its_template() {
     let get_damaged_state = async |script: &Script| {
-        let size = VmSize { memory_bytes: 4096, disk_bytes: 4096 };
-        let range = ByteRange { device: Device::Memory, offset: 0, length: size.memory_bytes };
-        let extent = Extent { range, fill: Fill { key: 1, entropy: Entropy::MAX } };
-        let (runtime, geometry) =
-            (script.cluster.client_runtime(), Geometry { size, page_bytes: 4096 });
-        let name = "base".parse().unwrap();
-        let origin = SnapshotOrigin::Template { name, upload_id: 1, platform: None };
-        let capture = Arc::new(GeneratedCapture::new(runtime, geometry, &[extent]));
-        let request = UploadRequest {
-            origin,
-            capture,
-            parent: None,
-            template: None,
-            reuse_stored_packs: false,
-        };
-        let snapshot = script.cluster.create_client_engine().await.upload(request).await.unwrap();
-        let template = Template::from_snapshot(&snapshot, size).unwrap();
-        script.client.register_template(&template).await.unwrap();
+        let template = script.register_template().await;
         let request = CreateSession {
             template: Some(template.name.clone()),
             ..CreateSession::new(script.id.clone())

@@ -1,13 +1,19 @@
 //! Steps that the scripts share.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use sandplane_client::{Client, ClientError};
-use sandplane_lifecycle::{ClusterState, HostState, SessionId, SessionState};
-use sandplane_protocol::api::{CreateSession, ResumeSession, Session};
-use sandplane_protocol::guest::Device;
+use sandplane_lifecycle::{
+    ClusterState, HostState, SessionId, SessionState, SnapshotOrigin, VmSize,
+};
+use sandplane_protocol::api::{CreateSession, ResumeSession, Session, Template};
+use sandplane_protocol::guest::{ByteRange, Device};
 use sandplane_sim::{Cluster, ClusterConfig, ClusterSimulation, RunOptions};
+use sandplane_snapshot::UploadRequest;
+use sandplane_vm::Geometry;
+use sandplane_workload::{Entropy, Extent, Fill, GeneratedCapture};
 
 const SEED_COUNT: u64 = 3;
 pub(crate) const RETENTION: Duration = Duration::from_secs(60);
@@ -69,6 +75,27 @@ impl Script {
         self.client.create_session(&request).await.unwrap();
         self.write_value(value).await;
         self.evict_session().await;
+    }
+
+    pub(crate) async fn register_template(&self) -> Template {
+        let size = VmSize { memory_bytes: 4096, disk_bytes: 4096 };
+        let range = ByteRange { device: Device::Memory, offset: 0, length: size.memory_bytes };
+        let extent = Extent { range, fill: Fill { key: 1, entropy: Entropy::MAX } };
+        let (runtime, geometry) =
+            (self.cluster.client_runtime(), Geometry { size, page_bytes: 4096 });
+        let name = "base".parse().unwrap();
+        let origin = SnapshotOrigin::Template { name, upload_id: 1, platform: None };
+        let capture = Arc::new(GeneratedCapture::new(runtime, geometry, &[extent]));
+        let request = UploadRequest {
+            origin,
+            capture,
+            parent: None,
+            template: None,
+            reuse_stored_packs: false,
+        };
+        let snapshot = self.cluster.create_client_engine().await.upload(request).await.unwrap();
+        let template = Template::from_snapshot(&snapshot, size).unwrap();
+        self.client.register_template(&template).await.unwrap()
     }
 
     pub(crate) fn find_key(&self, condition: impl Fn(&String) -> bool) -> String {
