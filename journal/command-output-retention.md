@@ -40,4 +40,5 @@ At first a new stream also skipped what an open stream had been sent, and every 
 For a command with input, a close by a proxy that held output still counts as a disconnect. No rule can mend that. Take a client that
 reads answer A and disconnects, and one whose proxy reads A and closes. Each then connects and sends more input. The adapter receives the
 same bytes at the same times. The first client must not get A again, because it would take A for the next answer, and the second
-must. The first is plain use, and the second needs a fault and sees an error on its first stream.
+must. The first is plain use, and the second needs a fault and sees an error on its first stream. The case is
+`e2b/proxy_close_loses_interactive_output`.

@@ -4,6 +4,8 @@ import time
 
 from e2b import Sandbox
 
+from . import Proxy, QemuCluster
+from .leads_support import IS_CONTROL, track_connections
 from .runner import check_that, start_task, wait_until
 
 LINES = ("first", "second", "third")
@@ -13,10 +15,10 @@ COMMAND = "for line in first second third; do until [ -e $line ]; do sleep 0.2; 
 class SteppedCommand:
     """Starts COMMAND through the adapter at stream_url, and receives its first line. Other requests use `sandbox`."""
 
-    def __init__(self, sandbox, stream_url):
+    def __init__(self, sandbox, stream_url, has_input=False):
         self._sandbox, self._chunks = sandbox, []
         stream_sandbox = Sandbox.connect(sandbox.sandbox_id, api_url=stream_url, sandbox_url=stream_url)
-        self._handle = stream_sandbox.commands.run(COMMAND, background=True, timeout=0)
+        self._handle = stream_sandbox.commands.run(COMMAND, background=True, stdin=has_input, timeout=0)
         self.reader = start_task(self._handle.wait, on_stdout=self._chunks.append)
         sandbox.files.write("first", "")
         assert wait_until(lambda: self._chunks, 30), "no first line after 30 s"
@@ -36,3 +38,17 @@ class SteppedCommand:
         figure = f"lines={lines} stderr={result.stderr!r} exit_code={result.exit_code}"
         check_that(set(lines) == set(LINES) or "discarded" in result.stderr, "no line is silently missing", figure)
         return figure
+
+
+def check_proxy_close(has_input):
+    cluster = QemuCluster(1)
+    sandbox, proxy = Sandbox.create(), Proxy(cluster.adapter.port)
+    close_connections = track_connections(proxy)
+    command = SteppedCommand(sandbox, proxy.url, has_input)
+    proxy.is_reply_blocked = not IS_CONTROL
+    command.print_second_line()
+    close_connections()
+    proxy.is_reply_blocked = False
+    print(f"the first stream ended with {command.reader.result(20)!r:.200}")
+    time.sleep(2)
+    return command.check_output_after_connect()

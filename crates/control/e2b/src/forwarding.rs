@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::body::HttpBody;
 use futures::future::{self, Either};
 use http::header;
-use sandplane_guest_agent::VERSION_HEADER;
+use sandplane_guest_agent::{FILE_SIZE_HEADER, VERSION_HEADER};
 use sandplane_lifecycle::{SessionId, SessionState};
 use sandplane_protocol::api::{Binding, Session};
 use sandplane_protocol::json::{MAX_JSON_BYTES, read_body};
@@ -136,6 +136,7 @@ impl Adapter {
             self.confirmations.wait_for_binding(binding).await;
         }
         let upgrade = UpgradeRequest::from_request(&request);
+        let is_http_1_0 = request.version() < http::Version::HTTP_11;
         let failure = request.extensions().get().cloned().unwrap_or_default();
         let mut request = rewrite_request(request, 0, &format!("{}{path_prefix}", binding.url))?;
         request.headers_mut().insert(header::AUTHORIZATION, binding.token.to_header_value());
@@ -156,10 +157,17 @@ impl Adapter {
             };
         }
         if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
-            self.runtime.spawn_detached(tunnel.relay(|| true));
+            self.runtime.spawn_detached(tunnel.relay(self.runtime.clone(), || true));
         }
         // A server on a guest's port cannot ask for a request to the agent.
         if path_prefix.is_empty() {
+            // Without a length, a cut HTTP/1.0 response over TLS can look complete. With one, a file
+            // that shrinks looks cut.
+            if let Some(size) = response.headers_mut().remove(FILE_SIZE_HEADER)
+                && is_http_1_0
+            {
+                response.headers_mut().insert(header::CONTENT_LENGTH, size);
+            }
             response = confirm_after_disconnect(
                 response,
                 &self.runtime,

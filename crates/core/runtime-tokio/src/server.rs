@@ -230,13 +230,16 @@ impl Connection {
             self.router = create_tls_required_router();
             return self.serve_requests(stream, socket, None).await;
         }
+        let abort = stream.prepare_tls_abort();
         let handshake = certificate.create_acceptor().accept(stream);
         let stream = tokio::select! {
             biased;
             result = tokio::time::timeout(self.options.client_timeout, handshake) => result??,
             _ = &mut self.close_signal => return Ok(()),
         };
-        Box::pin(self.serve_requests(stream, socket, None)).await
+        let result = Box::pin(self.serve_requests(stream, socket, None)).await;
+        // TCP's user timeout bounds this write.
+        result.and(abort.await)
     }
 
     async fn serve_requests(

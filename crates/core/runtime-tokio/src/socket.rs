@@ -8,8 +8,11 @@ use std::task::{Context, Poll, ready};
 
 use hyper_util::client::legacy::connect::{Connected, Connection};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
+
+/// Exceeds the largest TLS record, so it also completes one that was partly sent.
+const INVALID_TLS_BYTES: usize = 20 << 10;
 
 struct Socket {
     stream: TcpStream,
@@ -40,6 +43,21 @@ impl SharedStream {
 
     pub(crate) fn create_handle(&self) -> SocketHandle {
         SocketHandle(Arc::downgrade(&self.0))
+    }
+
+    /// Returns a future to poll after the owner's drop. If the connection would then be reset for
+    /// lack of a shutdown, it sends an invalid TLS record instead: nginx takes the reset of a TLS
+    /// connection for a normal close.
+    pub(crate) fn prepare_tls_abort(&self) -> impl Future<Output = io::Result<()>> + use<> {
+        let socket = self.0.clone();
+        async move {
+            let socket = Arc::into_inner(socket).map(Mutex::into_inner);
+            let Some(mut socket) = socket.filter(|it| it.is_shutdown_required) else {
+                return Ok(());
+            };
+            socket.stream.write_all(&vec![0; INVALID_TLS_BYTES]).await?;
+            Ok(rustix::net::sockopt::set_socket_linger(&socket.stream, None)?)
+        }
     }
 }
 

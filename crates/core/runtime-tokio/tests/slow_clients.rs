@@ -12,7 +12,9 @@ use axum::body::{Body, Bytes};
 use axum::routing::{any, get};
 use futures::{StreamExt, stream};
 use sandplane_runtime::{ConnectionFailure, Request};
-use sandplane_runtime_tokio::{ServerOptions, bind_listener, serve_with_options};
+use sandplane_runtime_tokio::{
+    ServerCertificate, ServerOptions, bind_listener, serve_with_options,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -87,4 +89,38 @@ async fn a_handler_that_does_not_read_its_body_is_cancelled_by_a_reset() {
     client.set_zero_linger().unwrap();
     drop(client);
     assert_eq!(tokio::time::timeout(WAIT_TIMEOUT, dropped.recv()).await, Ok(None));
+}
+
+#[tokio::test]
+async fn cut_http_1_0_response_ends_with_an_invalid_tls_record() {
+    let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let [certificate_file, key_file] = ["certificate", "key"].map(|it| directory.path().join(it));
+    std::fs::write(&certificate_file, identity.cert.pem()).unwrap();
+    std::fs::write(&key_file, identity.signing_key.serialize_pem()).unwrap();
+    let certificate = Some(ServerCertificate::load(certificate_file, key_file).unwrap());
+    let send_body = async |uri: http::Uri| {
+        let chunks = stream::repeat_with(|| Ok(vec![0; 1 << 16])).take(200);
+        let error = (uri.path() == "/cut").then(|| Err(io::Error::other("cut")));
+        Body::from_stream(chunks.chain(stream::iter(error)))
+    };
+    let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = listener.local_addr().unwrap();
+    let options = ServerOptions { certificate, ..Default::default() };
+    let router = Router::new().fallback(send_body);
+    tokio::spawn(serve_with_options(listener, router, options, std::future::pending()));
+
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(identity.cert.der().clone()).unwrap();
+    #[allow(deprecated, reason = "the server uses ring too")]
+    let config =
+        rustls::ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    let connector = tokio_rustls::TlsConnector::from(std::sync::Arc::new(config));
+    for (path, expected) in [("/whole", Ok(())), ("/cut", Err(io::ErrorKind::InvalidData))] {
+        let stream = TcpStream::connect(address).await.unwrap();
+        let mut client = connector.connect("localhost".try_into().unwrap(), stream).await.unwrap();
+        client.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
+        let result = client.read_to_end(&mut Vec::new()).await;
+        assert_eq!(result.map(drop).map_err(|error| error.kind()), expected);
+    }
 }

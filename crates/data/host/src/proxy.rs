@@ -55,7 +55,7 @@ impl OpenRequest {
 
     /// Keeps the request open for as long as `tunnel` is, and closes `tunnel` on an abort.
     async fn relay(self, tunnel: Tunnel) {
-        let relay = tunnel.relay(|| self.check_may_respond().is_ok());
+        let relay = tunnel.relay(self.host.runtime.clone(), || self.check_may_respond().is_ok());
         future::select(pin!(relay), pin!(self.wait_for_abort())).await;
     }
 

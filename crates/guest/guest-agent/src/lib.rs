@@ -66,6 +66,8 @@ pub const CALLER_FORWARDED_HOST: HeaderName = HeaderName::from_static("sandplane
 /// received events in the query parameter `event_count`. Otherwise the command's next stream repeats
 /// the output.
 pub const CONFIRMATION_HEADER: HeaderName = HeaderName::from_static("sandplane-confirmation-path");
+/// Set on a download without `Content-Length`: the size of the file at its start, if that is known.
+pub const FILE_SIZE_HEADER: HeaderName = HeaderName::from_static("sandplane-file-size");
 
 /// Body of `POST /init`.
 #[derive(Debug, Serialize, Deserialize)]

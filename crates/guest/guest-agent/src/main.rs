@@ -6,8 +6,9 @@ use std::path::Path;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sandplane_guest_agent::{AGENT_PORT, AgentListener, create_router, protect_from_oom_killer};
-use sandplane_guest_init::CommandStore;
-use tokio::net::TcpListener;
+use sandplane_guest_init::{CommandStore, create_agent_socket};
+
+const LISTEN_BACKLOG: u32 = 1024;
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> std::io::Result<()> {
@@ -18,7 +19,10 @@ async fn main() -> std::io::Result<()> {
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
     let router = create_router(Path::new(&root), CommandStore::from_stdin()?)?;
-    let listener = TcpListener::bind(address).await?;
+    let socket = create_agent_socket()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address.parse().map_err(std::io::Error::other)?)?;
+    let listener = socket.listen(LISTEN_BACKLOG)?;
     println!("the guest agent listens on {}", listener.local_addr()?);
-    axum::serve(AgentListener(listener), router).await
+    AgentListener(listener).serve_router(router).await
 }

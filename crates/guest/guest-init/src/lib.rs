@@ -7,18 +7,20 @@
 //! A snapshot can cut the data port in the middle of a frame, so every run starts with a handshake:
 //!
 //! 1. The host sends a [`Handshake`] on the control port.
-//! 2. The guest drops its connection, resets those to the agent, reseeds its random generator and
-//!    writes the nonce to the data port. The host discards everything before that nonce.
+//! 2. The guest drops its connection, resets those to the agent, reseeds its random generator,
+//!    moves its next process id and writes the nonce to the data port. The host discards everything before that nonce.
 //! 3. The host writes the nonce to the data port. The guest discards everything before it.
 
 mod command_store;
 mod supervisor;
 
 use std::io;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::net::TcpSocket;
 use tokio_util::compat::{Compat, TokioAsyncReadCompatExt};
 
 pub use crate::command_store::{CommandStore, StoredCommand};
@@ -35,8 +37,12 @@ pub const MODULE_DIRECTORY: &str = "modules";
 /// One more stream ends the whole connection, so a host admits far fewer. The guest also counts
 /// streams that the host has closed, until the agent has read them.
 const MAX_STREAM_COUNT: usize = 4096;
-/// Each stream has the default window, and all together can add 256 times that.
-const RECEIVE_WINDOW_BYTES: usize = (MAX_STREAM_COUNT + 256) * yamux::DEFAULT_CREDIT as usize;
+/// Each stream has the default window, and all together can add 16 times that.
+const RECEIVE_WINDOW_BYTES: usize = (MAX_STREAM_COUNT + 16) * yamux::DEFAULT_CREDIT as usize;
+/// Linux doubles it. Its default lets each socket grow to megabytes of the guest's memory.
+const SOCKET_BUFFER_BYTES: u32 = 32 << 10;
+/// A buffer must hold several segments, or each one waits for a delayed acknowledgement.
+const MAX_SEGMENT_BYTES: libc::c_int = 8 << 10;
 
 /// Marks the start of a connection on the data port.
 pub type Nonce = [u8; 16];
@@ -79,6 +85,24 @@ pub async fn skip_past_nonce(
         window[nonce.len() - 1] = reader.read_u8().await?;
     }
     Ok(())
+}
+
+/// Returns a socket for either end of a connection between process 1 and the agent.
+pub fn create_agent_socket() -> io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+    socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+    let (value, length) = (
+        std::ptr::from_ref(&MAX_SEGMENT_BYTES).cast(),
+        size_of::<libc::c_int>() as libc::socklen_t,
+    );
+    // SAFETY: the descriptor is open, and the call reads `length` bytes of a constant.
+    match unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::SOL_TCP, libc::TCP_MAXSEG, value, length)
+    } {
+        0 => Ok(socket),
+        _ => Err(io::Error::last_os_error()),
+    }
 }
 
 /// Starts multiplexing streams over a data port whose handshake is complete.

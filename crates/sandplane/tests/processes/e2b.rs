@@ -791,3 +791,26 @@ async fn input_stream_pauses_for_longer_than_the_client_timeout() {
     client.read_exact(&mut status_line).await.unwrap();
     assert_eq!(&status_line, b"HTTP/1.1 200");
 }
+
+#[tokio::test]
+async fn download_declares_its_length_only_to_an_http_1_0_caller() {
+    let mut adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let send_file = async || {
+        let body = Body::from_stream(stream::iter([std::io::Result::Ok("data")]));
+        ([AGENT_HEADER, ("sandplane-file-size", "4")], body)
+    };
+    adapter
+        .mock_cluster(&sandbox, json!({}), |_| Router::new().route("/files", get(send_file)))
+        .await;
+    for (version, expected) in [(http::Version::HTTP_10, Some("4")), (http::Version::HTTP_11, None)]
+    {
+        let request = Request::get("/files")
+            .version(version)
+            .header("e2b-sandbox-id", get_id(&sandbox).as_str())
+            .header("x-access-token", sandbox["envdAccessToken"].as_str().unwrap());
+        let response = adapter.router.clone().oneshot(request.body(Body::empty()).unwrap()).await;
+        let headers = response.unwrap().into_parts().0.headers;
+        assert_eq!(headers.get("content-length").map(|it| it.to_str().unwrap()), expected);
+    }
+}

@@ -126,7 +126,9 @@ pub(super) async fn proxy_guest_request(
     {
         Either::Left((Ok(mut response), _)) => {
             if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
-                node.runtime.spawn_detached(tunnel.relay(|| true).map(move |()| drop(permit)));
+                node.runtime.spawn_detached(
+                    tunnel.relay(node.runtime.clone(), || true).map(move |()| drop(permit)),
+                );
                 return Ok(rewrite_response(response));
             }
             return Ok(rewrite_response(response).map(|body| attach_permit(body, permit)));

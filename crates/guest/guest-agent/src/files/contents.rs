@@ -1,6 +1,7 @@
 //! Downloads, and the query that they share with uploads.
 
 use std::fs::File;
+use std::io::Read;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -8,16 +9,17 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::{Query, State};
 use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, stream};
 use http::header;
 use serde::Deserialize;
 use tokio_util::io::ReaderStream;
 
 use super::run_blocking;
-use crate::Agent;
 use crate::account::{Account, Accounts};
 use crate::error::{AgentError, IoContext, reject_argument};
+use crate::{Agent, FILE_SIZE_HEADER};
 
-const READ_CHUNK_BYTES: usize = 128 << 10;
+const READ_CHUNK_BYTES: usize = 32 << 10;
 
 #[derive(Deserialize)]
 pub(super) struct FileQuery {
@@ -40,10 +42,24 @@ pub(super) async fn read_file(
     Query(query): Query<FileQuery>,
 ) -> Result<Response, AgentError> {
     let path = query.find_account(&agent)?.resolve_path(query.require_path()?);
-    let file = run_blocking(move || open_regular_file(&path)).await?;
+    let (first_chunk, file, size) = run_blocking(move || read_first_chunk(&path)).await?;
+    let content_type = [(header::CONTENT_TYPE, "application/octet-stream")];
+    if first_chunk.len() < READ_CHUNK_BYTES {
+        return Ok((content_type, first_chunk).into_response());
+    }
+    // The size of a file in `/proc` is 0.
+    let size_header = (size >= READ_CHUNK_BYTES as u64).then_some([(FILE_SIZE_HEADER, size)]);
     let chunks = ReaderStream::with_capacity(tokio::fs::File::from_std(file), READ_CHUNK_BYTES);
-    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], Body::from_stream(chunks))
-        .into_response())
+    let body = Body::from_stream(stream::iter([Ok(first_chunk.into())]).chain(chunks));
+    Ok((content_type, size_header, body).into_response())
+}
+
+/// Also returns the file and its size. An error after the response's head could not name its cause.
+fn read_first_chunk(path: &Path) -> Result<(Vec<u8>, File, u64), AgentError> {
+    let (file, mut chunk) = (open_regular_file(path)?, Vec::with_capacity(READ_CHUNK_BYTES));
+    (&file).take(READ_CHUNK_BYTES as u64).read_to_end(&mut chunk).with_path("read", path)?;
+    let size = file.metadata().with_path("read", path)?.len();
+    Ok((chunk, file, size))
 }
 
 /// Refuses a FIFO or a device, which could block a thread or never end.

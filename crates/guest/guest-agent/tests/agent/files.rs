@@ -102,7 +102,18 @@ async fn download_declares_no_length_that_a_shrinking_file_could_miss() {
     let response = agent.open_response(Request::get("/files?path=report"), "").await;
     std::fs::write(agent.home.join("report"), "short").unwrap();
     assert_eq!(response.headers().get("content-length"), None);
-    assert_eq!(axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap(), "short");
+    assert_eq!(response.headers()["sandplane-file-size"], (3 << 20).to_string());
+    // The first chunk was read before the response's head.
+    let contents = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap();
+    assert!(contents == vec![1; 32 << 10], "{} bytes", contents.len());
+}
+
+#[tokio::test]
+async fn file_that_cannot_be_read_fails_with_its_error() {
+    let request = Request::get("/files?path=/proc/self/mem");
+    let (status, body) = TestAgent::new().send_request(request, "").await;
+    let text = String::from_utf8_lossy(&body);
+    assert!(!status.is_success() && text.contains("/proc/self/mem"), "{status}: {text}");
 }
 
 #[tokio::test]

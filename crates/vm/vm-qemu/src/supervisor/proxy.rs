@@ -1,8 +1,10 @@
 //! Joins a connection from the agent, which carries one HTTP request, to a stream into the guest.
 
 use std::io;
+use std::time::Duration;
 
-use http::{HeaderMap, HeaderName, HeaderValue};
+use http::{HeaderMap, HeaderName, HeaderValue, header};
+use rustix::net::{SendFlags, send};
 use sandplane_vm_process::FROZEN_HEADER;
 use sandplane_vm_stand_in::get_run_number;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy, sink};
@@ -15,6 +17,7 @@ use crate::channel::GuestStream;
 const MAX_HEAD_BYTES: usize = 1 << 20;
 const MAX_HEADER_COUNT: usize = 256;
 const BUFFER_BYTES: usize = 64 << 10;
+const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) async fn serve_connection(
     controller: &Controller,
@@ -38,12 +41,18 @@ pub(super) async fn serve_connection(
     };
 
     let (mut guest_reader, mut guest_writer) = tokio::io::split(guest);
-    let (agent_reader, mut agent_writer) = agent.split();
+    let (mut agent_reader, mut agent_writer) = agent.split();
     let send_request = async {
-        let mut request = AsyncReadExt::chain(&received[..], agent_reader);
+        let mut request = AsyncReadExt::chain(&received[..], &mut agent_reader);
         // The guest may answer and close without reading the whole body.
         copy_during_run(controller, run, &mut request, &mut guest_writer).await.ok();
-        copy(&mut request, &mut sink()).await.map(drop)
+        copy(&mut request, &mut sink()).await?;
+        // The end of a tunnel's input cancels nothing: the guest may still have to read it, and reply.
+        if headers.contains_key(header::UPGRADE) {
+            guest_writer.shutdown().await.ok();
+            wait_for_close(agent_reader.as_ref()).await;
+        }
+        Ok(())
     };
     let send_response = async {
         copy_during_run(controller, run, &mut guest_reader, &mut agent_writer).await?;
@@ -57,6 +66,13 @@ pub(super) async fn serve_connection(
     };
     controller.record_answer();
     result
+}
+
+/// Completes once nothing more can be written to `agent`.
+async fn wait_for_close(agent: &UnixStream) {
+    while send(agent, &[], SendFlags::NOSIGNAL | SendFlags::DONTWAIT).is_ok() {
+        tokio::time::sleep(CLOSE_POLL_INTERVAL).await;
+    }
 }
 
 /// Returns all bytes received so far, and the request's headers.

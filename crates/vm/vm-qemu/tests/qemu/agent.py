@@ -94,6 +94,11 @@ class Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
     def serve_request(self) -> None:
+        if "upgrade" in self.headers:
+            self.wfile.write(b"HTTP/1.1 101 OK\r\nconnection: upgrade\r\nupgrade: tcp\r\n\r\n")
+            self.wfile.write(b"%d" % len(self.rfile.read()))
+            self.close_connection = True
+            return
         url = urlsplit(self.path)
         body = self.rfile.read(int(self.headers.get("content-length", 0)))
         route = f"{self.command} {url.path}"

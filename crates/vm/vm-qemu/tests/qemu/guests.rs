@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use hyper_util::rt::TokioIo;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sandplane_vm::{Device, MissingPages, Pager, RoaringBitmap, Vm};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::machines::{Machine, QemuMachine};
 use crate::support::*;
@@ -289,4 +291,37 @@ async fn lazy_guest_answers_while_its_page_tables_cannot_be_read() {
     for _ in 0..3 {
         assert_eq!(run_shell(&*vm, "sleep 1; echo answer").await, "answer");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU; .ci/qemu runs it"]
+async fn tunnel_carries_the_reply_to_the_end_of_its_input() {
+    let machine = QemuMachine::<false>::default();
+    let driver = machine.open_qemu_driver().await;
+    let vm = get_template().await.start_vm(&*driver, &create_key(1)).await;
+    let mut request = create_request("GET", "/tunnel", ());
+    request.headers_mut().insert("upgrade", "tcp".parse().unwrap());
+    let response = wait_for_guest(vm.send_request(request)).await.unwrap();
+    let mut tunnel = TokioIo::new(hyper::upgrade::on(response).await.unwrap());
+    tunnel.write_all(&vec![0; 3_000_000]).await.unwrap();
+    tunnel.shutdown().await.unwrap();
+    let mut reply = String::new();
+    wait_for_guest(tunnel.read_to_string(&mut reply)).await.unwrap();
+    assert_eq!(reply, "3000000");
+}
+
+/// A client cannot see a rollback or a reboot, and names a command by its process id.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU; .ci/qemu runs it"]
+async fn runs_of_one_snapshot_use_distinct_process_ids() {
+    let machine = QemuMachine::<false>::default();
+    let driver = machine.open_qemu_driver().await;
+    let mut pids = Vec::new();
+    for index in 0..3 {
+        let vm = get_template().await.start_vm(&*driver, &create_key(index)).await;
+        pids.push(run_shell(&*vm, "echo $$").await.parse::<u32>().unwrap());
+        destroy_vm(&*driver, &create_key(index)).await;
+    }
+    // Three random ids are this close once in 10^9 runs.
+    assert!(pids.iter().any(|pid| pid.abs_diff(pids[0]) > 50), "{pids:?}");
 }

@@ -9,14 +9,15 @@ use std::time::Duration;
 use rustix::net::sockopt::set_socket_linger;
 use rustix::time::{ClockId, clock_settime};
 use sandplane_guest_init::{
-    CONTROL_PORT_NAME, DATA_PORT_NAME, HostMessage, Nonce, create_connection, skip_past_nonce,
+    CONTROL_PORT_NAME, DATA_PORT_NAME, HostMessage, Nonce, create_agent_socket, create_connection,
+    skip_past_nonce,
 };
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy_bidirectional};
-use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio_util::compat::FuturesAsyncReadCompatExt;
 
 use crate::kernel::reseed_random_generator;
+use crate::process_ids::move_next_pid;
 use crate::serial_port::SerialPort;
 
 const AGENT_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 49983);
@@ -44,6 +45,9 @@ pub(crate) async fn serve_host() -> anyhow::Result<()> {
             if let Err(error) = reseed_random_generator(&random_device, handshake.entropy) {
                 eprintln!("cannot reseed the random generator: {error}");
             }
+            if let Err(error) = move_next_pid(u128::from_ne_bytes(handshake.nonce)) {
+                eprintln!("cannot move the next process id: {error}");
+            }
             connection.shutdown().await;
             connection.spawn(serve_connection(data_port.clone(), handshake.nonce));
         }
@@ -70,7 +74,7 @@ async fn serve_connection(port: SerialPort, nonce: Nonce) -> anyhow::Result<()> 
 async fn forward_stream(stream: yamux::Stream) -> io::Result<()> {
     let mut attempt_count = 1;
     let mut agent = loop {
-        match TcpStream::connect(AGENT_ADDRESS).await {
+        match create_agent_socket()?.connect(AGENT_ADDRESS).await {
             Err(_) if attempt_count < MAX_CONNECT_ATTEMPTS => tokio::time::sleep(RETRY_DELAY).await,
             result => break result?,
         }

@@ -10,6 +10,7 @@
 mod boot;
 mod channel;
 mod kernel;
+mod process_ids;
 mod serial_port;
 
 use std::process::Command;
@@ -24,6 +25,9 @@ const AGENT_RESTART_DELAY: Duration = Duration::from_millis(200);
 fn main() -> anyhow::Result<()> {
     ensure!(getpid().is_init(), "this program runs only as process 1 of a guest");
     boot::prepare_system()?;
+    if let Err(error) = process_ids::raise_pid_limit() {
+        eprintln!("cannot raise the limit on process ids: {error}");
+    }
     let supervisor = Supervisor::new()?;
     std::thread::spawn(move || supervise_agent(&supervisor));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
