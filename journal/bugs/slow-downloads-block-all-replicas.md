@@ -7,8 +7,6 @@
 - **Fix.** The body or the tunnel owns the permit. The limit is also checked before the resume, so a request that finds it
   reached no longer wakes its session.
 - **Cost.** Open downloads and WebSockets through one coordinator count against its limit of guest requests.
-- **Open.** A 429 can still follow a wake if the limit is reached during the resume, and so can the host's 409 if an
-  eviction overtakes the request. Holding the permit during the resume would let requests that wait for a drain use up the
-  limit, and a 503 would forbid the client to repeat a request that the guest never saw.
+- **Later.** [A 429 or 409 could still follow a wake](guest-request-refused-after-wake.md).
 - **Tests.** `unread_guest_response_counts_against_the_limit_and_a_refusal_wakes_no_session`, and the case
   `clients/slow_downloads_block_all_replicas`.

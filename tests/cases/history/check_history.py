@@ -54,7 +54,7 @@ RULES_WITHOUT_RESTORES = set(
 ERROR_STATUSES = {
     "invalid_request": 400, "not_found": 404, "stale_epoch": 409, "not_serving": 409, "rollback_required": 409,
     "already_exists": 409, "invalid_state": 409, "session_dead": 410, "overloaded": 429, "no_capacity": 503,
-    "unavailable": 503,
+    "unavailable": 503, "not_forwarded": 503, "create_interrupted": 503,
 }  # fmt: skip
 
 

@@ -1,22 +1,23 @@
 //! One method per API route.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use http::Method;
 use sandplane_lifecycle::{Epoch, Generation, HostId, Incarnation, SessionId};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{
     Cluster, CreateSession, DeleteSession, ExpectedEpoch, ExpectedGeneration, ExpectedIncarnation,
-    Host, HostList, ListSessions, Session, SessionList, SetIdleTimeout, Template, TemplateList,
+    Host, HostList, ListSessions, ResumeSession, Session, SessionList, SetIdleTimeout, Template,
+    TemplateList,
 };
 use sandplane_runtime::Runtime;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::exchange::{Request, decode_json};
+use crate::exchange::{Request, decode_json, require_success};
 use crate::failover::{HedgePolicies, Latency};
-use crate::{ClientConfig, ClientError, InvalidConfig, parse_base_url};
+use crate::{ClientConfig, ClientError, InvalidConfig, Outcome, parse_base_url};
 
 /// A cheaply cloned connection to a cluster's coordinators.
 #[derive(Clone)]
@@ -56,9 +57,26 @@ impl Client {
         self.create_session(&CreateSession::new(self.generate_session_id())).await
     }
 
-    /// Creates an active session. A repeat returns its current state without resuming it.
+    /// Creates an active session. A later call returns its current state without resuming it.
+    ///
+    /// If a drain or an eviction overtakes the new session, this call resumes it.
     pub async fn create_session(&self, request: &CreateSession) -> Result<Session, ClientError> {
-        self.post_json("/v1/sessions".into(), request, Latency::Restore).await
+        let create = Request::new(Method::POST, "/v1/sessions".to_owned()).with_json(request);
+        let is_interrupted = AtomicBool::new(false);
+        let send_attempt = async |url, timeout| {
+            let result = create.send(&self.runtime, url, &self.config.api_token, timeout).await;
+            let code = result.as_ref().err().and_then(|failure| failure.error.code());
+            is_interrupted.fetch_or(code == Some(ErrorCode::CreateInterrupted), Ordering::Relaxed);
+            Ok(require_success(result?)?)
+        };
+        let response = self.run_attempts(&create.method, Latency::Restore, send_attempt).await?;
+        let session: Session = decode_json(response)?;
+        if session.binding.is_some() || !is_interrupted.load(Ordering::Relaxed) {
+            return Ok(session);
+        }
+        let result = self.resume_session(&request.id, &ResumeSession::default()).await;
+        // The create has been applied, whatever the resume's error says.
+        result.map_err(|error| error.with_outcome(Outcome::Unknown))
     }
 
     /// Reads a session linearizably. This does not count as activity.

@@ -37,6 +37,8 @@ impl Cause {
     pub(crate) fn get_outcome(&self) -> Outcome {
         match self {
             Self::Api(error) if error.code.status().is_client_error() => Outcome::NotApplied,
+            // The outcome of a guest request does not cover its resume.
+            Self::Api(error) if error.code == ErrorCode::NotForwarded => Outcome::NotApplied,
             Self::Transport(TransportError::NotSent(_) | TransportError::Insecure(_)) => {
                 Outcome::NotApplied
             }

@@ -128,7 +128,7 @@ impl Guest {
         self.send(&Request { headers: head.headers, body, ..Request::new(head.method, path) }).await
     }
 
-    /// Returns the response of the last resume by a handle from [`Client::open_guest`]. A higher
+    /// Returns the session from which a handle from [`Client::open_guest`] has its binding. A higher
     /// `rollback_count` than before means that another client has accepted a rollback.
     pub fn get_cached_session(&self) -> Option<Session> {
         match &*self.route {

@@ -3,7 +3,8 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future;
+use futures::{FutureExt, future, select_biased};
+use http::Method;
 use parking_lot::Mutex;
 use sandplane_lifecycle::{HostId, SessionId};
 use sandplane_protocol::ErrorCode;
@@ -16,6 +17,8 @@ use crate::{Cause, Client, ClientError, Outcome};
 
 /// The time for a response to arrive that a host sent before the session left it.
 const RESPONSE_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// A handle first reads the session after its resume has taken `attempt_timeout` divided by this.
+const FIRST_READ_DIVISOR: u32 = 4;
 
 pub(crate) enum Route {
     /// With the id of its session, if that is known.
@@ -106,6 +109,15 @@ async fn wait_for_departure(client: &Client, id: &SessionId, host: &HostId) {
     }
 }
 
+/// Returns whether a request without effects reaches the guest. A guest need not know its path.
+async fn is_binding_served(client: &Client, binding: &Binding) -> bool {
+    let (Client { runtime, config, .. }, probe) = (client, Request::new(Method::GET, "/status"));
+    match probe.send(runtime, &binding.url, &binding.token, config.attempt_timeout).await {
+        Ok(response) => !response.status().is_server_error(),
+        Err(failure) => failure.error.code() == Some(ErrorCode::NotFound),
+    }
+}
+
 async fn send_to_coordinator(
     client: &Client,
     id: &SessionId,
@@ -126,7 +138,7 @@ enum BindingStatus {
     Working,
     /// The host did not answer. The binding may still be the current one.
     Suspect,
-    /// The host refused the binding.
+    /// The host refused the binding, or the session has left that host.
     Rejected,
 }
 
@@ -154,27 +166,55 @@ impl SessionRoute {
 
     async fn resolve_binding(&self, client: &Client) -> Result<Binding, ClientError> {
         let cached = self.cache.lock().as_ref().map(|it| (it.binding.clone(), it.status));
-        match cached {
-            Some((binding, BindingStatus::Working)) => Ok(binding),
-            // The host keeps serving while the coordinators are unreachable, so a resume that does
-            // not answer must not block the request.
-            Some((binding, BindingStatus::Suspect)) => {
-                let resume = self.resume_session(client);
-                match client.runtime.timeout(client.config.attempt_timeout, resume).await {
-                    Ok(Err(error)) if !error.is_transient() => Err(error),
-                    Ok(Ok(current_binding)) => Ok(current_binding),
-                    Ok(Err(_)) | Err(_) => {
-                        self.set_status(&binding, BindingStatus::Working);
-                        Ok(binding)
-                    }
-                }
-            }
-            Some((_, BindingStatus::Rejected)) | None => self.resume_session(client).await,
+        let suspect = match cached {
+            Some((binding, BindingStatus::Working)) => return Ok(binding),
+            Some((binding, BindingStatus::Suspect)) => Some(binding),
+            Some((_, BindingStatus::Rejected)) | None => None,
+        };
+        // The host keeps serving while the coordinators are unreachable, so a resume that does not
+        // answer must not block the request.
+        let reuse_suspect = || suspect.clone().filter(|binding| self.clear_suspicion(binding));
+        let fallback = async {
+            client.runtime.sleep(client.config.attempt_timeout).await;
+            let Some(binding) = reuse_suspect() else { return future::pending().await };
+            binding
+        };
+        let request = ResumeSession::default();
+        select_biased! {
+            result = client.resume_session(&self.id, &request).fuse() => match result {
+                Ok(session) => self.cache_session(session),
+                Err(error) if error.is_transient() => reuse_suspect().ok_or(error),
+                Err(error) => Err(error),
+            },
+            session = self.wait_for_served_binding(client).fuse() => self.cache_session(session),
+            binding = fallback.fuse() => Ok(binding),
         }
     }
 
-    async fn resume_session(&self, client: &Client) -> Result<Binding, ClientError> {
-        let session = client.resume_session(&self.id, &ResumeSession::default()).await?;
+    /// Reads the session periodically, and returns it once its guest answers under its binding. No
+    /// resume succeeds while the host's acknowledgement of that binding is lost (rule R25).
+    async fn wait_for_served_binding(&self, client: &Client) -> Session {
+        let Client { runtime, config, .. } = client;
+        let mut delay = config.attempt_timeout / FIRST_READ_DIVISOR;
+        loop {
+            runtime.sleep(std::mem::replace(&mut delay, config.attempt_timeout)).await;
+            let Ok(session) = Box::pin(client.get_session(&self.id)).await else { continue };
+            if let Some(cached) = self.cache.lock().as_mut()
+                && cached.session.epoch <= session.epoch
+                && session.host.as_ref() != Some(&cached.binding.host)
+            {
+                cached.status = BindingStatus::Rejected;
+            }
+            if let Some(binding) = &session.binding
+                && Box::pin(is_binding_served(client, binding)).await
+            {
+                record_coverage("client_used_unconfirmed_binding");
+                return session;
+            }
+        }
+    }
+
+    fn cache_session(&self, session: Session) -> Result<Binding, ClientError> {
         let binding = session.binding.clone().ok_or_else(|| {
             Cause::InvalidResponse(format!("resumed session {} has no binding", self.id))
         })?;
@@ -185,6 +225,14 @@ impl SessionRoute {
             *cache = Some(Box::new(CachedBinding { session, binding: binding.clone(), status }));
         }
         Ok(binding)
+    }
+
+    /// Makes `binding` the working one again, unless it is outdated. Returns whether it did.
+    fn clear_suspicion(&self, binding: &Binding) -> bool {
+        let mut cache = self.cache.lock();
+        let cached = cache.as_mut().filter(|it| it.binding == *binding);
+        let cached = cached.filter(|it| !matches!(it.status, BindingStatus::Rejected));
+        cached.map(|it| it.status = BindingStatus::Working).is_some()
     }
 
     fn record_failure(&self, binding: &Binding, error: &ClientError) {

@@ -41,6 +41,10 @@ pub enum ErrorCode {
     NoCapacity,
     /// A node did not answer in time. The outcome is unknown.
     Unavailable,
+    /// A coordinator resumed the session, but the guest did not receive the request; send it again.
+    NotForwarded,
+    /// The session was created, but was evicted or lost before its binding was returned.
+    CreateInterrupted,
 }
 
 impl ErrorCode {
@@ -60,13 +64,15 @@ impl ErrorCode {
             | Self::InvalidState => StatusCode::CONFLICT,
             Self::SessionDead => StatusCode::GONE,
             Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,
-            Self::NoCapacity | Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            Self::NoCapacity | Self::Unavailable | Self::NotForwarded | Self::CreateInterrupted => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
         }
     }
 
     /// Returns whether the same request may succeed later.
     pub fn is_transient(self) -> bool {
-        matches!(self, Self::Overloaded | Self::NoCapacity | Self::Unavailable)
+        self == Self::Overloaded || self.status() == StatusCode::SERVICE_UNAVAILABLE
     }
 
     /// Creates an error with this code.

@@ -4,10 +4,11 @@
 
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use sandplane_client::{Client, ClientConfig, Device};
 use sandplane_lifecycle::{SessionId, SessionState};
 use sandplane_protocol::api::{CreateSession, ResumeSession};
+use sandplane_runtime::Body;
 use sandplane_sim::{Cluster, ClusterConfig, ClusterSimulation, Node, RunOptions};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -77,7 +78,7 @@ fn measure_unrelated_resume(waiter_count: usize, planted_bug: Option<&str>) -> D
         drop(resume.await.map(Result::unwrap));
         latency = world.now() - start_time;
 
-        // A displaced request is repeated by its client, so none fails.
+        // A displaced or refused request is repeated by its client, so none fails.
         cluster.store().set_blocked(machine, false);
         for session in try_join_all(waiters).await.unwrap() {
             assert_eq!(session.host, Some(cluster.get_host_id(2)));
@@ -95,4 +96,48 @@ fn resumes_that_wait_for_a_drain_delay_no_other_resume() {
     }
     let latency = measure_unrelated_resume(MAX_REQUESTS, Some("waiting_request_keeps_permit"));
     assert!(latency > SECOND, "{latency:?} with the planted bug");
+}
+
+#[test]
+fn resumes_beyond_the_limit_get_429_and_apply_nothing() {
+    let config = ClusterConfig {
+        host_count: 2,
+        max_requests: MAX_REQUESTS,
+        cache_bytes: 0,
+        ..ClusterConfig::default()
+    };
+    let simulation = ClusterSimulation::new(0, config, &RunOptions::default()).unwrap();
+    let report = simulation.run(async |cluster| {
+        cluster.wait_until_ready(60 * SECOND).await;
+        let active_id = create_session(cluster, "active", 1).await;
+        let mut ids = Vec::new();
+        for index in 0..2 * MAX_REQUESTS {
+            ids.push(create_session(cluster, &format!("s{index}"), 1).await);
+            evict_session(cluster, &ids[index]).await;
+        }
+        ids.push(active_id);
+        let (world, runtime) = (cluster.world(), cluster.client_runtime());
+        let config = cluster.create_client_config();
+        let send_resume = async |(index, id): (usize, &SessionId)| {
+            world.sleep(SECOND / 50 * index as u32).await;
+            let url = format!("{}/v1/sessions/{id}/resume", config.coordinator_urls[0]);
+            let request = http::Request::post(url)
+                .header("authorization", config.api_token.to_header_value())
+                .body(Body::from("{}"));
+            let status = runtime.send(request.unwrap()).await.unwrap().status().as_u16();
+            (status, cluster.read_committed_state(|it| it.get_session(id).unwrap().state()))
+        };
+        cluster.store().set_available(false);
+        let end_outage = async {
+            world.sleep(SECOND).await;
+            cluster.store().set_available(true);
+        };
+        let (results, ()) =
+            futures::join!(join_all(ids.iter().enumerate().map(send_resume)), end_outage);
+        let mut expected = vec![(200, SessionState::Active); MAX_REQUESTS];
+        expected.extend([(429, SessionState::Idle); MAX_REQUESTS]);
+        expected.push((200, SessionState::Active));
+        assert_eq!(results, expected);
+    });
+    assert!(report.violations.is_empty(), "{:?}", report.violations);
 }

@@ -1,9 +1,10 @@
 //! Admission of API requests by class, so that no kind of request can use up another's permits.
 //!
 //! A request holds a permit of its class while the replica works on it, and gives it up when it
-//! begins to wait for a host. From then on it counts against the limit of [`super::waiters`].
+//! begins to wait for a host. From then on it counts against the limit of [`super::waiters`]. One
+//! that finds no slot there after its commit keeps its permit.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -11,13 +12,14 @@ use axum::middleware::Next;
 use http_body_util::BodyExt;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
+use sandplane_lifecycle::SessionId;
 use sandplane_protocol::{ApiError, RequestLimit};
 use sandplane_runtime::{Body, Request, Response};
 use sandplane_testpoint::is_bug_planted;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::access::{Role, check_role};
-use super::waiters::Waiters;
+use super::waiters::{Displacement, Priority, Waiter, Waiters};
 use crate::CoordinatorConfig;
 use crate::node::Node;
 
@@ -25,7 +27,14 @@ use crate::node::Node;
 const MAX_CONCURRENT_BACKUPS: usize = 2;
 
 tokio::task_local! {
-    static REQUEST_PERMIT: Cell<Option<OwnedSemaphorePermit>>;
+    static REQUEST_SLOTS: RefCell<RequestSlots>;
+}
+
+/// What one request holds of the limits.
+#[derive(Default)]
+struct RequestSlots {
+    permit: Option<OwnedSemaphorePermit>,
+    waiter: Option<Waiter>,
 }
 
 /// Numbers of refused requests, by class.
@@ -38,7 +47,7 @@ pub(crate) struct Admission {
     pub(super) session_requests: RequestClass,
     pub(super) operator_requests: RequestClass,
     pub(super) backups: RequestClass,
-    pub(crate) waiters: Waiters,
+    pub(crate) waiters: Arc<Waiters>,
     pub(crate) refusal_counts: RefusalCounts,
 }
 
@@ -89,15 +98,44 @@ pub(super) async fn require_permit(
     let (node, role, class) = &*state;
     check_role(&node.config.api_tokens, *role, &request)?;
     node.check_caught_up()?;
-    let permit = Cell::new(Some(class.admit_request()?));
-    Ok(REQUEST_PERMIT.scope(permit, next.run(request)).await)
+    let slots = RequestSlots { permit: Some(class.admit_request()?), waiter: None };
+    Ok(REQUEST_SLOTS.scope(RefCell::new(slots), next.run(request)).await)
 }
 
-/// Releases the permit that [`require_permit`] gave to the calling request, if it still has one.
-pub(super) fn release_permit() {
-    if !is_bug_planted("waiting_request_keeps_permit") {
-        drop(REQUEST_PERMIT.try_with(Cell::take));
-    }
+fn with_slots<T>(access: impl FnOnce(&mut RequestSlots) -> T) -> T {
+    REQUEST_SLOTS.with(|slots| access(&mut slots.borrow_mut()))
+}
+
+/// Takes the slot in which the calling request will wait for `id`, or gives `overloaded`.
+pub(super) fn reserve_wait(
+    node: &Node,
+    id: &SessionId,
+    priority: Priority,
+) -> Result<(), ApiError> {
+    with_slots(|slots| {
+        match &slots.waiter {
+            Some(waiter) => waiter.set_priority(priority),
+            None => slots.waiter = Some(node.admission.waiters.admit_waiter(id, priority)?),
+        }
+        Ok(())
+    })
+}
+
+/// Exchanges the calling request's permit for its reserved slot or a free one, if there is one.
+pub(super) fn begin_wait(node: &Node, id: &SessionId, priority: Priority) -> Option<Displacement> {
+    with_slots(|slots| {
+        if slots.waiter.is_none() {
+            slots.waiter = node.admission.waiters.add_waiter(id, priority);
+        }
+        let displacement = slots.waiter.as_ref()?.get_displacement();
+        slots.permit.take_if(|_| !is_bug_planted("waiting_request_keeps_permit"));
+        Some(displacement)
+    })
+}
+
+/// Releases the calling request's permit and its slot among the waiters.
+pub(super) fn release_slots() {
+    drop(with_slots(std::mem::take));
 }
 
 /// Keeps `permit` until `body` is dropped, because a response occupies its connections until then.

@@ -5,6 +5,7 @@ pub(crate) mod admission;
 mod cluster;
 mod conversions;
 mod fleet;
+mod guest_proxy;
 mod hosts;
 mod inspection;
 mod resume;
@@ -54,8 +55,8 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
     let require = |role| from_fn_with_state((node.config.api_tokens.clone(), role), require_role);
     let resume_routes = Router::new()
         .route("/v1/sessions/{id}/resume", post(resume::resume_session))
-        .route("/v1/sessions/{id}/guest/", any(resume::proxy_guest_request))
-        .route("/v1/sessions/{id}/guest/{*path}", any(resume::proxy_guest_request))
+        .route("/v1/sessions/{id}/guest/", any(guest_proxy::proxy_guest_request))
+        .route("/v1/sessions/{id}/guest/{*path}", any(guest_proxy::proxy_guest_request))
         .route_layer(admit(Role::Client, &admission.resumes));
     let client_routes = Router::new()
         .route("/v1/sessions", post(sessions::create_session).get(sessions::list_sessions))

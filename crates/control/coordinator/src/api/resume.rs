@@ -1,33 +1,29 @@
-//! Making a session active, and reaching its guest through the coordinator.
+//! Making a session active.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::IntoResponse;
-use futures::FutureExt;
-use futures::future::{self, Either};
-use http::{HeaderMap, HeaderValue, header};
+use http::{HeaderMap, HeaderValue};
 use sandplane_lifecycle::{
     Accepted, Attempt, CallId, ClusterState, Command, DeadReason, Refusal, ResumeFence,
     ResumeOptions, Session, SessionId, SessionState,
 };
 use sandplane_protocol::json::{Checked, JsonBody};
-use sandplane_protocol::proxy::{GuestPath, rewrite_request, rewrite_response};
 use sandplane_protocol::resume_fence::{
     EVICTION_COUNT_HEADER, parse_eviction_count, parse_request_id,
 };
-use sandplane_protocol::tunnel::UpgradeRequest;
 use sandplane_protocol::{ApiError, ErrorCode, api};
-use sandplane_runtime::{Request, Response};
+use sandplane_runtime::Response;
 use sandplane_testpoint::{is_bug_planted, publish_event, record_coverage};
 
-use super::admission::{attach_permit, release_permit};
+use super::admission::reserve_wait;
 use super::conversions::{describe_death, to_api_error, to_api_session};
 use super::verification::{verify_saved_snapshot, wait_for_verification};
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
+use super::waiters::Priority;
 use crate::hosts::bindings::BindingWatch;
 use crate::log_check::check_before_resume;
 use crate::node::{Node, ReturnedBinding};
@@ -37,11 +33,9 @@ use crate::recovery::{prepare_recovered_session, read_recovered_state};
 const MAX_RESUME_ROUNDS: usize = 8;
 /// A resume waits this long for a drain's eviction, and then returns to the VM on the draining host.
 const DRAIN_DEFERRAL_DELAY: Duration = Duration::from_secs(1);
-/// `/v1/sessions/{id}/guest`
-const GUEST_ROUTE_SEGMENT_COUNT: usize = 4;
 
 #[derive(Default)]
-struct ResumeRequest {
+pub(super) struct ResumeRequest {
     options: ResumeOptions,
     /// Without it, the request may undo every eviction that begins before it is answered.
     eviction_count: Option<Attempt>,
@@ -50,7 +44,7 @@ struct ResumeRequest {
     may_defer_drain: bool,
 }
 
-enum ResumeError {
+pub(super) enum ResumeError {
     /// The session has this eviction count, which exceeds the request's.
     LaterEviction(Attempt),
     Other(ApiError),
@@ -102,62 +96,8 @@ pub(super) async fn resume_session(
     Ok(([(EVICTION_COUNT_HEADER, HeaderValue::from(eviction_count.0))], result).into_response())
 }
 
-/// Resumes the session and forwards the request once. The resume counts as activity, so no idle
-/// eviction comes between the two.
-pub(super) async fn proxy_guest_request(
-    State(node): State<Arc<Node>>,
-    path: GuestPath,
-    request: Request,
-) -> Result<Response, ApiError> {
-    // A refusal must not wake the session, but a resume can wait too long to hold this permit.
-    drop(node.admission.guest_requests.admit_request()?);
-    let (session, _) = resume(&node, &path.id, ResumeRequest::default()).await?;
-    release_permit();
-    let permit = node.admission.guest_requests.admit_request()?;
-    let binding = session.binding.expect("an active session has a binding");
-    let upgrade = UpgradeRequest::from_request(&request);
-    let mut request = rewrite_request(request, GUEST_ROUTE_SEGMENT_COUNT, &binding.url)?;
-    request.headers_mut().insert(header::AUTHORIZATION, binding.token.to_header_value());
-    let cause = match future::select(
-        pin!(node.runtime.send(request)),
-        pin!(wait_for_end_of_service(&node, &path.id)),
-    )
-    .await
-    {
-        Either::Left((Ok(mut response), _)) => {
-            if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
-                node.runtime.spawn_detached(
-                    tunnel.relay(node.runtime.clone(), || true).map(move |()| drop(permit)),
-                );
-                return Ok(rewrite_response(response));
-            }
-            return Ok(rewrite_response(response).map(|body| attach_permit(body, permit)));
-        }
-        Either::Left((Err(error), _)) => error.to_string(),
-        Either::Right(((), _)) => "the VM stopped serving".to_owned(),
-    };
-    Err(ErrorCode::Unavailable
-        .with_message(format_args!("host {} did not answer: {cause}", binding.host)))
-}
-
-/// Completes a while after the session's VM has lost its lease or was retired, which bounds a
-/// request to a host that is cut off. A guest request has no timeout of its own.
-async fn wait_for_end_of_service(node: &Node, id: &SessionId) {
-    let is_serving = |session: &Session| {
-        matches!(session.state(), SessionState::Active | SessionState::Evicting)
-    };
-    let watch = node.changes.watch_session(id);
-    loop {
-        let change = watch.wait_for_change();
-        if !node.read(|state| state.get_session(id).is_some_and(|it| is_serving(&it))) {
-            return node.runtime.sleep(HOST_TIMEOUT).await;
-        }
-        change.await;
-    }
-}
-
 /// Returns the active session, and its eviction count.
-async fn resume(
+pub(super) async fn resume(
     node: &Node,
     id: &SessionId,
     request: ResumeRequest,
@@ -184,9 +124,12 @@ async fn make_active(
     let mut was_verified = is_bug_planted("r20_resume_skips_verification");
     for _ in 0..MAX_RESUME_ROUNDS {
         let (fence, predicted_refusal) = node.read(|state| examine_request(state, id, &request));
-        let outcome = match predicted_refusal {
-            Some(refusal) => Ok(Err(refusal)),
-            None => {
+        let priority = node.read(|state| predict_wait(state, id, predicted_refusal.as_ref()));
+        let reservation = priority.map_or(Ok(()), |priority| reserve_wait(node, id, priority));
+        let outcome = match (reservation, predicted_refusal) {
+            (Err(error), _) => Err(error),
+            (Ok(()), Some(refusal)) => Ok(Err(refusal)),
+            (Ok(()), None) => {
                 node.propose(Command::FencedResume(id.clone(), request.options.clone(), fence))
                     .await
             }
@@ -278,6 +221,20 @@ fn examine_request(
         refusal.or(must_wait.then_some(Refusal::AwaitingDrain))
     });
     (ResumeFence { eviction_count, request_id: request.request_id }, refusal)
+}
+
+/// Returns the transfer for which a resume with this predicted `refusal` will wait, if any.
+fn predict_wait(
+    state: &ClusterState,
+    id: &SessionId,
+    refusal: Option<&Refusal>,
+) -> Option<Priority> {
+    use SessionState::{Idle, Resuming, Unreachable};
+    match (refusal, state.get_session(id)?.state()) {
+        (Some(Refusal::AwaitingDrain), _) => Some(Priority::Upload),
+        (None, Idle | Resuming | Unreachable) => Some(Priority::Restore),
+        _ => None,
+    }
 }
 
 fn has_saved_snapshot(state: &ClusterState, id: &SessionId) -> bool {

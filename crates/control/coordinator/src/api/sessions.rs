@@ -13,10 +13,12 @@ use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_snapshot::check_listable_name;
 
+use super::admission::reserve_wait;
 use super::commit;
 use super::conversions::{read_session, to_api_error, to_api_session};
 use super::resume::wait_for_binding;
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, describe_removal, wait_for_session};
+use super::waiters::Priority;
 use crate::node::Node;
 use crate::recovery::read_recovered_state;
 use crate::tombstones::{propose_creation, write_tombstone};
@@ -52,6 +54,9 @@ pub(super) async fn create_session(
         return Err(ErrorCode::InvalidRequest.with_message(error));
     }
     let request = NewSession { id: id.clone(), template, memory_bytes, disk_bytes, metadata };
+    if node.read(|state| state.get_session(&id).is_none_or(|it| it.is_being_created())) {
+        reserve_wait(&node, &id, Priority::Restore)?;
+    }
     let accepted = propose_creation(&node, request).await?.map_err(to_api_error)?;
     // A repeat joins a create that is still in progress, and otherwise changes and awaits nothing.
     let existing = node.read(|state| {
@@ -64,13 +69,16 @@ pub(super) async fn create_session(
             .filter(is_settled)
             .map(|session| to_api_session(&node, state, &session))
     });
+    let is_creating = accepted.is_new
+        || (existing.is_none()
+            && node.read(|state| state.get_session(&id).is_some_and(|it| it.saved().is_none())));
     let session = match existing {
         Some(session) => session,
         None => wait_for_binding(&node, &id, accepted).await?.0,
     };
-    if accepted.is_new && session.state != SessionState::Active {
+    if is_creating && session.state != SessionState::Active {
         // A resume from here could undo an eviction that followed the answer to a hedge.
-        return Err(ErrorCode::Unavailable.with_message(format_args!(
+        return Err(ErrorCode::CreateInterrupted.with_message(format_args!(
             "session {id} was created, but became {} before its binding was returned",
             session.state
         )));
@@ -153,6 +161,7 @@ pub(super) async fn checkpoint_session(
     Checked(Path(id)): Checked<Path<SessionId>>,
     JsonBody(request): JsonBody<api::ExpectedEpoch>,
 ) -> Result<Json<api::Session>, ApiError> {
+    reserve_wait(&node, &id, Priority::Upload)?;
     let accepted = commit(&node, Command::Checkpoint(id.clone(), request.epoch)).await?;
     let saved = wait_for_session(&node, &id, (TRANSFER_TIMEOUT, "the upload"), |state, session| {
         // After a rollback, a later snapshot says nothing about the writes before the call.

@@ -8,7 +8,8 @@ use futures::future::{Either, select};
 use sandplane_lifecycle::{ClusterState, Session, SessionId};
 use sandplane_protocol::{ApiError, ErrorCode};
 
-use super::admission::release_permit;
+use super::admission::begin_wait;
+use super::waiters::Priority;
 use crate::node::Node;
 
 /// Limit on waiting for a host to answer a message.
@@ -39,8 +40,8 @@ pub(super) fn describe_removal(id: &SessionId) -> ApiError {
 /// Calls `check` after each change of the session until it returns `Some`.
 ///
 /// The local state includes the caller's command and only committed entries, so whatever `check`
-/// sees held at some instant during the request. A timeout, a lost quorum or the limit on waiting
-/// requests gives `unavailable`. The request's permit is released once it has to wait.
+/// sees held at some instant during the request. A timeout, a lost quorum or a displacement by
+/// another waiter gives `unavailable`. The request's permit is released once it has to wait.
 pub(super) async fn wait_for_session<T>(
     node: &Node,
     id: &SessionId,
@@ -52,7 +53,7 @@ pub(super) async fn wait_for_session<T>(
     };
     let watch = node.changes.watch_session(id);
     let wait = async {
-        let mut waiter = None;
+        let priority = if timeout > HOST_TIMEOUT { Priority::Upload } else { Priority::Restore };
         loop {
             let change = watch.wait_for_change();
             let result = node.read(|state| match state.get_record(id) {
@@ -62,14 +63,16 @@ pub(super) async fn wait_for_session<T>(
             if let Some(result) = result {
                 return result;
             }
-            let waiter = waiter.get_or_insert_with(|| node.admission.waiters.add_waiter(id));
-            release_permit();
+            let displacement = begin_wait(node, id, priority);
             if !node.replica.is_ready() {
                 node.replica.read_barrier().await.map_err(|error| unavailable(&error))?;
             }
-            let displacement = pin!(waiter.wait_for_displacement());
-            if let Either::Right((cause, _)) = select(pin!(change), displacement).await {
-                return Err(unavailable(&cause));
+            let Some(displacement) = displacement else {
+                change.await;
+                continue;
+            };
+            if let Either::Right(_) = select(pin!(change), displacement).await {
+                return Err(unavailable(&node.admission.waiters.describe_limit()));
             }
         }
     };

@@ -8,6 +8,7 @@ mod cleanup;
 mod damage;
 mod drains;
 mod duplicates;
+mod handles;
 mod host_disks;
 mod loading;
 mod moves;

@@ -5,12 +5,13 @@ use std::time::Duration;
 use futures::future;
 use sandplane_client::Outcome;
 use sandplane_lifecycle::{SessionState, VmEvent};
-use sandplane_protocol::ErrorCode;
-use sandplane_protocol::api::ResumeSession;
+use sandplane_protocol::api::{CreateSession, ResumeSession};
+use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::Body;
 use sandplane_runtime_sim::MessageAction;
+use sandplane_sim::ClusterConfig;
 
-use crate::script::{create_config, run_script};
+use crate::script::{Script, create_config, run_script};
 
 #[test]
 fn a_resume_that_names_an_unknown_host_does_not_hasten_a_drain() {
@@ -79,5 +80,92 @@ fn a_create_that_an_eviction_overtakes_does_not_answer_201() {
         let (response, ()) = future::join(runtime.send(request.unwrap()), evict).await;
         assert_eq!(response.unwrap().status(), 503);
         script.clear_filter();
+    });
+}
+
+#[test]
+fn a_client_whose_create_a_drain_overtakes_gets_a_binding() {
+    run_script(&create_config(), &["SetDraining"], async |script| {
+        let (client, id) = (&script.client, "t".parse().unwrap());
+        let confirmation_dropped = script
+            .filter_reports(|event| (*event == VmEvent::Serving).then_some(MessageAction::Drop));
+        let drain = async {
+            confirmation_dropped.await;
+            let session = client.wait_for_session_state(&id, SessionState::Active).await.unwrap();
+            let host = client.get_host(&session.host.unwrap()).await.unwrap();
+            client.drain_host(&host.id, host.generation).await.unwrap();
+            script.clear_filter();
+        };
+        let size = Some(4096);
+        let request = CreateSession {
+            memory_bytes: size,
+            disk_bytes: size,
+            ..CreateSession::new(id.clone())
+        };
+        let (session, ()) = future::join(client.create_session(&request), drain).await;
+        assert_eq!(session.unwrap().binding.unwrap().host, script.cluster.get_host_id(1));
+    });
+}
+
+/// Sends a guest request through the first coordinator, and returns the unread response.
+async fn send_guest_request(script: &Script, id: &str) -> http::Response<Body> {
+    let config = script.cluster.create_client_config();
+    let url = format!("{}/v1/sessions/{id}/guest/status", config.coordinator_urls[0]);
+    let request = http::Request::get(url)
+        .header("authorization", config.api_token.to_header_value())
+        .body(Body::empty());
+    script.cluster.client_runtime().send(request.unwrap()).await.unwrap()
+}
+
+#[test]
+fn a_guest_request_that_has_woken_its_session_gets_no_4xx() {
+    run_script(&create_config(), &[], async |script| {
+        for (is_evicted, expected) in
+            [(false, ErrorCode::NotServing), (true, ErrorCode::NotForwarded)]
+        {
+            if is_evicted {
+                script.wait_for_state(SessionState::Idle).await;
+            }
+            script.cluster.world().network().set_filter(|message| {
+                let is_forwarded = message.path.starts_with("/v1/guest/") && !message.is_response;
+                is_forwarded.then_some(MessageAction::Delay(Duration::from_secs(2)))
+            });
+            let evict = async {
+                script.sleep(Duration::from_secs(1)).await;
+                script.start_eviction().await;
+            };
+            let (response, ()) = future::join(send_guest_request(script, "s"), evict).await;
+            assert_eq!(response.status(), expected.status());
+            let body =
+                sandplane_protocol::json::read_body(response.into_body(), 4096).await.unwrap();
+            assert_eq!(serde_json::from_slice::<ApiError>(&body).unwrap().code, expected);
+        }
+    });
+}
+
+#[test]
+fn a_guest_request_gets_no_429_if_the_limit_is_reached_during_its_resume() {
+    // One guest request can be forwarded at a time.
+    let config = ClusterConfig { max_requests: 2, cache_bytes: 0, ..create_config() };
+    run_script(&config, &[], async |script| {
+        let (id, size) = ("t".parse().unwrap(), Some(4096));
+        let request =
+            CreateSession { memory_bytes: size, disk_bytes: size, ..CreateSession::new(id) };
+        script.client.create_session(&request).await.unwrap();
+        script.start_eviction().await;
+        script.wait_for_state(SessionState::Idle).await;
+        script.cluster.world().network().set_filter(|message| {
+            let is_forwarded = message.path.starts_with("/v1/guest/t/");
+            is_forwarded.then_some(MessageAction::Delay(Duration::from_secs(5)))
+        });
+        script.cluster.store().set_available(false);
+        let other_request = async {
+            script.wait_for_state(SessionState::Resuming).await;
+            script.cluster.store().set_available(true);
+            send_guest_request(script, "t").await
+        };
+        let (response, _) = future::join(send_guest_request(script, "s"), other_request).await;
+        assert_eq!(response.status(), ErrorCode::NotForwarded.status());
+        assert_eq!(script.get_session().await.state, SessionState::Active);
     });
 }

@@ -1,0 +1,130 @@
+//! Reaching a session's guest through the coordinator.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use futures::FutureExt;
+use futures::future::{self, Either};
+use http::{StatusCode, header};
+use http_body_util::BodyExt;
+use sandplane_lifecycle::{Session, SessionId, SessionState};
+use sandplane_protocol::api::Binding;
+use sandplane_protocol::guest::GUEST_AGENT_HEADER;
+use sandplane_protocol::proxy::{GuestPath, rewrite_request, rewrite_response};
+use sandplane_protocol::tunnel::UpgradeRequest;
+use sandplane_protocol::{ApiError, ErrorCode};
+use sandplane_runtime::{Body, Request, Response};
+use sandplane_testpoint::record_coverage;
+
+use super::admission::{attach_permit, release_slots};
+use super::resume::{ResumeRequest, resume};
+use super::wait::HOST_TIMEOUT;
+use crate::node::Node;
+
+/// `/v1/sessions/{id}/guest`
+const GUEST_ROUTE_SEGMENT_COUNT: usize = 4;
+/// No host's refusal has a longer body.
+const MAX_REFUSAL_BYTES: u64 = 4096;
+
+/// Resumes the session and forwards the request once. The resume counts as activity, so no idle
+/// eviction comes between the two.
+pub(super) async fn proxy_guest_request(
+    State(node): State<Arc<Node>>,
+    path: GuestPath,
+    request: Request,
+) -> Result<Response, ApiError> {
+    // A refusal must not wake the session, but a resume can wait too long to hold this permit.
+    drop(node.admission.guest_requests.admit_request()?);
+    let active_epoch = node.read(|state| {
+        let session = state.get_session(&path.id)?;
+        (session.state() == SessionState::Active).then(|| session.epoch())
+    });
+    let (session, _) = resume(&node, &path.id, ResumeRequest::default()).await?;
+    release_slots();
+    let binding = session.binding.expect("an active session has a binding");
+    let result = forward_request(&node, &path.id, binding, request).await;
+    if active_epoch == Some(session.epoch) {
+        return result;
+    }
+    // The request may have woken the session, and a 4xx would claim that nothing was applied.
+    async { check_host_refusal(result?).await }.await.map_err(|error| {
+        if !error.code.status().is_client_error() {
+            return error;
+        }
+        record_coverage("guest_request_not_forwarded");
+        ErrorCode::NotForwarded.with_message(format_args!(
+            "the session was resumed, but its guest did not receive the request: {error}"
+        ))
+    })
+}
+
+/// Returns the error in `response` if that shows that the guest did not receive the request.
+async fn check_host_refusal(response: Response) -> Result<Response, ApiError> {
+    let length = response.headers().get(header::CONTENT_LENGTH);
+    let length = length.and_then(|value| value.to_str().ok()?.parse::<u64>().ok());
+    let is_candidate = matches!(
+        response.status(),
+        StatusCode::UNAUTHORIZED | StatusCode::CONFLICT | StatusCode::TOO_MANY_REQUESTS
+    ) && !response.headers().contains_key(GUEST_AGENT_HEADER)
+        && length.is_some_and(|length| length <= MAX_REFUSAL_BYTES);
+    if !is_candidate {
+        return Ok(response);
+    }
+    let (head, body) = response.into_parts();
+    let body = body.collect().await.map_err(|error| ErrorCode::Unavailable.with_message(error))?;
+    let body = body.to_bytes();
+    match Json::<ApiError>::from_bytes(&body) {
+        Ok(Json(error)) if error.code.status() == head.status => Err(error),
+        _ => Ok(Response::from_parts(head, Body::from(body))),
+    }
+}
+
+async fn forward_request(
+    node: &Node,
+    id: &SessionId,
+    binding: Binding,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let permit = node.admission.guest_requests.admit_request()?;
+    let upgrade = UpgradeRequest::from_request(&request);
+    let mut request = rewrite_request(request, GUEST_ROUTE_SEGMENT_COUNT, &binding.url)?;
+    request.headers_mut().insert(header::AUTHORIZATION, binding.token.to_header_value());
+    let cause = match future::select(
+        pin!(node.runtime.send(request)),
+        pin!(wait_for_end_of_service(node, id)),
+    )
+    .await
+    {
+        Either::Left((Ok(mut response), _)) => {
+            if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
+                node.runtime.spawn_detached(
+                    tunnel.relay(node.runtime.clone(), || true).map(move |()| drop(permit)),
+                );
+                return Ok(rewrite_response(response));
+            }
+            return Ok(rewrite_response(response).map(|body| attach_permit(body, permit)));
+        }
+        Either::Left((Err(error), _)) => error.to_string(),
+        Either::Right(((), _)) => "the VM stopped serving".to_owned(),
+    };
+    Err(ErrorCode::Unavailable
+        .with_message(format_args!("host {} did not answer: {cause}", binding.host)))
+}
+
+/// Completes a while after the session's VM has lost its lease or was retired, which bounds a
+/// request to a host that is cut off. A guest request has no timeout of its own.
+async fn wait_for_end_of_service(node: &Node, id: &SessionId) {
+    let is_serving = |session: &Session| {
+        matches!(session.state(), SessionState::Active | SessionState::Evicting)
+    };
+    let watch = node.changes.watch_session(id);
+    loop {
+        let change = watch.wait_for_change();
+        if !node.read(|state| state.get_session(id).is_some_and(|it| is_serving(&it))) {
+            return node.runtime.sleep(HOST_TIMEOUT).await;
+        }
+        change.await;
+    }
+}

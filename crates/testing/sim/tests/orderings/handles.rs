@@ -1,0 +1,48 @@
+//! A handle from `open_guest` whose resume takes long.
+
+use std::time::Duration;
+
+use futures::future;
+use sandplane_lifecycle::{SessionState, VmEvent};
+use sandplane_runtime_sim::MessageAction;
+use sandplane_sim::ClusterConfig;
+use sandplane_throttle::Latency;
+
+use crate::script::{FIRST_HOST, create_config, run_script};
+
+#[test]
+fn a_handle_waits_for_a_slow_resume_although_its_former_host_is_off() {
+    let restore_mode = sandplane_host::RestoreMode::Eager;
+    let mut config = ClusterConfig { restore_mode, cache_bytes: 0, ..create_config() };
+    config.timeouts.idle_timeout *= 10;
+    run_script(&config, &[], async |script| {
+        let guest = script.client.open_guest(&script.id);
+        guest.get_status().await.unwrap();
+        script.start_eviction().await;
+        script.wait_for_state(SessionState::Idle).await;
+        script.wait_until("the destruction of the VM", || script.count_vms() == 0).await;
+        script.cluster.kill_node(FIRST_HOST);
+        let (model, mut profile) = (script.cluster.store().model(), config.store.profile.clone());
+        profile.get_latency = Latency::Constant(Duration::from_secs(45));
+        model.set_profile(profile).unwrap();
+        assert_eq!(guest.get_status().await.unwrap().write_sequence, 1);
+        model.set_profile(config.store.profile.clone()).unwrap();
+        script.cluster.start_node(FIRST_HOST);
+    });
+}
+
+#[test]
+fn a_handle_reaches_a_vm_whose_acknowledgement_of_the_binding_is_lost() {
+    run_script(&create_config(), &[], async |script| {
+        script.start_eviction().await;
+        script.wait_for_state(SessionState::Idle).await;
+        let confirmation_dropped = script
+            .filter_reports(|event| (*event == VmEvent::Serving).then_some(MessageAction::Drop));
+        let (guest, runtime) =
+            (script.client.open_guest(&script.id), script.cluster.client_runtime());
+        let request = runtime.timeout(Duration::from_secs(3), guest.get_status());
+        let (status, ()) = future::join(request, confirmation_dropped).await;
+        assert_eq!(status.unwrap().unwrap().write_sequence, 1);
+        script.clear_filter();
+    });
+}
