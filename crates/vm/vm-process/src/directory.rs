@@ -17,6 +17,7 @@ use crate::process::{PidScope, ProcessRecord};
 
 const VMS_DIRECTORY: &str = "vms";
 const RECORD_FILE: &str = "process.json";
+const BASE_MANIFEST_FILE: &str = "base-manifest";
 const STORED_SNAPSHOT_FILE: &str = "snapshot.json";
 /// The standard error of the VM's process, which writes to it only when it ends.
 pub(crate) const ERROR_LOG_FILE: &str = "error.log";
@@ -87,6 +88,15 @@ impl VmDirectory {
         }
         self.create()?;
         write_json(&self.path.join(RECORD_FILE), record)
+    }
+
+    pub(crate) fn read_base_manifest(&self) -> io::Result<Vec<u8>> {
+        fs::read(self.path.join(BASE_MANIFEST_FILE))
+    }
+
+    /// Does nothing if the VM has been destroyed. The file needs no sync, since a power loss ends the VM.
+    pub(crate) fn write_base_manifest(&self, data: &[u8]) -> io::Result<()> {
+        ignore_missing(fs::write(self.path.join(BASE_MANIFEST_FILE), data)).map(drop)
     }
 
     pub(crate) fn read_stored_snapshot(&self) -> io::Result<Option<StoredSnapshot>> {

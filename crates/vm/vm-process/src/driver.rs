@@ -373,6 +373,17 @@ impl VmDriver for ProcessDriver {
         run_blocking(move || directory.read_stored_snapshot()).await.ok()?
     }
 
+    async fn write_base_manifest(&self, key: &VmKey, data: Bytes) -> Result<(), VmError> {
+        let guard = self.host.locks.lock(key).await;
+        let write = move |host: &Host| host.get_directory(&guard).write_base_manifest(&data);
+        self.run_job(write).await.map_err(describe_failure(format!("keep a manifest of VM {key}")))
+    }
+
+    async fn read_base_manifest(&self, key: &VmKey) -> Option<Bytes> {
+        let directory = VmDirectory::new(&self.host.config.data_dir, key);
+        run_blocking(move || directory.read_base_manifest()).await.ok().map(Bytes::from)
+    }
+
     fn set_lease(&self, period: LeasePeriod, deadline: Instant) {
         self.host.lease.set_lease(period, deadline);
     }

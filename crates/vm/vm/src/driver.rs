@@ -90,6 +90,14 @@ pub trait VmDriver: Send + Sync {
     ) -> Result<(), VmError>;
     /// Returns a snapshot that `write_stored_snapshot` has kept. It need not be the latest.
     async fn read_stored_snapshot(&self, key: &VmKey) -> Option<StoredSnapshot>;
+    /// Keeps the manifest of the snapshot from which the VM was restored with its files, if it can.
+    async fn write_base_manifest(&self, _key: &VmKey, _data: Bytes) -> Result<(), VmError> {
+        Ok(())
+    }
+    /// Returns what `write_base_manifest` has kept. It may be damaged.
+    async fn read_base_manifest(&self, _key: &VmKey) -> Option<Bytes> {
+        None
+    }
     /// Lets the VMs that this driver instance started under `period` run until `deadline`.
     ///
     /// VMs started under any other period are frozen from now on. VMs started by an earlier driver

@@ -1,8 +1,9 @@
-//! The records that tell the next agent about VMs that have ended. Losing one delays the report of an
-//! exit, or causes a rollback, so a failure to write one stops nothing.
+//! The records that tell the next agent about its VMs. Losing one delays the report of an exit, or
+//! matters only after a second fault, so a failure to write one stops nothing.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use sandplane_lifecycle::{DestroyPermit, Incarnation, StoredSnapshot};
 use sandplane_protocol::node::HostIdentity;
 use sandplane_vm::{AgentKey, VmDriver, VmError};
@@ -46,5 +47,15 @@ pub(crate) fn keep_stored_snapshot(host: &Host, slot: &VmSlot, snapshot: StoredS
         if let Err(error) = driver.write_stored_snapshot(&vm, snapshot).await {
             tracing::debug!(%vm, %error, "the next agent will not know the stored snapshot");
         }
+    });
+}
+
+/// Writes the manifest of the VM's base in the background. Without it or the stored object, the next
+/// agent could neither load the VM's missing pages nor save the VM.
+pub(crate) fn keep_base_manifest(host: &Host, slot: &VmSlot, data: Bytes) {
+    let (driver, vm) = (host.driver.clone(), slot.key.clone());
+    host.runtime.spawn_detached(async move {
+        let result = driver.write_base_manifest(&vm, data).await;
+        result.inspect_err(|error| tracing::debug!(%vm, %error, "the manifest has no copy")).ok();
     });
 }

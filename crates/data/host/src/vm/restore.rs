@@ -16,6 +16,7 @@ use crate::RestoreMode;
 use crate::host::{Host, VmSlot};
 use crate::metrics::restores::RestorePhase;
 use crate::vm::paging::start_paging;
+use crate::vm::records::keep_base_manifest;
 
 /// Creates the VM and restores the snapshot that its assignment names.
 pub(crate) async fn restore_vm(
@@ -120,6 +121,7 @@ async fn restore_lazily(
         drop(open_snapshot);
         return restore_eagerly(host, slot, vm, assignment).await;
     };
+    let manifest_copy = open_snapshot.get_manifest_copy();
     let open_snapshot = open_snapshot.with_lineage(assignment.to_lineage());
     let (loader, install) = open_snapshot.start_restore(pager, vm.geometry()).await?;
     let fault_error = pin!(start_paging(host, slot, &vm, Some(loader)).map(Err));
@@ -129,5 +131,8 @@ async fn restore_lazily(
         .await
         .factor_first()
         .0?;
+    if let Some(data) = manifest_copy {
+        keep_base_manifest(host, slot, data);
+    }
     Ok(vm)
 }

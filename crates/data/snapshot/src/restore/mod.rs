@@ -39,6 +39,7 @@ use crate::{RestoreError, SnapshotEngine};
 pub struct OpenSnapshot {
     engine: SnapshotEngine,
     manifest: Manifest,
+    manifest_copy: Option<Bytes>,
     source: PageSource,
     fetch: WorkingSetFetch,
     lineage: Option<SessionLineage>,
@@ -69,29 +70,38 @@ impl SnapshotEngine {
         self.shared.remove_outdated_cache_files(snapshot);
         let fetch = WorkingSetFetch::start(&self.shared, snapshot);
         let operation = Operation::for_class(&self.shared, IoClass::WorkingSet);
-        let manifest = std::pin::pin!(operation.read_source_manifest(snapshot));
+        let manifest = std::pin::pin!(operation.read_source_manifest(snapshot, None));
         let template = std::pin::pin!(operation.read_template(expected_template));
-        let manifest = match future::select(manifest, template).await {
+        let (manifest, manifest_copy) = match future::select(manifest, template).await {
             Either::Left((manifest, template)) => {
-                let manifest = manifest?;
+                let (manifest, copy) = manifest?;
                 if manifest.template.as_ref() == expected_template {
                     template.await?;
                 }
-                manifest
+                (manifest, copy)
             }
             Either::Right((_, manifest)) => manifest.await?,
         };
         let source = operation.create_page_source(snapshot, &manifest).await?;
         source.get_template().inspect(|it| self.shared.templates.lock().record_restore(it));
-        Ok(OpenSnapshot { engine: self.clone(), manifest, source, fetch, lineage: None })
+        Ok(OpenSnapshot {
+            engine: self.clone(),
+            manifest,
+            manifest_copy,
+            source,
+            fetch,
+            lineage: None,
+        })
     }
 
     /// Continues the restore of a VM that an earlier agent started, from the snapshot that the VM
-    /// names. Returns `None` if no page is missing.
+    /// names. Returns `None` if no page is missing. `manifest_copy` is that of [`OpenSnapshot`], and is
+    /// ignored unless it is intact.
     pub async fn continue_restore(
         &self,
         pager: Arc<dyn Pager>,
         geometry: Geometry,
+        manifest_copy: Option<Bytes>,
     ) -> Result<Option<PageLoader>, RestoreError> {
         let missing = pager.get_missing_pages().await.map_err(RestoreError::Writer)?;
         if missing.pages.iter().all(|pages| pages.is_empty()) {
@@ -102,7 +112,8 @@ impl SnapshotEngine {
         let snapshot = base.map_err(|error| {
             RestoreError::Incompatible(format!("the VM's page source is invalid: {error}"))
         })?;
-        self.create_loader(&snapshot, pager, geometry).await.map(Some)
+        let source = self.read_page_source(&snapshot, manifest_copy).await?;
+        self.attach_loader(source, pager, geometry).await.map(Some)
     }
 
     /// Returns a loader that reads the VM's missing pages from `snapshot`, which is the snapshot
@@ -114,7 +125,15 @@ impl SnapshotEngine {
         pager: Arc<dyn Pager>,
         geometry: Geometry,
     ) -> Result<PageLoader, RestoreError> {
-        let source = self.open_page_source(snapshot).await?;
+        self.attach_loader(self.open_page_source(snapshot).await?, pager, geometry).await
+    }
+
+    async fn attach_loader(
+        &self,
+        source: Arc<PageSource>,
+        pager: Arc<dyn Pager>,
+        geometry: Geometry,
+    ) -> Result<PageLoader, RestoreError> {
         let loader = PageLoader::new(self.shared.clone(), source, pager, geometry);
         loader.refresh_missing_pages().await?;
         Ok(loader)
@@ -125,13 +144,26 @@ impl SnapshotEngine {
         &self,
         snapshot: &SnapshotRef,
     ) -> Result<Arc<PageSource>, RestoreError> {
+        self.read_page_source(snapshot, None).await
+    }
+
+    async fn read_page_source(
+        &self,
+        snapshot: &SnapshotRef,
+        manifest_copy: Option<Bytes>,
+    ) -> Result<Arc<PageSource>, RestoreError> {
         let operation = Operation::for_class(&self.shared, IoClass::WorkingSet);
-        let manifest = operation.read_source_manifest(snapshot).await?;
+        let (manifest, _) = operation.read_source_manifest(snapshot, manifest_copy).await?;
         operation.create_page_source(snapshot, &manifest).await.map(Arc::new)
     }
 }
 
 impl OpenSnapshot {
+    /// Returns the bytes of a session's manifest, with which a later agent can continue the restore.
+    pub fn get_manifest_copy(&self) -> Option<Bytes> {
+        self.manifest_copy.clone()
+    }
+
     /// Makes the new VM keep `lineage`.
     #[must_use]
     pub fn with_lineage(self, lineage: SessionLineage) -> Self {
@@ -148,7 +180,7 @@ impl OpenSnapshot {
         geometry: Geometry,
     ) -> Result<(Arc<PageLoader>, BoxFuture<'static, Result<Bytes, RestoreError>>), RestoreError>
     {
-        let Self { engine: SnapshotEngine { shared }, manifest, source, fetch, lineage } = self;
+        let Self { engine: SnapshotEngine { shared }, manifest, source, fetch, lineage, .. } = self;
         let _gauge = GaugeGuard::new(&shared.stats, |stats| &mut stats.restores_in_flight);
         manifest.check_fit(geometry).map_err(|cause| {
             let key = shared.keys.format_manifest_key(&source.snapshot);

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::fmt;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use roaring::RoaringBitmap;
 use sandplane_lifecycle::SnapshotRef;
 use sandplane_testpoint::is_bug_planted;
@@ -91,16 +92,22 @@ impl PageSource {
 }
 
 impl Operation<'_> {
-    /// Returns the manifest of `snapshot`. A template is described as an empty snapshot over it.
+    /// Returns the manifest of `snapshot`, and its bytes if it is a session's. A template is described
+    /// as an empty snapshot over it. `copy` is an earlier result.
     pub(super) async fn read_source_manifest(
         &self,
         snapshot: &SnapshotRef,
-    ) -> Result<Manifest, RestoreError> {
+        copy: Option<Bytes>,
+    ) -> Result<(Manifest, Option<Bytes>), RestoreError> {
         match self.read_template(snapshot.snapshot_id().is_none().then_some(snapshot)).await? {
-            Some(template) => {
-                Ok(Manifest { template: Some(snapshot.clone()), ..template.manifest.clone() })
+            Some(template) => Ok((
+                Manifest { template: Some(snapshot.clone()), ..template.manifest.clone() },
+                None,
+            )),
+            None => {
+                let (manifest, data) = self.read_encoded_manifest(snapshot, None, copy).await?;
+                Ok((manifest, Some(data)))
             }
-            None => self.read_manifest(snapshot, None).await,
         }
     }
 

@@ -90,6 +90,19 @@ impl Operation<'_> {
         snapshot: &SnapshotRef,
         geometry: Option<Geometry>,
     ) -> Result<Manifest, RestoreError> {
+        Ok(self.read_encoded_manifest(snapshot, geometry, None).await?.0)
+    }
+
+    /// Like [`Self::read_manifest`], and also returns the manifest's bytes. It uses `copy`, an earlier
+    /// result, if that is intact.
+    pub(crate) async fn read_encoded_manifest(
+        &self,
+        snapshot: &SnapshotRef,
+        geometry: Option<Geometry>,
+        copy: Option<Bytes>,
+    ) -> Result<(Manifest, Bytes), RestoreError> {
+        // A damaged copy is no invalid read of the store.
+        let copy = copy.filter(|it| snapshot.manifest.matches_hash(blake3::hash(it).as_bytes()));
         let key = self.engine.keys.format_manifest_key(snapshot);
         let reject = |cause| RestoreError::Incompatible(format!("manifest {key}: {cause}"));
         let (length, digest) = (snapshot.manifest.length, snapshot.manifest.clone());
@@ -112,10 +125,10 @@ impl Operation<'_> {
             );
             Ok(Manifest::decode(data).and_then(|manifest| {
                 geometry.map_or(Ok(()), |geometry| manifest.check_fit(geometry))?;
-                Ok(manifest)
+                Ok((manifest, Bytes::copy_from_slice(data)))
             }))
         };
-        let (manifest, _) = self.read_verified(target, decode).await?;
+        let (manifest, _) = self.read_fetched(target, copy, decode).await?;
         manifest.map_err(|FormatError(cause)| reject(cause))
     }
 

@@ -322,13 +322,13 @@ fn new_engine_continues_from_the_snapshot_that_the_vm_names() {
     run_lazy_test(async |host| {
         let (pager, _) = host.restore_lazily(&host.start_engine(0, 0).await).await;
         let engine = host.start_engine(0, 0).await;
-        let loader = engine.continue_restore(pager.clone(), GEOMETRY).await.unwrap().unwrap();
+        let loader = engine.continue_restore(pager.clone(), GEOMETRY, None).await.unwrap().unwrap();
         loader.load_pages(LoadScope::Session).await.unwrap();
         // Only the template's pages remain, since there is no cache to hold them.
         assert_eq!(pager.check_contents(&host.session).map(|it| it.len()), [0, 252]);
         loader.load_pages(LoadScope::All).await.unwrap();
         assert!(pager.check_contents(&host.session).iter().all(Vec::is_empty));
-        assert!(engine.continue_restore(pager, GEOMETRY).await.unwrap().is_none());
+        assert!(engine.continue_restore(pager, GEOMETRY, None).await.unwrap().is_none());
     });
 }
 

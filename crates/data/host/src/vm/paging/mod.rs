@@ -180,8 +180,10 @@ impl Paging {
 
     async fn open_base_loader(&self) -> Result<Option<Arc<PageLoader>>, RestoreError> {
         let recover_loader = || async {
+            let Host { engine, driver, .. } = &*self.host;
+            let manifest_copy = driver.read_base_manifest(&self.slot.key).await;
             let loader =
-                self.host.engine.continue_restore(self.pager.clone(), self.geometry).await?;
+                engine.continue_restore(self.pager.clone(), self.geometry, manifest_copy).await?;
             Ok(loader.inspect(|_| record_coverage("partly_loaded_vm_adopted")).map(Arc::new))
         };
         self.base_loader.get_or_try_init(recover_loader).await.cloned()

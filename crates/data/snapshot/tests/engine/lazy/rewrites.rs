@@ -124,6 +124,26 @@ fn load_for_a_rewrite_gives_up_on_packs_that_stay_unreadable_while_the_store_ans
     }
 }
 
+#[test]
+fn new_engine_continues_from_an_intact_copy_of_a_lost_manifest() {
+    run_lazy_test(async |host| {
+        let engine = host.start_engine(0, 0).await;
+        let (pager, _) = host.restore_lazily(&engine).await;
+        let open_snapshot = engine.open_snapshot(host.session.saved.as_ref().unwrap(), None).await;
+        let copy = open_snapshot.unwrap().get_manifest_copy().unwrap();
+        let continue_restore = |copy| engine.continue_restore(pager.clone(), GEOMETRY, Some(copy));
+        continue_restore(copy.slice(1..)).await.unwrap();
+        assert_eq!(engine.stats().invalid_reads, 0);
+
+        host.remove_objects(&host.fixture.store.find_keys("/1-1-1/", ".manifest")[0]);
+        let result = continue_restore(copy.slice(1..)).await;
+        assert!(matches!(result, Err(RestoreError::Corrupt(_))));
+        let loader = continue_restore(copy).await.unwrap().unwrap();
+        loader.load_pages(LoadScope::All).await.unwrap();
+        assert!(pager.check_contents(&host.session).iter().all(Vec::is_empty));
+    });
+}
+
 /// A stall would make the host retry the load without end, so that its eviction never finishes.
 #[test]
 fn load_that_confirms_damage_for_longer_than_the_stall_timeout_is_not_stalled() {
