@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use sandplane_consensus::{Backup, FormatError};
 use sandplane_lifecycle::{
@@ -27,6 +28,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MIN_ADOPTION_PERIOD: Duration = Duration::from_secs(2);
 /// Limit on a request to the store for which a client waits.
 pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Time for which only the leader performs a step.
+const FOLLOWER_DELAY: Duration = Duration::from_secs(30);
 const MAX_CONCURRENT_SEARCHES: usize = 64;
 const MAX_SESSIONS_PER_COMMAND: usize = 256;
 
@@ -69,10 +72,11 @@ pub(crate) async fn read_recovered_state(node: &Node) -> Result<ClusterState, Ap
     }
 }
 
-/// Performs each step while this replica leads, until no recovery is in progress.
+/// Performs each step until no recovery is in progress. A follower joins in once the step is overdue,
+/// because the leader may be cut off from the store.
 ///
 /// Every replica times the phases from when it first sees them, which is after they began. A step
-/// that continues on a former leader is harmless: it is checked against the phase when applied.
+/// that several replicas perform is harmless: it is checked against the phase when applied.
 pub(crate) async fn run_recovery(node: &Node, engine: &SnapshotEngine) {
     let timeouts = &node.config.timeouts;
     let get_phase = || node.read(ClusterState::recovery_phase);
@@ -99,10 +103,21 @@ pub(crate) async fn run_recovery(node: &Node, engine: &SnapshotEngine) {
                 phase == RecoveryPhase::Adopting
                     && node.read(|state| state.find_unreported_host().is_some())
             };
-            if node.runtime.now() < due_at || node.replica.leader_term().is_none() || awaits_host()
-            {
+            let start_at =
+                due_at + node.replica.leader_term().map_or(FOLLOWER_DELAY, |_| Duration::ZERO);
+            if node.runtime.now() < start_at || awaits_host() {
                 node.runtime.sleep(POLL_INTERVAL).await;
-            } else if let Err(error) = finish_phase(node, engine, phase).await {
+                continue;
+            }
+            let wait_for_next_phase = async {
+                while get_phase() == Some(phase) {
+                    node.runtime.sleep(POLL_INTERVAL).await;
+                }
+            };
+            let step = pin!(finish_phase(node, engine, phase));
+            if let Either::Left((Err(error), _)) = select(step, pin!(wait_for_next_phase)).await
+                && get_phase() == Some(phase)
+            {
                 tracing::warn!(?phase, %error, "recovery step failed; retrying");
                 backoff.wait(&node.runtime).await;
             }

@@ -269,11 +269,11 @@ impl VmMachine {
         self.process == Process::Destroyed
     }
 
-    /// Returns whether a drain has nothing left to wait for: the VM has no assignment, or neither a
-    /// process nor an upload.
+    /// Returns whether a drain has nothing left to wait for: the VM has neither a process nor an upload.
+    /// One without an assignment may be about to be adopted after a restore from a backup.
     pub fn has_nothing_to_save(&self) -> bool {
         let is_gone = matches!(self.process, Process::Exited | Process::Absent);
-        self.assignment.is_none() || (is_gone && self.upload.is_none())
+        is_gone && self.upload.is_none()
     }
 
     fn intent(&self) -> Option<Intent> {

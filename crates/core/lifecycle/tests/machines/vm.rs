@@ -328,3 +328,10 @@ fn an_unassigned_vm_is_reported_as_unresponsive_until_it_is_frozen() {
     let event = machine.get_pending_report(&view).unwrap().event;
     assert_eq!(event, VmEvent::Unassigned(VmContents::Unknown), "no VM is adopted without a lease");
 }
+
+#[test]
+fn shutdown_waits_for_a_vm_without_an_assignment() {
+    let now = Instant::default();
+    let key = VmKey { cluster: parse_name("c"), session: get_session_id(), vm: VmId(1) };
+    assert!(!VmMachine::new(key, true, now).has_nothing_to_save());
+}

@@ -153,3 +153,23 @@ fn host_with_the_former_bucket_ends_no_eviction_after_a_move() {
     assert_result(None, get_evicted_state, SessionState::Evicting);
     assert_result(Some("r15_move_keeps_store_id"), get_evicted_state, SessionState::Idle);
 }
+
+#[test]
+fn restore_ends_although_the_leader_cannot_reach_the_store() {
+    let read_recovered_value = async |script: &Script| {
+        let cluster = &script.cluster;
+        script.create_idle_session(1).await;
+        cluster.restore_backup(script.client.export_backup().await.unwrap());
+        let is_leader = |node| cluster.get_coordinator(node).is_some_and(|it| it.is_leader());
+        while !cluster.list_replicas().any(is_leader) {
+            cluster.world().sleep(Duration::from_millis(10)).await;
+        }
+        let machine = cluster.get_machine(cluster.resolve_node(Node::Leader));
+        cluster.store().set_blocked(machine, true);
+        script.wait_for_state(|state| state.recovery_phase().is_none()).await;
+        cluster.store().set_blocked(machine, false);
+        script.accept_rollback().await.unwrap();
+        script.read_value().await
+    };
+    assert_result(None, read_recovered_value, 1);
+}
