@@ -9,12 +9,10 @@ use std::collections::VecDeque;
 
 use sandplane_lifecycle::Epoch;
 
+use super::candidates::{Candidate, MAX_CANDIDATES, UndoGraph};
 use super::violation::{Finding, require};
-use crate::content::{Extent, Image, Segment};
+use crate::content::{Extent, Image};
 use crate::history::GuestRequest;
-
-/// Bounds the work per answer. Past it, the session's remaining answers count as unverified.
-const MAX_CANDIDATES: usize = 4096;
 
 /// A point in a session's order of writes. `write_sequence` only decreases in a rollback.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,41 +50,11 @@ pub(super) struct UnknownWrite {
     pub(super) extent: Extent,
 }
 
-/// One possible state of the guest.
-#[derive(Clone, Default, PartialEq)]
-struct Candidate {
-    image: Image,
-    write_sequence: u64,
-    /// What each unsaved write replaced, with the write's sequence, oldest first.
-    undo_log: VecDeque<(u64, Segment)>,
-    /// Request ids of the unknown writes that were applied.
-    applied_unknown: Vec<u64>,
-}
-
-impl Candidate {
-    fn apply_write(&mut self, extent: Extent) {
-        self.write_sequence += 1;
-        let segment = Segment::from(extent);
-        self.image.visit_replaced(&segment, |replaced| {
-            self.undo_log.push_back((self.write_sequence, replaced));
-        });
-        self.image.write(&segment);
-    }
-
-    fn rewind_to(&mut self, write_sequence: u64) {
-        while let Some((_, replaced)) =
-            self.undo_log.pop_back_if(|(sequence, _)| *sequence > write_sequence)
-        {
-            self.image.write(&replaced);
-        }
-        self.write_sequence = write_sequence;
-    }
-}
-
 /// The model of one session's guest.
 pub(super) struct ContentModel {
     /// Empty once [`MAX_CANDIDATES`] was exceeded.
     candidates: Vec<Candidate>,
+    undo_graph: UndoGraph,
     /// Position of the last replayed answer.
     position: Position,
     /// Answers that wait for concurrent requests, in replay order.
@@ -101,10 +69,8 @@ pub(super) struct ContentModel {
 impl ContentModel {
     pub(super) fn new(extents: &[Extent]) -> Self {
         Self {
-            candidates: vec![Candidate {
-                image: Image::from_extents(extents),
-                ..Candidate::default()
-            }],
+            candidates: vec![Candidate::new(Image::from_extents(extents))],
+            undo_graph: UndoGraph::default(),
             position: Position::default(),
             queue: VecDeque::new(),
             unknown_writes: Vec::new(),
@@ -133,11 +99,7 @@ impl ContentModel {
             self.saved.pop_if(|last| last.rollback_count == position.rollback_count);
             self.saved.push(position);
         }
-        let saved_sequence = self.get_saved_sequence(self.position.rollback_count);
-        for Candidate { undo_log, .. } in &mut self.candidates {
-            undo_log.drain(..undo_log.partition_point(|(sequence, _)| *sequence <= saved_sequence));
-            undo_log.shrink_to(2 * undo_log.len());
-        }
+        self.undo_graph.forget_up_to(self.get_saved_sequence(self.position.rollback_count));
     }
 
     /// Returns the highest `write_sequence` that was saved at or before `rollback_count`.
@@ -195,7 +157,8 @@ impl ContentModel {
             GuestRequest::Read(range) => retain_matching("", std::slice::from_ref(range)),
             GuestRequest::Digest { nonce, ranges } => retain_matching(nonce, ranges),
             GuestRequest::Write(extent) => {
-                self.candidates.iter_mut().for_each(|candidate| candidate.apply_write(*extent));
+                let writes = self.candidates.drain(..).map(|candidate| (candidate, *extent));
+                self.candidates = self.undo_graph.apply_writes(writes);
             }
             GuestRequest::Status | GuestRequest::BackgroundWrites(_) => {}
         }
@@ -214,15 +177,19 @@ impl ContentModel {
     /// Replaces each candidate by its earlier states from which `target_sequence` is reachable.
     fn rewind_candidates(&mut self, saved_sequence: u64, target_sequence: u64) {
         let max_gap = self.unknown_writes.len() as u64;
-        for mut candidate in std::mem::take(&mut self.candidates) {
-            let highest = target_sequence.min(candidate.write_sequence);
-            let lowest = target_sequence.saturating_sub(max_gap).max(saved_sequence).min(highest);
-            for sequence in (lowest..=highest).rev() {
-                candidate.rewind_to(sequence);
-                self.candidates.push(candidate.clone());
+        let mut level = std::mem::take(&mut self.candidates);
+        let Some(current) = level.first().map(|it| it.write_sequence) else { return };
+        let highest = target_sequence.min(current);
+        let lowest = target_sequence.saturating_sub(max_gap).max(saved_sequence).min(highest);
+        for sequence in (lowest..=current).rev() {
+            if sequence < current {
+                level = self.undo_graph.undo_writes(level);
             }
-            if self.candidates.len() > MAX_CANDIDATES {
+            if self.candidates.len() + level.len() > MAX_CANDIDATES {
                 return self.candidates.clear();
+            }
+            if sequence <= highest {
+                self.candidates.extend(level.iter().cloned());
             }
         }
     }
@@ -232,31 +199,27 @@ impl ContentModel {
         if self.candidates.iter().all(|candidate| candidate.write_sequence == target_sequence) {
             return Ok(());
         }
-        let mut stack = std::mem::take(&mut self.candidates);
-        let mut created_count = 0;
-        while let Some(candidate) = stack.pop() {
-            let gap = target_sequence - candidate.write_sequence;
-            if gap == 0 {
-                self.candidates.push(candidate);
-                continue;
-            }
-            let position = Position { write_sequence: candidate.write_sequence, ..self.position };
-            let unapplied = self
-                .unknown_writes
-                .iter()
-                .filter(|write| !candidate.applied_unknown.contains(&write.request_id));
-            if (unapplied.clone().count() as u64) < gap {
-                continue;
-            }
-            for write in unapplied.filter(|write| write.after <= position) {
-                let mut successor = candidate.clone();
-                successor.apply_write(write.extent);
-                successor.applied_unknown.push(write.request_id);
-                successor.applied_unknown.sort_unstable();
-                stack.push(successor);
-                created_count += 1;
-            }
-            if created_count > MAX_CANDIDATES {
+        while let Some(sequence) = self.candidates.iter().map(|it| it.write_sequence).min()
+            && sequence < target_sequence
+        {
+            let level: Vec<_> =
+                self.candidates.extract_if(.., |it| it.write_sequence == sequence).collect();
+            let position = Position { write_sequence: sequence, ..self.position };
+            let writes = level.iter().flat_map(|candidate| {
+                let unapplied = (self.unknown_writes.iter())
+                    .filter(|write| !candidate.applied_unknown.contains(&write.request_id));
+                let can_fill_gap = unapplied.clone().count() as u64 >= target_sequence - sequence;
+                unapplied.filter(move |write| can_fill_gap && write.after <= position).map(
+                    |write| {
+                        let mut successor = candidate.clone();
+                        successor.applied_unknown.push(write.request_id);
+                        successor.applied_unknown.sort_unstable();
+                        (successor, write.extent)
+                    },
+                )
+            });
+            self.candidates.extend(self.undo_graph.apply_writes(writes));
+            if self.candidates.len() > MAX_CANDIDATES {
                 self.candidates.clear();
                 return Ok(());
             }
@@ -271,8 +234,7 @@ impl ContentModel {
         Ok(())
     }
 
-    /// Drops the unknown writes that every candidate has applied or that `served_epoch` fences,
-    /// and merges candidates that no longer differ.
+    /// Drops the unknown writes that every candidate has applied or that `served_epoch` fences.
     fn drop_resolved_writes(&mut self, served_epoch: Option<Epoch>) {
         self.unknown_writes.retain(|write| {
             let is_fenced = write.epoch.is_some() && write.epoch < served_epoch;
@@ -284,6 +246,5 @@ impl ContentModel {
                 .applied_unknown
                 .retain(|id| self.unknown_writes.iter().any(|write| write.request_id == *id));
         }
-        self.candidates.dedup();
     }
 }

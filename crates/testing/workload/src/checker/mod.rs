@@ -4,6 +4,7 @@
 //! coordinator's responses and `contents` the guest's. Only a session's first violation is
 //! reported, because the model no longer describes the session afterwards.
 
+mod candidates;
 mod contents;
 mod idle_timeout;
 mod lifecycle;

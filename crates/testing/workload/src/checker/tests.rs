@@ -187,6 +187,29 @@ fn unknown_write_does_not_apply_before_it_is_sent_or_after_its_epoch() {
 }
 
 #[test]
+fn orders_of_disjoint_unknown_writes_count_as_one_state() {
+    let mut history = History::new();
+    let keys: Vec<_> = (0..12).map(|index| 2 * index).collect();
+    keys.iter().for_each(|&key| _ = history.write(key, create_timeout()));
+    let report = history.clone().digest(&keys).check();
+    assert_eq!((report.unverified_answer_count, report.violations), (0, vec![]));
+    history.digest(&[1; 12]).assert_violates(Rule::ContentMismatch);
+}
+
+#[test]
+fn rollback_keeps_a_prefix_of_an_order_that_was_possible() {
+    let mut history = History::new();
+    [1, 2, 5].into_iter().for_each(|key| _ = history.write(key, create_timeout()));
+    history.digest(&[1, 2, 5]).roll_back();
+    for prefix in [&[1][..], &[5], &[1, 2], &[1, 5]] {
+        history.clone().digest(prefix).assert_valid();
+    }
+    for prefix in [&[2][..], &[2, 5], &[2, 1]] {
+        history.clone().digest(prefix).assert_violates(Rule::ContentMismatch);
+    }
+}
+
+#[test]
 fn too_many_unknown_writes_are_reported_as_unverified() {
     let mut history = History::new();
     let keys: Vec<_> = (1..=12).collect();
