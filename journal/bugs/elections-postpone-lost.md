@@ -16,4 +16,5 @@ and may record nothing: hosts need that time to find the leader (R21).
 
 **Tests.** `silence_of_a_suspect_host_adds_up_over_the_terms_of_a_replica`,
 `new_term_restarts_the_timer_of_a_live_lease_and_credits_an_expiry`, `expired_host_is_lost_although_every_leader_restarts`,
-`recorded_silence_ends_with_a_renewal`, and the case `core/elections_postpone_host_loss`.
+`recorded_silence_ends_with_a_renewal`, the planted bug `r21_recorded_silence_outlives_renewal` (93 of 500 `swarm` seeds), and
+the case `core/elections_postpone_host_loss`.

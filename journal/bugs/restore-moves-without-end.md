@@ -13,5 +13,7 @@
   host could be one without the store, for ever.
 - **Wrong guess.** The first test scaled the link down instead of the pack up. The marker then took so long on every host
   that nothing moved.
+- **Not caught by `swarm`.** Without the grace period no restore moved nine times in 500 seeds. Presumably its few hosts are
+  all marked unhealthy first, as in the small real fleets. The test has 12.
 - **Tests.** `a_restore_that_fills_the_link_of_each_host_ends`, the fault `SlowHostLinks` in `swarm`, and the cases
   `core/restore_moves_without_end` and `core/saturated_link_keeps_moving_restore`.

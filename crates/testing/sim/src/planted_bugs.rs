@@ -158,6 +158,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r21_counts_silence_without_quorum", P4, "unexplained_expiry", 2000),
     expect_swarm("r21_discards_late_grant", P4, "unexplained_expiry", 1000),
     expect_swarm("r21_forgets_proposed_expiry", P3, "unbound_vm_can_run", 2000),
+    expect_swarm("r21_recorded_silence_outlives_renewal", P4, "unexplained_expiry", 200),
     expect_swarm("r22_eviction_skips_read_back", P2, "good_copy_not_saved", 1000),
     expect_swarm("r22_host_ignores_damage", P4, "not_settled", 2000),
     expect_swarm("r22_partial_reported_as_full", P1, "damage_not_reported", 2000),

@@ -170,7 +170,10 @@ impl Host {
     /// Returns the silence that leaders have committed since the last grant to `incarnation`.
     pub fn get_recorded_silence(&self, incarnation: Incarnation) -> Duration {
         match (self.version4.silences.get(&incarnation), self.get_lease(incarnation)) {
-            (Some(&(generation, silence)), Some(lease)) if generation == lease.generation => {
+            (Some(&(generation, silence)), Some(lease))
+                if generation == lease.generation
+                    || is_bug_planted("r21_recorded_silence_outlives_renewal") =>
+            {
                 silence
             }
             _ => Duration::ZERO,
