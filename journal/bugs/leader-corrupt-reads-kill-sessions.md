@@ -11,8 +11,12 @@ Found by a model that wrote none of the code, testing the data path.
 it if that is intact. The leader also reads each dead session again at doubling intervals, and requests a
 verification if it reads intact.
 
-**Cost.** Two more reads of a damaged snapshot. The verdict waits up to 60 s if no peer answers. A dead session is
+**Cost.** Two more reads of a damaged snapshot. The verdict waits up to 30 s if no peer answers. A dead session is
 read about eleven times in its first six hours under each leader.
 
 **Tests.** `corrupt_reads_of_the_leader_kill_no_session` and `dead_session_revives_after_its_object_is_put_back`,
 each also with its planted bug; the case `data/leader_corrupt_reads_kill_sessions`.
+
+**Failed attempt.** The first version asked the peers once, with a timeout of 60 s. A request that a partition lost
+then held the session's verification past the settling bound of a `swarm` run. The request is now repeated after 2, 4
+and 8 s (`verdict_follows_soon_after_a_lost_request_to_the_peers`).

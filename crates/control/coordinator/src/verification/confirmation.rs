@@ -8,15 +8,16 @@ use axum::extract::State;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use sandplane_lifecycle::SnapshotRef;
-use sandplane_protocol::rpc::{Message, Rpc};
+use sandplane_protocol::rpc::{Message, Rpc, RpcError};
 use sandplane_snapshot::RestoreError;
 use sandplane_testpoint::is_bug_planted;
 use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
 
-/// After this the leader's read decides alone, and a later recheck can correct it.
-const PEER_READ_TIMEOUT: Duration = Duration::from_secs(60);
+/// The timeout of each attempt. The first are short, because a message can be lost. After the last the
+/// leader's read decides alone, and a later recheck can correct it.
+const PEER_READ_TIMEOUT_SECONDS: [u64; 4] = [2, 4, 8, 16];
 
 /// Leader to replica: reads all that a restore of the snapshot needs.
 #[derive(Serialize, Deserialize)]
@@ -52,12 +53,19 @@ pub(super) async fn is_intact_on_peer(node: &Node, snapshot: &SnapshotRef) -> bo
     }
     let (config, client) = (&node.config.replica, node.create_replica_client());
     let request = ReadSnapshot(snapshot.clone());
-    let peers = config.peers.iter().filter(|(id, _)| **id != config.id);
-    let mut replies: FuturesUnordered<_> =
-        peers.map(|(_, url)| client.call(url, &request, PEER_READ_TIMEOUT)).collect();
-    while let Some(reply) = replies.next().await {
-        if let Ok(Some(is_intact)) = reply {
-            return is_intact;
+    for timeout in PEER_READ_TIMEOUT_SECONDS.map(Duration::from_secs) {
+        let peers = config.peers.iter().filter(|(id, _)| **id != config.id);
+        let mut replies: FuturesUnordered<_> =
+            peers.map(|(_, url)| client.call(url, &request, timeout)).collect();
+        let mut has_timed_out = false;
+        while let Some(reply) = replies.next().await {
+            match reply {
+                Ok(Some(is_intact)) => return is_intact,
+                reply => has_timed_out |= matches!(reply, Err(RpcError::Timeout(_))),
+            }
+        }
+        if !has_timed_out {
+            break;
         }
     }
     false

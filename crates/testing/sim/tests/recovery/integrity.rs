@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sandplane_lifecycle::SessionState;
 use sandplane_protocol::api::CreateSession;
-use sandplane_runtime_sim::ObjectDamage;
+use sandplane_runtime_sim::{MessageAction, ObjectDamage};
 use sandplane_sim::Node;
 
 use crate::support::{Script, assert_result};
@@ -69,4 +69,24 @@ fn idle_session_dies_with_its_template() {
         get_damaged_state,
         SessionState::Idle,
     );
+}
+
+#[test]
+fn verdict_follows_soon_after_a_lost_request_to_the_peers() {
+    let get_verified_state = async |script: &Script| {
+        let (world, mut drop_count) = (script.cluster.world(), 0);
+        script.create_idle_session(1).await;
+        let key = script.find_key(|key| key.ends_with(".pack"));
+        script.cluster.store().damage_object(&key, ObjectDamage::Missing);
+        world.network().set_filter(move |message| {
+            let is_dropped = message.path.ends_with("/read-snapshot") && drop_count < 2;
+            drop_count += u32::from(is_dropped);
+            is_dropped.then_some(MessageAction::Drop)
+        });
+        let verification = script.client.verify_session(&script.id);
+        let result =
+            script.cluster.client_runtime().timeout(Duration::from_secs(10), verification).await;
+        result.ok().map(|session| session.unwrap().state)
+    };
+    assert_result(None, get_verified_state, Some(SessionState::Dead));
 }
