@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use axum::body::HttpBody;
 use futures::future::{self, Either};
+use futures::{StreamExt, TryStreamExt, stream};
 use http::header;
 use sandplane_guest_agent::{FILE_SIZE_HEADER, VERSION_HEADER};
 use sandplane_lifecycle::{SessionId, SessionState};
@@ -24,6 +25,8 @@ use crate::sandbox::{
 const STATE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A request with a body up to this size is buffered, so that it can be sent again.
 const MAX_BUFFERED_BYTES: usize = 64 << 10;
+/// How long an upload without a length is read before it counts as activity.
+const BUFFERING_TIMEOUT: Duration = Duration::from_secs(1);
 /// Covers a restart of the host agent.
 const HOST_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_ATTEMPT_COUNT: usize = 8;
@@ -59,6 +62,9 @@ impl Adapter {
         request: Request,
     ) -> Result<Response, E2bError> {
         let (parts, mut body) = request.into_parts();
+        if path_prefix.is_empty() && parts.uri.path() == "/files" {
+            body = self.buffer_small_body(body).await;
+        }
         let send = async |body, is_resume_required| {
             let binding = self.find_binding(id, is_resume_required).await?;
             let request = Request::from_parts(parts.clone(), body);
@@ -82,6 +88,28 @@ impl Adapter {
         match send(body, true).await? {
             Delivery::Answered(response) => Ok(response),
             Delivery::Refused(cause) => Err(describe_failure(id, cause)),
+        }
+    }
+
+    /// Gives `body` a length if it ends soon and is small. The JavaScript SDK declares none for an upload.
+    async fn buffer_small_body(&self, body: Body) -> Body {
+        if body.size_hint().upper().is_some() {
+            return body;
+        }
+        let (mut chunks, mut prefix) = (body.into_data_stream(), Vec::new());
+        let read_prefix = async {
+            while prefix.len() <= MAX_BUFFERED_BYTES {
+                let Some(chunk) = chunks.try_next().await? else { return Ok(true) };
+                prefix.extend_from_slice(&chunk);
+            }
+            Ok::<_, axum::Error>(false)
+        };
+        match self.runtime.timeout(BUFFERING_TIMEOUT, read_prefix).await {
+            Ok(Ok(true)) => prefix.into(),
+            Ok(Ok(false)) | Err(_) => {
+                Body::from_stream(stream::iter([Ok(prefix.into())]).chain(chunks))
+            }
+            Ok(Err(error)) => Body::from_stream(stream::iter([Err::<Vec<u8>, _>(error)])),
         }
     }
 

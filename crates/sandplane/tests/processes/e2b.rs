@@ -814,3 +814,31 @@ async fn download_declares_its_length_only_to_an_http_1_0_caller() {
         assert_eq!(headers.get("content-length").map(|it| it.to_str().unwrap()), expected);
     }
 }
+
+#[tokio::test]
+async fn small_upload_without_a_length_is_sent_again_after_a_refusal() {
+    let mut adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let attempt_count = Arc::new(AtomicUsize::new(0));
+    let echo_upload = async move |text: String| match attempt_count.fetch_add(1, Ordering::SeqCst) {
+        0 => Err(StatusCode::CONFLICT),
+        _ => Ok(([AGENT_HEADER], text)),
+    };
+    let routes = |session: Value| {
+        Router::new()
+            .route("/files", post(echo_upload))
+            .route("/v1/sessions/{id}/resume", post(Json(session)))
+    };
+    adapter.mock_cluster(&sandbox, json!({}), routes).await;
+    for chunk_count in [2, 20_000] {
+        let chunks = stream::repeat("data").take(chunk_count).map(std::io::Result::Ok);
+        let request = Request::post("/files")
+            .header("e2b-sandbox-id", get_id(&sandbox).as_str())
+            .header("x-access-token", sandbox["envdAccessToken"].as_str().unwrap())
+            .header("transfer-encoding", "chunked");
+        let response =
+            adapter.router.clone().oneshot(request.body(Body::from_stream(chunks)).unwrap()).await;
+        let body = read_body(response.unwrap().into_body(), MIB).await.unwrap();
+        assert!(body == "data".repeat(chunk_count), "{:.200}", String::from_utf8_lossy(&body));
+    }
+}
