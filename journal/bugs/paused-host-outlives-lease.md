@@ -16,14 +16,21 @@ after three heartbeat intervals. A step thus freezes nothing and changes no stat
 **Cost.** After a forward step of about the lease's duration, guest traffic waits for up to a heartbeat interval, and a
 tunnel with traffic is closed. If the host is also cut off, its requests fail until the partition ends.
 
-**What remains.** QEMU/KVM stops the wall clock too, until NTP or a guest agent sets it. Compare two runs of a host that
+**The RTC.** QEMU/KVM stops the wall clock too, until NTP or a guest agent sets it, but by default not its RTC. Under a
+hypervisor, each grant therefore has a third deadline on the RTC, up to 2 s late because that counts whole seconds. The host
+reads it before each heartbeat and before it admits a request; a request that was admitted before the pause is concurrent
+with the rollback. An open stream sees the latest reading. A cached reading was rejected, because a busy host would use it
+right after the pause. The cost is one read's latency for each guest request, which concurrent requests share. It was not
+measured, and the real device was not read: the test machine has no RTC.
+
+**What remains.** A hypervisor can stop every clock. Compare two runs of a host that
 is cut off: in one it is not paused, in the other it is paused for longer than the lease and no clock counts that.
 Its inputs are the same. It must answer in the first run, because a partition shorter than the lease stops no guest,
 and must not in the second. So no program on that host can keep both promises. A quorum's confirmation of each response
-would give up the first. An emulated RTC or `ptp_kvm` can count such a pause, and would be a third clock. Neither was
-tried: the test machine has no RTC, and each response would have to read the device.
+would give up the first.
 
 **Tests.** `replaced_vm_does_not_answer_after_a_pause_that_the_wall_clock_counts`, `wall_clock_steps_fail_no_guest_request`,
+`replaced_vm_does_not_answer_after_a_pause_that_only_the_hardware_clock_counts`,
 and the expected failure `replaced_vm_does_not_answer_after_a_pause_that_no_clock_counts`.
 
 ## A clone
@@ -34,9 +41,12 @@ disk thus reported the exit of VMs that still ran, and a rollback was allowed be
 **Fix.** Records also hold the MAC addresses of the network devices. If none is shared, the VMs are only absent, and
 the old lease has to expire. That also delays a rollback by one lease after a reboot that replaces every device.
 
-**What remains.** A clone with the same addresses or without devices, and a record of 9804ebf, look exactly like a
-reboot. Waiting for the lease after every reboot would cover them, and delay each recovery from a power loss by up
-to two minutes. That was not done.
+A clone with the same addresses or without devices, and a record of 9804ebf, still looked exactly like a reboot. So a
+reboot now verifies no exit by itself. The agent reports the VM as absent, and as exited once its assignment shows that the
+old lease has expired. A stored final snapshot is reported at once, because that VM cannot serve again.
 
-**Tests.** `clone_with_other_network_devices_verifies_no_exit`, and the expected failure
-`clone_with_the_same_network_devices_verifies_no_exit`.
+**Cost.** After a power loss, a rollback or a delete waits until one lease after the host's last heartbeat, two minutes by
+default. The simulator's machines have no clones, and its driver still verifies an exit by a reboot.
+
+**Tests.** `clone_with_other_network_devices_verifies_no_exit`, `clone_with_the_same_network_devices_verifies_no_exit` and
+`reboot_ends_a_vm_only_after_its_lease`.

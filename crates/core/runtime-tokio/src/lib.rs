@@ -10,6 +10,7 @@ mod clock;
 mod connections;
 mod connector;
 mod disk;
+mod hardware_clock;
 mod request_body;
 mod s3;
 mod s3_http;

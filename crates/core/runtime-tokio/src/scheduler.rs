@@ -10,6 +10,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::clock::{Sleep, TIMERS, read_boot_clock};
+use crate::hardware_clock::HARDWARE_CLOCK;
 
 pub(crate) struct TokioScheduler {
     handle: Handle,
@@ -35,6 +36,10 @@ impl Scheduler for TokioScheduler {
 
     fn wall_time(&self) -> jiff::Timestamp {
         jiff::Timestamp::now()
+    }
+
+    fn read_hardware_clock(&self) -> Option<BoxFuture<'static, Option<u64>>> {
+        Some(HARDWARE_CLOCK.as_ref()?.read_seconds().boxed())
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {

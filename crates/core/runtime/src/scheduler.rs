@@ -31,6 +31,11 @@ pub trait Scheduler: Send + Sync {
     fn now(&self) -> Instant;
     /// Reads the wall clock, which can step. No timeout depends on it.
     fn wall_time(&self) -> jiff::Timestamp;
+    /// Starts a read of the seconds of a clock that the machine's hypervisor keeps, and that can step.
+    /// Returns `None` without such a clock, and yields `None` if the read fails.
+    fn read_hardware_clock(&self) -> Option<BoxFuture<'static, Option<u64>>> {
+        None
+    }
     /// Completes once `now()` is at or after `deadline`.
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
     /// Runs `task` until it completes or the process ends.
@@ -74,6 +79,11 @@ impl Runtime {
     /// See [`Scheduler::wall_time`].
     pub fn wall_time(&self) -> jiff::Timestamp {
         self.scheduler.wall_time()
+    }
+
+    /// See [`Scheduler::read_hardware_clock`].
+    pub fn read_hardware_clock(&self) -> Option<BoxFuture<'static, Option<u64>>> {
+        self.scheduler.read_hardware_clock()
     }
 
     /// See [`Scheduler::sleep_until`].

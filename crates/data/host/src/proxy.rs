@@ -107,6 +107,7 @@ pub(crate) async fn proxy_request(
     session: &SessionId,
     request: Request,
 ) -> Result<Response, ApiError> {
+    host.link.sample_hardware_clock().await;
     OptionFuture::from(start_grant_wait(&host)).await;
     let open_request = OpenRequest::admit(host, session, get_bearer_token(request.headers())?)?;
     let vm = open_request.slot.vm.lock().clone().expect("a running VM has a handle");

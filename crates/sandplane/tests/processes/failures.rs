@@ -4,7 +4,7 @@ use std::fs;
 
 use bytesize::ByteSize;
 use sandplane_client::Device;
-use sandplane_lifecycle::{DeadReason, HostState, SessionState};
+use sandplane_lifecycle::{DeadReason, EventCause, HostState, SessionState};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::ResumeSession;
 
@@ -201,4 +201,43 @@ async fn killed_vm_requires_a_rollback_or_is_dead() {
         unsaved.wait_for_state(SessionState::Dead).await.dead_reason,
         Some(DeadReason::VmExited)
     );
+}
+
+/// A clone of the running host would read the same records.
+#[tokio::test]
+async fn reboot_ends_a_vm_only_after_its_lease() {
+    let cluster = TestCluster::start_without_checkpoints(|options| {
+        options.host_count = 1;
+        options.timeouts.suspect_timeout = 4 * SECOND;
+        options.timeouts.lease_duration = 8 * SECOND;
+        options.timeouts.host_lost_timeout = 40 * SECOND;
+    })
+    .await;
+    let mut sandbox = Sandbox::create(&cluster.client, "rebooted").await;
+    sandbox.checkpoint().await;
+    let host = cluster.get_node(sandbox.get_host().as_str()).unwrap();
+    cluster.kill_node(&host.id).await.unwrap();
+    cluster.kill_vms(&host.id).await.unwrap();
+    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
+    for entry in walkdir::WalkDir::new(&host.data_dir).into_iter().map(Result::unwrap) {
+        if ["process.json", "agents.json"].iter().any(|name| entry.file_name() == *name) {
+            let record = fs::read_to_string(entry.path()).unwrap();
+            fs::write(entry.path(), record.replace(boot_id.trim(), "earlier")).unwrap();
+        }
+    }
+    cluster.restart_node(&host.id).unwrap();
+
+    assert!(sandbox.wait_for_state(SessionState::Idle).await.rollback_required);
+    // Without the file, no agent recognizes a reboot.
+    let has_machine_id = fs::read("/etc/machine-id").is_ok_and(|id| !id.trim_ascii().is_empty());
+    let expected_cause = if has_machine_id { EventCause::VmExited } else { EventCause::HostLost };
+    let mut events = Vec::new();
+    wait_until("the history has the loss", async || {
+        events = cluster.client.get_session_history(&sandbox.id).await.unwrap().events;
+        events.iter().any(|event| event.cause == expected_cause)
+    })
+    .await;
+    assert!(events.iter().any(|event| event.state == SessionState::Unreachable), "{events:?}");
+    sandbox.accept_rollback().await;
+    sandbox.verify().await;
 }

@@ -83,6 +83,7 @@ pub(crate) struct MachineCore {
 
 struct MachineState {
     wall_offset: SignedDuration,
+    has_hardware_clock: bool,
     /// True time at which each core becomes free.
     core_free_nanos: Vec<u64>,
     processes: Vec<Arc<TaskGroup>>,
@@ -104,6 +105,7 @@ impl Machine {
         let clock_offset_nanos = rng.random_range(1_000_000_000..1_000_000_000_000_000);
         let state = Mutex::new(MachineState {
             wall_offset: SignedDuration::ZERO,
+            has_hardware_clock: false,
             core_free_nanos: vec![0; config.cpu.core_count.max(1)],
             processes: Vec::new(),
             rng,
@@ -164,6 +166,16 @@ impl Machine {
     /// Moves the wall clock. The boot clock is unaffected.
     pub fn step_wall_clock(&self, step: SignedDuration) {
         self.0.state.lock().wall_offset += step;
+    }
+
+    /// Gives the machine an RTC, which counts true time.
+    pub fn add_hardware_clock(&self) {
+        self.0.state.lock().has_hardware_clock = true;
+    }
+
+    pub(crate) fn read_hardware_clock(&self) -> Option<u64> {
+        let elapsed = Duration::from_nanos(self.0.executor.now_nanos());
+        self.0.state.lock().has_hardware_clock.then_some(elapsed.as_secs())
     }
 
     /// Makes the boot clock omit the last `duration`, like a hypervisor that has paused the machine.

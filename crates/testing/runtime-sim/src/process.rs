@@ -84,6 +84,10 @@ impl Scheduler for Process {
         self.0.machine.wall_time()
     }
 
+    fn read_hardware_clock(&self) -> Option<BoxFuture<'static, Option<u64>>> {
+        Some(std::future::ready(Some(self.0.machine.read_hardware_clock()?)).boxed())
+    }
+
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         let machine = &self.0.machine;
         machine.0.executor.sleep_until(machine.to_true_nanos(deadline)).boxed()

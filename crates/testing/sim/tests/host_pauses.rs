@@ -15,6 +15,12 @@ use sandplane_sim::{
 const SECOND: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_secs(150);
 
+#[derive(Clone, Copy, PartialEq)]
+enum Clock {
+    Wall,
+    Hardware,
+}
+
 fn create_simulation(planted_bug: Option<&'static str>) -> ClusterSimulation {
     let config =
         ClusterConfig { host_count: 2, timeouts: Timeouts::default(), ..ClusterConfig::default() };
@@ -33,12 +39,18 @@ async fn pause_and_isolate_host(cluster: &Cluster) {
 
 /// Pauses a host and its boot clock until a rollback has replaced its VM. Returns whether that VM
 /// then answers, before the host has reached a coordinator.
-fn does_replaced_vm_answer(does_wall_clock_stop: bool, planted_bug: Option<&'static str>) -> bool {
+fn does_replaced_vm_answer(
+    counting_clock: Option<Clock>,
+    planted_bug: Option<&'static str>,
+) -> bool {
     let mut has_answered = None;
     // The monitor finds that the VM can run. Only an answer would show that to a client.
     let report = create_simulation(planted_bug).run_past_violations(async |cluster| {
-        cluster.wait_until_ready(10 * SECOND).await;
         let (world, machine) = (cluster.world(), cluster.get_machine(Node::Host(1)));
+        if counting_clock == Some(Clock::Hardware) {
+            machine.add_hardware_clock();
+        }
+        cluster.wait_until_ready(10 * SECOND).await;
         let client = cluster.create_client(cluster.client_runtime());
         let session = client.create_default_session().await.unwrap();
         assert_eq!(session.host, Some(cluster.get_host_id(1)));
@@ -49,7 +61,7 @@ fn does_replaced_vm_answer(does_wall_clock_stop: bool, planted_bug: Option<&'sta
             let omit_time = async {
                 world.sleep(omitted_time).await;
                 machine.omit_boot_time(omitted_time);
-                if does_wall_clock_stop {
+                if counting_clock != Some(Clock::Wall) {
                     machine.step_wall_clock(-SignedDuration::try_from(omitted_time).unwrap());
                 }
             };
@@ -74,20 +86,27 @@ fn does_replaced_vm_answer(does_wall_clock_stop: bool, planted_bug: Option<&'sta
 
 #[test]
 fn replaced_vm_does_not_answer_after_a_pause_that_the_wall_clock_counts() {
-    assert!(!does_replaced_vm_answer(false, None));
-    assert!(does_replaced_vm_answer(false, Some("r10_lease_ignores_wall_clock")));
+    assert!(!does_replaced_vm_answer(Some(Clock::Wall), None));
+    assert!(does_replaced_vm_answer(Some(Clock::Wall), Some("r10_lease_ignores_wall_clock")));
+}
+
+#[test]
+fn replaced_vm_does_not_answer_after_a_pause_that_only_the_hardware_clock_counts() {
+    assert!(!does_replaced_vm_answer(Some(Clock::Hardware), None));
+    assert!(does_replaced_vm_answer(Some(Clock::Hardware), Some("r10_lease_ignores_wall_clock")));
 }
 
 /// An expected failure: journal/bugs/paused-host-outlives-lease.md shows why no host can avoid it.
 #[test]
 #[should_panic(expected = "the replaced VM answered")]
 fn replaced_vm_does_not_answer_after_a_pause_that_no_clock_counts() {
-    assert!(!does_replaced_vm_answer(true, None), "the replaced VM answered");
+    assert!(!does_replaced_vm_answer(None, None), "the replaced VM answered");
 }
 
 #[test]
 fn wall_clock_steps_fail_no_guest_request() {
     let report = create_simulation(None).run(async |cluster| {
+        cluster.get_machine(Node::Host(1)).add_hardware_clock();
         cluster.wait_until_ready(10 * SECOND).await;
         let client = cluster.create_client(cluster.client_runtime());
         let session = client.create_default_session().await.unwrap();

@@ -353,9 +353,20 @@ impl VmDriver for ProcessDriver {
             Ok(Some(scope)) if scope == *current => {
                 self.is_socket_closed(key).await.unwrap_or(false)
             }
-            Ok(Some(scope)) => scope.pids.is_earlier_boot_of(&current.pids),
-            Ok(None) | Err(_) => false,
+            _ => false,
         }
+    }
+
+    async fn has_rebooted_since(&self, key: &VmKey, agent: Option<&AgentKey>) -> bool {
+        let (guard, agent) = (self.host.locks.lock(key).await, agent.cloned());
+        let read_records = move |host: &Host| {
+            let (current, data_dir) = (&host.scope.pids, &host.config.data_dir);
+            let record = host.get_directory(&guard).read_record().ok().flatten();
+            let scope = agent.and_then(|agent| find_agent_scope(data_dir, &agent).ok()?);
+            Ok(record.is_some_and(|record| record.is_from_earlier_boot(current))
+                || scope.is_some_and(|scope| scope.pids.is_earlier_boot_of(current)))
+        };
+        self.run_job(read_records).await.unwrap_or(false)
     }
 
     async fn write_stored_snapshot(

@@ -188,7 +188,8 @@ impl PidScope {
         })
     }
 
-    /// Returns whether this is another boot of the machine of `current`, so its processes have ended.
+    /// Returns whether this looks like another boot of the machine of `current`. It can also be the
+    /// running original of which that machine is a clone.
     pub(crate) fn is_earlier_boot_of(&self, current: &Self) -> bool {
         self.boot_id != current.boot_id
             && !self.machine_id.is_empty()
@@ -221,7 +222,13 @@ impl ProcessRecord {
         Ok(read_name_argument(pid)?.map(|name| (pid, name)))
     }
 
-    /// Returns whether the recorded process ran on this machine and has verifiably ended.
+    /// See [`PidScope::is_earlier_boot_of`].
+    pub(crate) fn is_from_earlier_boot(&self, current: &PidScope) -> bool {
+        let Self::V1 { scope, .. } = self;
+        scope.is_earlier_boot_of(current)
+    }
+
+    /// Returns whether the recorded process ran in this boot of this machine and has verifiably ended.
     pub(crate) fn has_ended(&self, current: &PidScope) -> io::Result<bool> {
         self.verify_exit(current, read_process_file)
     }
@@ -232,10 +239,7 @@ impl ProcessRecord {
         read_file: fn(i32, &str) -> io::Result<Option<String>>,
     ) -> io::Result<bool> {
         let Self::V1 { scope, pid, start_time } = self;
-        if scope.boot_id != current.boot_id {
-            return Ok(scope.is_earlier_boot_of(current));
-        }
-        if scope.pid_namespace != current.pid_namespace {
+        if scope.boot_id != current.boot_id || scope.pid_namespace != current.pid_namespace {
             return Ok(false);
         }
         match parse_process_state(*pid, read_file(*pid, "stat")?)? {
@@ -257,8 +261,11 @@ mod tests {
 
     use super::*;
 
-    /// Returns whether a record with `recorded_addresses` of another boot proves an exit.
-    fn is_exit_verified(recorded_addresses: &[&str], current_addresses: &[&str]) -> bool {
+    /// Returns a record of another boot with `recorded_addresses`, and the current scope.
+    fn create_other_boot(
+        recorded_addresses: &[&str],
+        current_addresses: &[&str],
+    ) -> (ProcessRecord, PidScope) {
         let create_scope = |boot_id, addresses| {
             let scope = serde_json::json!({
                 "machine_id": "m", "boot_id": boot_id, "pid_namespace": "n", "hardware_addresses": addresses,
@@ -266,22 +273,29 @@ mod tests {
             serde_json::from_value(scope).unwrap()
         };
         let scope = create_scope("recorded", recorded_addresses);
-        let record = ProcessRecord::V1 { scope, pid: 1, start_time: 1 };
-        record.has_ended(&create_scope("current", current_addresses)).unwrap()
+        (
+            ProcessRecord::V1 { scope, pid: 1, start_time: 1 },
+            create_scope("current", current_addresses),
+        )
     }
 
     #[test]
     fn clone_with_other_network_devices_verifies_no_exit() {
-        assert!(!is_exit_verified(&["a", "b"], &["c"]));
-        assert!(is_exit_verified(&["a", "b"], &["b", "c"]));
-        assert!(is_exit_verified(&[], &["c"]));
+        for (recorded, current, is_reboot) in [
+            (&["a", "b"][..], &["c"][..], false),
+            (&["a", "b"], &["b", "c"], true),
+            (&[], &["c"], true),
+        ] {
+            let (record, scope) = create_other_boot(recorded, current);
+            assert!(!record.has_ended(&scope).unwrap());
+            assert_eq!(record.is_from_earlier_boot(&scope), is_reboot);
+        }
     }
 
-    /// An expected failure: such a clone reads exactly what the machine reads after a reboot.
     #[test]
-    #[should_panic(expected = "the clone verified an exit")]
     fn clone_with_the_same_network_devices_verifies_no_exit() {
-        assert!(!is_exit_verified(&["a"], &["a"]), "the clone verified an exit");
+        let (record, scope) = create_other_boot(&["a"], &["a"]);
+        assert!(!record.has_ended(&scope).unwrap(), "the clone verified an exit");
     }
 
     #[test]
@@ -339,12 +353,14 @@ mod tests {
         assert!(has_ended(&current, own_start_time + 1, &current), "the pid was reused");
 
         let earlier_boot = PidScope { boot_id: "earlier".into(), ..current.clone() };
-        assert!(has_ended(&earlier_boot, own_start_time, &current));
+        assert!(!has_ended(&earlier_boot, own_start_time + 1, &current));
+        assert!(earlier_boot.is_earlier_boot_of(&current));
         let other_machine = PidScope { machine_id: "b".into(), ..earlier_boot.clone() };
         assert!(!has_ended(&other_machine, own_start_time + 1, &current));
+        assert!(!other_machine.is_earlier_boot_of(&current));
         let other_namespace = PidScope { pid_namespace: "other".into(), ..current.clone() };
         assert!(!has_ended(&other_namespace, own_start_time + 1, &current));
         let remove_id = |scope: &PidScope| PidScope { machine_id: String::new(), ..scope.clone() };
-        assert!(!has_ended(&remove_id(&earlier_boot), own_start_time, &remove_id(&current)));
+        assert!(!remove_id(&earlier_boot).is_earlier_boot_of(&remove_id(&current)));
     }
 }

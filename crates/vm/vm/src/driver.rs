@@ -82,6 +82,11 @@ pub trait VmDriver: Send + Sync {
     /// Returns whether VM `key`, which `agent` has created or adopted, has verifiably ended. It needs
     /// the record of `agent`, and no file of the VM.
     async fn verify_exit(&self, key: &VmKey, agent: &AgentKey) -> bool;
+    /// Returns whether the record of VM `key`, or that of its `agent`, is from an earlier boot of this
+    /// machine. That verifies no exit, because a clone of a running machine reads the same.
+    async fn has_rebooted_since(&self, _key: &VmKey, _agent: Option<&AgentKey>) -> bool {
+        false
+    }
     /// Keeps `snapshot` with the VM's files, in place of an earlier one.
     async fn write_stored_snapshot(
         &self,

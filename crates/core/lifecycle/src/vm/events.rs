@@ -55,6 +55,16 @@ impl VmMachine {
         }
     }
 
+    /// Returns whether only a reboot shows the VM's exit, and its lease has yet to expire. If this
+    /// machine is a clone, the original can then still serve, unless its last state is stored.
+    fn may_run_elsewhere(&self, assignment: &Assignment, host: &HostView) -> bool {
+        self.process == Process::Exited
+            && self.is_exit_unverified
+            && assignment.incarnation != host.incarnation
+            && assignment.intent != Intent::Hold
+            && !self.upload.as_ref().is_some_and(|upload| upload.is_latest_state)
+    }
+
     fn get_pending_event(&self, assignment: &Assignment, host: &HostView) -> Option<VmEvent> {
         match (assignment.intent, &self.process) {
             (Intent::Retire, Process::Destroyed) => {
@@ -80,7 +90,7 @@ impl VmMachine {
             _ if self.damage == Damage::Unreported && assignment.parent().is_some() => {
                 Some(VmEvent::DamageFound)
             }
-            (_, Process::Absent) => {
+            _ if self.process == Process::Absent || self.may_run_elsewhere(assignment, host) => {
                 (assignment.absent_in != Some(host.incarnation)).then_some(VmEvent::Absent)
             }
             // An upload that outlives its VM is recorded before the exit is.

@@ -110,6 +110,8 @@ pub enum Observation {
     WorkStopped,
     /// The VM's process has verifiably ended.
     Exited,
+    /// `Find` learned that the machine has rebooted, or is a clone of the one that runs the VM.
+    MachineRebooted,
     /// `Find` learned that an earlier agent has stored this snapshot, and continues.
     EarlierUpload(StoredSnapshot),
     /// `Destroy` succeeded.
@@ -159,6 +161,8 @@ pub struct VmMachine {
     was_listed: bool,
     /// Whether this agent has seen the VM's process or its exit, or has tried to create it.
     was_found: bool,
+    /// Whether only [`Observation::MachineRebooted`] shows the exit.
+    is_exit_unverified: bool,
     /// Whether guest requests of an earlier agent or epoch may still be on their way to the guest.
     /// A freeze ends them, so one precedes any further admission or `Run`.
     awaits_freeze: bool,
@@ -199,6 +203,7 @@ impl VmMachine {
             process: Process::Unchecked,
             was_listed,
             was_found: false,
+            is_exit_unverified: false,
             awaits_freeze: false,
             found_contents: VmContents::Unknown,
             eviction: None,
@@ -374,8 +379,9 @@ impl VmMachine {
                     self.process = Process::Absent;
                 }
             }
-            Observation::Exited => {
-                self.was_found = true;
+            Observation::Exited | Observation::MachineRebooted => {
+                self.is_exit_unverified = observation == Observation::MachineRebooted;
+                self.was_found |= !self.is_exit_unverified;
                 self.process = Process::Exited;
                 self.abort_requests();
                 self.recover_stored_snapshot();

@@ -22,13 +22,24 @@ pub(crate) async fn record_agent(driver: Arc<dyn VmDriver>, identity: HostIdenti
     }
 }
 
+fn find_earlier_agent(host: &Host, slot: &VmSlot) -> Option<AgentKey> {
+    let incarnation = slot.machine.lock().assignment()?.incarnation;
+    (incarnation != host.identity.incarnation)
+        .then(|| create_agent_key(&host.identity, incarnation))
+}
+
 /// Returns whether the VM is assigned to an earlier agent, whose record proves that it has ended.
 pub(crate) async fn verify_exit(host: &Host, slot: &VmSlot) -> bool {
-    let incarnation = slot.machine.lock().assignment().map(|assignment| assignment.incarnation);
-    match incarnation.filter(|&incarnation| incarnation != host.identity.incarnation) {
-        Some(it) => host.driver.verify_exit(&slot.key, &create_agent_key(&host.identity, it)).await,
+    match find_earlier_agent(host, slot) {
+        Some(agent) => host.driver.verify_exit(&slot.key, &agent).await,
         None => false,
     }
+}
+
+/// Returns whether a record of the VM, or of its agent, is from an earlier boot.
+pub(crate) async fn has_rebooted(host: &Host, slot: &VmSlot) -> bool {
+    let agent = find_earlier_agent(host, slot);
+    host.driver.has_rebooted_since(&slot.key, agent.as_ref()).await
 }
 
 /// Destroys the VM, and returns whether its process has verifiably ended, now or earlier.

@@ -18,7 +18,7 @@ use crate::host::{Host, VmSlot};
 use crate::vm::access_sampler::run_sampler;
 use crate::vm::paging::start_paging;
 use crate::vm::read_back::ReadBackRunner;
-use crate::vm::records::{destroy_vm, keep_stored_snapshot, verify_exit};
+use crate::vm::records::{destroy_vm, has_rebooted, keep_stored_snapshot, verify_exit};
 use crate::vm::restore::restore_vm;
 use crate::vm::storage_needs::serve_storage_needs;
 use crate::vm::transfers::save_vm;
@@ -136,7 +136,9 @@ impl VmTask {
                 .map(|is_exit_verified| Observation::Destroyed { is_exit_verified }),
         };
         match observation {
-            Some(Observation::Exited) => self.observe_exit().await,
+            Some(exit @ (Observation::Exited | Observation::MachineRebooted)) => {
+                self.observe_exit(exit).await
+            }
             Some(observation) => self.observe(observation),
             None => {}
         }
@@ -184,7 +186,7 @@ impl VmTask {
                 self.backoff = None;
                 return Some(output);
             }
-            Err(VmError::Exited) => self.observe_exit().await,
+            Err(VmError::Exited) => self.observe_exit(Observation::Exited).await,
             Err(error) => {
                 tracing::warn!(vm = %self.slot.key, operation = name, %error, "VM operation failed; retrying");
             }
@@ -195,7 +197,7 @@ impl VmTask {
         None
     }
 
-    async fn observe_exit(&mut self) {
+    async fn observe_exit(&mut self, exit: Observation) {
         let (Host { runtime, driver, .. }, vm) = (&*self.host, &self.slot.key);
         if let Ok(Some(reason)) =
             runtime.timeout(CONTROL_TIMEOUT, driver.read_exit_reason(vm)).await
@@ -203,7 +205,7 @@ impl VmTask {
             tracing::error!(%vm, reason, "VM exited");
             self.observe(Observation::ExitReason(ExitReason::new(reason)));
         }
-        self.observe(Observation::Exited);
+        self.observe(exit);
     }
 
     fn observe(&mut self, observation: Observation) {
@@ -272,7 +274,9 @@ async fn find_vm(host: &Arc<Host>, slot: &Arc<VmSlot>) -> Result<Observation, Vm
             *slot.vm.lock() = Some(vm);
             Ok(Observation::Found { is_frozen, contents })
         }
-        VmLookup::Unknown if !verify_exit(host, slot).await => Ok(Observation::NotFound),
-        VmLookup::Unknown | VmLookup::Exited => Ok(Observation::Exited),
+        VmLookup::Exited => Ok(Observation::Exited),
+        VmLookup::Unknown if verify_exit(host, slot).await => Ok(Observation::Exited),
+        VmLookup::Unknown if has_rebooted(host, slot).await => Ok(Observation::MachineRebooted),
+        VmLookup::Unknown => Ok(Observation::NotFound),
     }
 }

@@ -105,15 +105,15 @@ async fn destroy_succeeds_although_the_files_are_removed_only_later() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn agent_record_of_another_scope_proves_an_exit_only_after_a_reboot() {
+async fn agent_record_of_another_scope_proves_no_exit_and_shows_a_reboot() {
     let ((machine, driver, _vm), agent) =
         (start_machine::<ProcessMachine>().await, create_agent_key(1));
     driver.record_agent(&agent).await.unwrap();
     let path = machine.data_dir.join("agents.json");
     let record = fs::read_to_string(&path).unwrap();
     let has_machine_id = !record.contains(r#""machine_id":"""#);
-    for (fields, is_verified) in [
-        (&[][..], true),
+    for (fields, is_reboot) in [
+        (&[][..], false),
         (&["boot_id"], has_machine_id),
         (&["boot_id", "machine_id"], false),
         (&["pid_namespace"], false),
@@ -124,7 +124,9 @@ async fn agent_record_of_another_scope_proves_an_exit_only_after_a_reboot() {
             record.replace(&format!(r#""{field}":""#), &format!(r#""{field}":"other"#))
         };
         fs::write(&path, fields.iter().fold(record.clone(), change_field)).unwrap();
-        assert_eq!(driver.verify_exit(&create_key(2), &agent).await, is_verified, "{fields:?}");
+        let key = create_key(2);
+        assert_eq!(driver.verify_exit(&key, &agent).await, fields.is_empty(), "{fields:?}");
+        assert_eq!(driver.has_rebooted_since(&key, Some(&agent)).await, is_reboot, "{fields:?}");
     }
 }
 

@@ -16,6 +16,7 @@ use sandplane_runtime::Backoff;
 use sandplane_testpoint::is_bug_planted;
 
 use super::reconnection::wait_for_reachable_replica;
+use super::wall_deadline::WallTimes;
 use super::{CoordinatorLink, reject_reply};
 
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -43,7 +44,8 @@ pub(super) async fn send_heartbeats(link: Arc<CoordinatorLink>) -> Fenced {
         };
         let is_cancelled_early = is_bug_planted("r21_discards_late_grant");
         let timeout = if is_cancelled_early { retry_interval } else { timeouts.lease_duration };
-        let (last_sent_at, wall_millis) = (runtime.now(), link.read_wall_millis());
+        let wall_times = link.read_wall_times().await;
+        let last_sent_at = runtime.now();
         let silence = last_sent_at - last_reply_at;
         let index = *unanswered_index.insert(select_replica(link, unanswered_index));
         // An earlier request may have been lost in a partition that has since ended, and would hold
@@ -57,7 +59,7 @@ pub(super) async fn send_heartbeats(link: Arc<CoordinatorLink>) -> Fenced {
             match link.call_or_leave(index, HostRequest::Heartbeat { silence }, timeout).await? {
                 HostReply::Heartbeat(reply) => {
                     link.locate_leader(index);
-                    Ok((reply, wall_millis))
+                    Ok((reply, wall_times))
                 }
                 reply => Err(reject_reply(&reply)),
             }
@@ -72,12 +74,12 @@ pub(super) async fn send_heartbeats(link: Arc<CoordinatorLink>) -> Fenced {
                 () = reconnection => break,
             };
             match result {
-                Ok((sent_at, Ok((reply, wall_millis)))) => {
+                Ok((sent_at, Ok((reply, wall_times)))) => {
                     (backoff, is_failing, last_reply_at) = (None, false, runtime.now());
                     unanswered_index.take_if(|_| sent_at == last_sent_at);
                     let granted_timeouts = reply.timeouts;
                     if apply_reply(link, reply, sent_at) {
-                        link.set_wall_deadline(wall_millis, granted_timeouts.lease_duration);
+                        link.set_wall_deadline(wall_times, granted_timeouts.lease_duration);
                         let probe = wait_for_reachable_replica(link, sent_at, granted_timeouts);
                         reconnection.set(probe.fuse());
                         link.grant_signal.notify_one();
@@ -144,8 +146,8 @@ fn apply_reply(link: &CoordinatorLink, reply: HeartbeatReply, sent_at: Instant) 
     is_granted
 }
 
-/// A reply, with the wall time of its heartbeat in milliseconds.
-type HeartbeatResult = Result<(HeartbeatReply, i64), RequestFailure>;
+/// A reply, with the wall times of its heartbeat.
+type HeartbeatResult = Result<(HeartbeatReply, WallTimes), RequestFailure>;
 
 /// The heartbeats that still wait for their replies, oldest first, with the times of their sending.
 #[derive(Default)]

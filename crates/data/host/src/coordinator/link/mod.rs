@@ -81,6 +81,7 @@ pub struct CoordinatorLink {
     grant_signal: Notify,
     /// The end of the latest grant on the wall clock, in milliseconds since the Unix epoch.
     wall_deadline_millis: AtomicI64,
+    hardware_deadline: Mutex<wall_deadline::HardwareDeadline>,
     /// For each replica, signals that the host needs to know at once whether it leads.
     ping_signals: Vec<Notify>,
 }
@@ -170,6 +171,7 @@ impl CoordinatorLink {
             inventory_signal: Notify::new(),
             grant_signal: Notify::new(),
             wall_deadline_millis: AtomicI64::new(i64::MAX),
+            hardware_deadline: Mutex::default(),
             ping_signals,
         })
     }
