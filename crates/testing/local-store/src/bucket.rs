@@ -70,6 +70,14 @@ impl Bucket {
 
     /// Durably deletes the objects `keys`, and returns one result for each.
     pub(crate) fn delete_objects(&self, keys: &[String]) -> io::Result<Vec<io::Result<()>>> {
+        self.delete_and_sync(keys, sync_directory)
+    }
+
+    fn delete_and_sync(
+        &self,
+        keys: &[String],
+        sync: impl Fn(&Path) -> io::Result<()>,
+    ) -> io::Result<Vec<io::Result<()>>> {
         let mut directories = BTreeSet::new();
         let mut delete_object = |key: &String| {
             let _guard = self.lock_key(key);
@@ -77,12 +85,15 @@ impl Bucket {
             if self.keys.read().contains(key) {
                 self.allow_missing_file(fs::remove_file(&path))?;
                 self.keys.write().remove(key);
-                directories.extend(path.parent().map(Path::to_owned));
             }
+            // Another request may have removed the file, and not have synced its directory yet.
+            directories.extend(path.parent().map(Path::to_owned));
             Ok(())
         };
         let results = keys.iter().map(&mut delete_object).collect();
-        directories.iter().try_for_each(|directory| sync_directory(directory))?;
+        for directory in directories {
+            self.allow_missing_file(sync(&directory))?;
+        }
         Ok(results)
     }
 
@@ -135,4 +146,22 @@ fn index_directory(
 
 fn sync_directory(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_delete_succeeds_only_after_a_sync() -> io::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let (bucket, keys) = (Bucket::open(directory.path().to_owned())?, ["object".to_owned()]);
+        bucket.publish_object(&keys[0], NamedTempFile::new_in(&directory)?, |_| true)?;
+        for _ in 0..2 {
+            assert!(bucket.delete_and_sync(&keys, |_| Err(io::Error::other("no sync"))).is_err());
+        }
+        // The directory of a long key exists only once the key was written.
+        let results = bucket.delete_objects(&[keys[0].clone(), "k".repeat(1000)])?;
+        results.into_iter().collect()
+    }
 }
