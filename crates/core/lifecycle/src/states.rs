@@ -100,6 +100,13 @@ define_states! {
     }
 }
 
+impl HostHealth {
+    /// Returns whether the host cannot save sessions because of the object store.
+    pub fn is_store_fault(self) -> bool {
+        matches!(self, Self::StoreUnreachable | Self::WriteDenied)
+    }
+}
+
 define_states! {
     /// The request or report behind an event in a session's history.
     EventCause {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use futures::FutureExt;
 use futures::future::Shared;
@@ -50,6 +50,8 @@ pub(crate) struct Host {
     pub(crate) assignment_signal: Notify,
     pub(crate) eviction_pauses: Histogram,
     pub(crate) health_monitor: HealthMonitor,
+    /// Earlier agents had saved every write before this, in milliseconds since 1970.
+    pub(crate) inherited_clean_time: OnceLock<i64>,
     /// Completes when the agent's record is durable or has failed. No VM is created before that.
     pub(crate) agent_record: Shared<Task<()>>,
 }
@@ -125,6 +127,7 @@ impl Host {
             link: CoordinatorLink::new(registration, host.clone()),
             identity: registration.identity.clone(),
             health_monitor,
+            inherited_clean_time: OnceLock::new(),
         })
     }
 

@@ -161,7 +161,7 @@ async fn run_agent(
     cache_disk: Arc<dyn Disk>,
     registered: Arc<OnceLock<Arc<Host>>>,
 ) -> AgentError {
-    let store = Arc::new(write_access::WriteAccess::new(store));
+    let store = Arc::new(write_access::WriteAccess::new(store, runtime.clone()));
     let health_monitor = health::HealthMonitor::new(cache_disk.clone(), store.clone());
     let cache = ObjectCache::open(runtime.clone(), cache_disk.clone(), config.cache_bytes).await;
     let _space_task = runtime.spawn(cache.clone().watch_free_space());
@@ -183,6 +183,9 @@ async fn run_agent(
     let _report_task = host.runtime.spawn(reporter::examine_vms(host.clone()));
     let _lease_task = host.runtime.spawn(handler::watch_lease(host.clone()));
     let _health_task = host.runtime.spawn(health::watch_health(host.clone()));
+    let _clean_time_task = host
+        .runtime
+        .spawn(metrics::unsaved_age::record_clean_times(host.clone(), cache_disk.clone()));
     let _position_task =
         host.runtime.spawn(log_position::write_log_positions(host.clone(), cache_disk));
     let _access_task = host.runtime.spawn(write_access::watch_write_access(host.clone()));

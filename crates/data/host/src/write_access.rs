@@ -1,6 +1,7 @@
 //! Finding out whether the object store accepts this host's writes. A host that can only read would
 //! take sessions that it can never save.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +9,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use sandplane_runtime::{Backoff, ObjectBody, ObjectPage, ObjectStore, StoreError};
+use sandplane_runtime::{
+    Backoff, Instant, ObjectBody, ObjectPage, ObjectStore, Runtime, StoreError,
+};
 
 use crate::host::Host;
 
@@ -16,16 +19,41 @@ use crate::host::Host;
 const INITIAL_PROBE_DELAY: Duration = Duration::from_millis(20);
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(2);
 
-/// A store that remembers the latest verdict on a PUT.
+/// A store that remembers the latest verdict on a PUT, and the PUTs that await one.
 pub(crate) struct WriteAccess {
     store: Arc<dyn ObjectStore>,
     /// `None` until a PUT has succeeded or was denied.
     verdict: Mutex<Option<Result<(), StoreError>>>,
+    runtime: Runtime,
+    /// The start times of the open PUTs, by ascending numbers.
+    put_starts: Mutex<BTreeMap<u64, Instant>>,
+}
+
+/// Removes a PUT from [`WriteAccess::put_starts`] when it completes or is dropped.
+struct OpenPut<'a>(&'a WriteAccess, u64);
+
+impl Drop for OpenPut<'_> {
+    fn drop(&mut self) {
+        self.0.put_starts.lock().remove(&self.1);
+    }
 }
 
 impl WriteAccess {
-    pub(crate) fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self { store, verdict: Mutex::default() }
+    pub(crate) fn new(store: Arc<dyn ObjectStore>, runtime: Runtime) -> Self {
+        Self { store, verdict: Mutex::default(), runtime, put_starts: Mutex::default() }
+    }
+
+    fn record_put_start(&self) -> OpenPut<'_> {
+        let mut starts = self.put_starts.lock();
+        let number = starts.last_key_value().map_or(0, |(number, _)| number + 1);
+        starts.insert(number, self.runtime.now());
+        OpenPut(self, number)
+    }
+
+    /// Returns the age of the oldest open PUT, or zero. A store that swallows PUTs fails none of them.
+    pub(crate) fn get_oldest_put_age(&self) -> Duration {
+        let starts = self.put_starts.lock();
+        starts.values().next().map_or(Duration::ZERO, |&start| self.runtime.now() - start)
     }
 
     /// Returns the store's answer if the latest verdict is a denial.
@@ -37,6 +65,7 @@ impl WriteAccess {
 #[async_trait]
 impl ObjectStore for WriteAccess {
     async fn put(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
+        let _open_put = self.record_put_start();
         let result = self.store.put(key, data).await;
         if let Ok(()) | Err(StoreError::Denied(_)) = result {
             let previous = self.verdict.lock().replace(result.clone());

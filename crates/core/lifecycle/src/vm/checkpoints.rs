@@ -93,6 +93,8 @@ pub struct DirtySizes {
 pub(super) struct Checkpoints {
     /// The saved snapshot holds every write before this.
     clean_at: Instant,
+    /// Whether a measurement or an upload has set `clean_at`.
+    is_clean_time_verified: bool,
     /// Set while the VM is known or presumed to have unsaved writes, to a time before them.
     pub(super) unsaved_since: Option<Instant>,
     /// Whether a request was open after `clean_at`.
@@ -148,7 +150,7 @@ impl Checkpoints {
     /// Records that the saved snapshot holds every write before `examined_at`.
     pub(super) fn record_save(&mut self) {
         self.uploaded_bytes += self.pending_bytes.take().unwrap_or(0);
-        self.clean_at = self.examined_at;
+        (self.clean_at, self.is_clean_time_verified) = (self.examined_at, true);
         self.unsaved_since = self.unexamined_since;
         self.has_unsaved_requests = self.unexamined_since.is_some();
     }
@@ -166,6 +168,17 @@ impl Checkpoints {
 }
 
 impl VmMachine {
+    /// Returns a time before which the saved snapshot holds every write, unless the VM is retired.
+    /// It does not cover [`Self::may_have_inherited_writes`].
+    pub fn get_clean_time(&self) -> Option<Instant> {
+        (self.intent() != Some(Intent::Retire)).then_some(self.checkpoints.clean_at)
+    }
+
+    /// Returns whether the VM may hold unsaved writes from before the agent's start.
+    pub fn may_have_inherited_writes(&self) -> bool {
+        (self.was_listed || self.was_found) && !self.checkpoints.is_clean_time_verified
+    }
+
     /// Decides on a background checkpoint of a VM that has no upload.
     pub(super) fn next_checkpoint_action(
         &mut self,

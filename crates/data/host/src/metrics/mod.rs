@@ -1,6 +1,7 @@
 //! The agent's metrics, read at the time of each scrape.
 
 pub(crate) mod restores;
+pub(crate) mod unsaved_age;
 pub(crate) mod uploads;
 
 use prometheus_client::metrics::counter::ConstCounter;
@@ -26,6 +27,16 @@ pub(crate) fn collect_metrics(host: &Host) -> Registry {
             upload_count as f64,
         ),
         ("restores_in_flight", "VMs that are being restored", stats.restores_in_flight as f64),
+        (
+            "store_is_failing",
+            "1 while the object store is unreachable or denies writes",
+            host.get_health().is_store_fault().into(),
+        ),
+        (
+            "oldest_put_age_seconds",
+            "Age of the oldest write to the object store that has no answer",
+            host.health_monitor.write_access.get_oldest_put_age().as_secs_f64(),
+        ),
         (
             "bulk_window",
             "Background reads that the host sends at a time; falls when the store is congested",

@@ -3,9 +3,10 @@
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use sandplane_lifecycle::Instant;
+use sandplane_lifecycle::{Instant, VmMachine};
 use sandplane_protocol::node::UploadProgress;
 
+use super::unsaved_age::compute_max_age;
 use crate::host::{Host, HostState};
 
 /// Creates the histogram of `forced_eviction_pause_seconds`: 25 ms to 410 s.
@@ -15,9 +16,7 @@ pub(crate) fn create_pause_histogram() -> Histogram {
 
 pub(crate) fn register_upload_metrics(registry: &mut Registry, host: &Host, state: &HostState) {
     let now = host.runtime.now();
-    let unsaved_times =
-        state.vms.values().filter_map(|slot| slot.machine.lock().get_unsaved_since());
-    let oldest_unsaved = unsaved_times.fold(now, Instant::min);
+    let unsaved_age = compute_max_age(host, state, VmMachine::get_unsaved_since);
     let pending_bytes: u64 =
         describe_uploads(state, now).map(|it| it.total_bytes - it.done_bytes).sum();
     registry.register(
@@ -28,7 +27,7 @@ pub(crate) fn register_upload_metrics(registry: &mut Registry, host: &Host, stat
     registry.register(
         "unsaved_age_seconds",
         "Upper bound on the age of the oldest known write that no saved snapshot holds",
-        ConstGauge::new((now - oldest_unsaved).as_secs_f64()),
+        ConstGauge::new(unsaved_age.as_secs_f64()),
     );
     registry.register(
         "upload_window",
