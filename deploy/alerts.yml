@@ -34,12 +34,12 @@ groups:
           summary: "The coordinators' state is older than a host's"
           runbook: docs/production.md#sandplaneepochalarm
       - alert: SandplaneHostsSilent
-        expr: max by (state) (sandplane_hosts{state=~"suspect|expired"}) > 0
+        expr: max(sum without (state) (sandplane_hosts{state=~"suspect|expired"}) + sandplane_undrained_lost_hosts) > 0
         for: 1m
         labels:
           severity: ticket
         annotations:
-          summary: "{{ $value }} hosts are {{ $labels.state }}"
+          summary: "{{ $value }} hosts are suspect, expired or lost"
           runbook: docs/production.md#sandplanehostssilent
       - alert: SandplaneSessionsUnreachable
         expr: max(sandplane_sessions{state="unreachable"}) > 0
@@ -49,6 +49,13 @@ groups:
         annotations:
           summary: "{{ $value }} sessions are on hosts whose leases have expired"
           runbook: docs/production.md#sandplanesessionsunreachable
+      - alert: SandplaneSessionsLost
+        expr: max(sandplane_lost_sessions) > 0
+        labels:
+          severity: ticket
+        annotations:
+          summary: "{{ $value }} sessions are dead or need a rollback because their hosts are lost"
+          runbook: docs/production.md#sandplanesessionslost
       - alert: SandplaneResumesFailing
         expr: sum(rate(sandplane_resume_failures_total[5m])) > 0.1
         for: 5m
@@ -82,12 +89,15 @@ groups:
           summary: "Replica {{ $labels.instance }} cannot delete objects, so deleted sessions keep their data"
           runbook: docs/production.md#sandplanecollectionfailures
       - alert: SandplaneStoreErrors
-        expr: rate(sandplane_host_store_retries_total[5m]) / rate(sandplane_host_store_requests_total[5m]) > 0.05
+        expr: >-
+          rate(sandplane_host_store_retries_total[5m]) / rate(sandplane_host_store_requests_total[5m]) > 0.05
+          or max_over_time(sandplane_host_store_is_failing[1m]) > 0
+          or max_over_time(sandplane_host_oldest_put_age_seconds[5m]) > 60
         for: 10m
         labels:
           severity: ticket
         annotations:
-          summary: "More than 5% of the store requests of {{ $labels.instance }} fail"
+          summary: "Store requests of {{ $labels.instance }} fail or get no answer"
           runbook: docs/production.md#sandplanestoreerrors
       - alert: SandplaneInvalidReads
         expr: increase(sandplane_host_invalid_reads_total[15m]) > 0

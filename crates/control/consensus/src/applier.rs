@@ -93,6 +93,7 @@ impl<M: StateMachine> Node<M> {
         };
         drop_in_background(replaced);
         (self.on_apply)(Applied::Snapshot);
+        self.log.record_apply(position.index);
         self.applied_position.set(Some(position));
         Ok(())
     }
@@ -175,6 +176,7 @@ impl<M: StateMachine> RaftStateMachine<Types> for Applier<M> {
                 batch.into_iter().collect::<io::Result<_>>()?;
             self.0.apply_entries(entries).await?;
             let position = self.0.state.read().position;
+            self.0.log.record_apply(position.unwrap_or_default().index);
             self.0.applied_position.set(position);
             // A writer awaits its responders in order, so it wakes only once.
             responders.into_iter().rev().flatten().for_each(|responder| responder.send(()));

@@ -42,6 +42,8 @@ pub enum Applied<E> {
     Entry(E),
     /// The whole state was replaced.
     Snapshot,
+    /// The replica has caught up. The entries before this may have been committed long ago.
+    CaughtUp,
 }
 
 /// Called in log order after each change is visible to `Replica::read`. It may read the state, and

@@ -159,6 +159,12 @@ impl<M: StateMachine> Replica<M> {
         has_contact && self.has_caught_up() && node.stop_reason.get().is_none()
     }
 
+    /// Returns whether a write to the replica's disk, or the commit of its next entry, has been
+    /// pending for longer than `request_timeout`.
+    pub fn is_stalled(&self) -> bool {
+        self.node.log.progress.get_stall_duration() > self.node.config.tuning.request_timeout
+    }
+
     /// Completes when the replica has stopped because of an error, such as a failed disk write.
     /// It acknowledges nothing afterwards, and the process should exit.
     pub async fn wait_for_failure(&self) -> ReplicaError {

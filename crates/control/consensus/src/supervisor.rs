@@ -23,7 +23,7 @@ use crate::slowdown::Slowdown;
 use crate::snapshots::{self, SnapshotStore};
 use crate::state_lock::StateLock;
 use crate::types::Position;
-use crate::{Backup, FormatError, OnApply, ReplicaConfig, StartError, StateMachine};
+use crate::{Applied, Backup, FormatError, OnApply, ReplicaConfig, StartError, StateMachine};
 
 /// Loads the disk and spawns the replica's tasks. Needs no peer.
 pub(crate) async fn start_node<M: StateMachine>(
@@ -210,6 +210,7 @@ async fn finish_recovery<M: StateMachine>(node: &Node<M>, raft: &Raft<M>) {
     }
     raft.runtime_config().elect(true);
     node.establish_group_id().await;
+    (node.on_apply)(Applied::CaughtUp);
     node.is_recovered.store(true, Ordering::SeqCst);
     tracing::info!(replica_id = node.config.id, "the replica has caught up");
 }

@@ -3,6 +3,7 @@
 export interface Host {
   id: string;
   state: string;
+  is_draining: boolean;
   health: string;
   vm_count: number;
   generation: number;
@@ -14,7 +15,10 @@ export interface Replica {
   status: { is_leader: boolean; is_ready: boolean; term: number; applied_index: number } | null;
 }
 export interface Overview {
+  is_stale: boolean;
   sessions: Record<string, number>;
+  deleted_count: number;
+  are_resumes_partial: boolean;
   hosts: Host[];
   replicas: Replica[];
   resumes: { count: number; p50_seconds: number; p99_seconds: number; max_seconds: number } | null;
@@ -32,7 +36,7 @@ export interface UploadList {
   is_partial: boolean;
 }
 export interface HistoryEvent {
-  time: string;
+  time: string | null;
   cause: string;
   state: string;
   epoch: number;

@@ -16,7 +16,8 @@ import { chromium } from "playwright-core";
 const { SANDPLANE_PROGRAM: program = "sandplane", CHROMIUM_PROGRAM: executablePath } = process.env;
 const TIMEOUT_MS = 180_000;
 
-test("an operator watches a drain and reads a session's history", async () => {
+/** Starts a cluster with the session `s1`, and opens its first replica's page. @param {import("node:test").TestContext} context */
+async function openDashboard(context) {
   const directory = mkdtempSync(join(tmpdir(), "dashboard-"));
   const options = { env: { SANDPLANE_CLUSTER: directory } };
   const runCli = (/** @type {string} */ command, input = Buffer.alloc(0)) =>
@@ -24,60 +25,125 @@ test("an operator watches a drain and reads a session's history", async () => {
   const browser = await chromium.launch({ executablePath });
   const dev = spawn(program, ["dev", "--data-dir", directory, "--port", "0", "--hosts", "2"], {
     env: {},
+    stdio: "ignore",
   });
   const exit = once(dev, "exit");
-  try {
-    const descriptionFile = join(directory, "cluster.json");
-    while (!existsSync(descriptionFile) && dev.exitCode === null) await setTimeout(50);
-    const cluster = JSON.parse(readFileSync(descriptionFile, "utf8"));
-    const { host } = JSON.parse(
-      runCli("session create s1 --memory 16MiB --disk 16MiB --json").toString(),
-    );
-    runCli("fleet throttle --upload-bandwidth 10kB");
-    runCli("session write s1", randomBytes(8 << 20));
-
-    const page = await browser.newPage();
-    page.setDefaultTimeout(TIMEOUT_MS);
-    /** @type {Error[]} */
-    const scriptErrors = [];
-    page.on("pageerror", (error) => scriptErrors.push(error));
-    page.on("dialog", (dialog) => dialog.accept());
-    const waitForText = (/** @type {string} */ selector, /** @type {string | RegExp} */ hasText) =>
-      page.locator(selector, { hasText }).first().waitFor();
-    const submitInput = async (/** @type {string} */ selector, /** @type {string} */ value) => {
-      await page.fill(selector, value);
-      await page.press(selector, "Enter");
-    };
-
-    await page.goto(`${cluster.coordinators[0].url}/dashboard`);
-    await submitInput("#token", "wrong-token");
-    await waitForText("#error", "failed");
-    assert.equal(await page.isVisible("#content"), false);
-    await submitInput("#token", cluster.api_token);
-    await waitForText("#sessions .active b", /^1$/);
-    await waitForText("#replicas", "leader");
-
-    await page.click(`[data-host="${host}"]`);
-    await page.click("#drain");
-    await waitForText("#uploads tr:has(progress)", "s1");
-    runCli("fleet throttle --upload-bandwidth unlimited");
-    await waitForText("#legend", "1 drained");
-    await page.click("#undrain");
-    await waitForText("#legend", "2 ready");
-    runCli("session resume s1");
-    await waitForText("#resumes .count b", /^1$/);
-
-    assert.throws(() => runCli("session evict s1 --epoch 1"));
-    await submitInput("#session-id", "s1");
-    await waitForText("#history", "drain");
-    await waitForText("#history .problem", "rejected: epoch 1");
-    await submitInput("#session-id", "<i>s2</i>");
-    await waitForText("#history-error", "<i>s2</i>");
-    assert.deepEqual(scriptErrors, []);
-  } finally {
+  /** @type {Error[]} */
+  const scriptErrors = [];
+  context.after(async () => {
     await browser.close();
     dev.kill();
     await exit;
     rmSync(directory, { recursive: true });
+    assert.deepEqual(scriptErrors, []);
+  });
+  const descriptionFile = join(directory, "cluster.json");
+  while (!existsSync(descriptionFile) && dev.exitCode === null) await setTimeout(50);
+  const cluster = JSON.parse(readFileSync(descriptionFile, "utf8"));
+  const { host } = JSON.parse(
+    runCli("session create s1 --memory 16MiB --disk 16MiB --json").toString(),
+  );
+  const page = await browser.newPage();
+  page.setDefaultTimeout(TIMEOUT_MS);
+  page.on("pageerror", (error) => scriptErrors.push(error));
+  page.on("dialog", (dialog) => dialog.accept());
+  const waitForText = (/** @type {string} */ selector, /** @type {string | RegExp} */ hasText) =>
+    page.locator(selector, { hasText }).first().waitFor();
+  const submitInput = async (/** @type {string} */ selector, /** @type {string} */ value) => {
+    await page.fill(selector, value);
+    await page.press(selector, "Enter");
+  };
+  await page.goto(`${cluster.coordinators[0].url}/dashboard`);
+  return { cluster, host, page, runCli, waitForText, submitInput };
+}
+
+/** Stops the processes of `nodes` during `steps`. @param {{pid: number}[]} nodes @param {() => Promise<void>} steps */
+async function pauseNodes(nodes, steps) {
+  nodes.forEach(({ pid }) => process.kill(pid, "SIGSTOP"));
+  try {
+    await steps();
+  } finally {
+    nodes.forEach(({ pid }) => process.kill(pid, "SIGCONT"));
   }
+}
+
+test("an operator watches a drain and reads a session's history", async (context) => {
+  const { cluster, host, page, runCli, waitForText, submitInput } = await openDashboard(context);
+  runCli("fleet throttle --upload-bandwidth 10kB");
+  runCli("session write s1", randomBytes(8 << 20));
+
+  await submitInput("#token", "wrong-token");
+  await waitForText("#error", "failed");
+  assert.equal(await page.isVisible("#content"), false);
+  await submitInput("#token", cluster.api_token);
+  await waitForText("#sessions .active b", /^1$/);
+  await waitForText("#replicas", "leader");
+
+  await page.click(`[data-host="${host}"]`);
+  await page.click("#drain");
+  await waitForText("#uploads tr:has(progress)", "s1");
+  runCli("fleet throttle --upload-bandwidth unlimited");
+  await waitForText("#legend", "1 drained");
+  await page.click("#undrain");
+  await waitForText("#legend", "2 ready");
+  runCli("session resume s1");
+  await waitForText("#resumes .count b", /^1$/);
+
+  assert.throws(() => runCli("session evict s1 --epoch 1"));
+  await submitInput("#session-id", "s1");
+  await waitForText("#history", "drain");
+  await waitForText("#history .problem", "rejected: epoch 1");
+  await submitInput("#session-id", "<i>s2</i>");
+  await waitForText("#history-error", "<i>s2</i>");
+  for (const id of [".", ".."]) {
+    await submitInput("#session-id", id);
+    await waitForText("#history-error", `"${id}" is an invalid session id`);
+  }
+
+  await submitInput("#session-id", "s1");
+  await waitForText("#history", "drain");
+  runCli("session delete s1");
+  await waitForText("#history", "delete");
+  await waitForText("#sessions .deleted b", /^1$/);
+  assert.equal(await page.textContent("#sessions .dead b"), "0");
+
+  await page.click("#sign-out");
+  await submitInput("#token", "\u201cwrong-token\u201d");
+  await waitForText("#error", "ASCII");
+  assert.equal(await page.isVisible("#sign-in"), true);
+  assert.doesNotMatch((await page.textContent("#content")) ?? "", /\d+ ready|host-|delete/);
+});
+
+test("the page shows each outage", async (context) => {
+  const { cluster, host, page, runCli, waitForText, submitInput } = await openDashboard(context);
+  await submitInput("#token", cluster.api_token);
+  await waitForText("#resumes-note", "incomplete");
+
+  runCli("session write s1", randomBytes(4096));
+  await pauseNodes([cluster.store], async () => {
+    runCli("session evict s1");
+    await waitForText("#problems", "store_unreachable");
+    await page.locator(`#hosts .unhealthy[data-host="${host}"]`).waitFor();
+    assert.throws(() => runCli("fleet status"), /the object store is unreachable/);
+  });
+  await waitForText("#sessions .idle b", /^1$/);
+
+  await page.click(`[data-host="${host}"]`);
+  const agents = cluster.hosts.filter((/** @type {{id: string}} */ { id }) => id === host);
+  await pauseNodes(agents, async () => {
+    await waitForText("#host-details", /(suspect|expired), no heartbeat/);
+    await page.click("#drain");
+    await waitForText("#host-details", "drain pending");
+  });
+
+  await pauseNodes(cluster.coordinators.slice(0, 1), () => waitForText("#age", /\d+ s old/));
+  await page.locator("#content:not(.stale)").waitFor();
+
+  await pauseNodes(cluster.coordinators.slice(1), async () => {
+    await waitForText("#problems", "no quorum");
+    await page.click("#undrain");
+    await waitForText("#host-error", "may still be applied");
+    await page.click(`#hosts button:not([data-host="${host}"])`);
+    assert.equal(await page.textContent("#host-error"), "");
+  });
 });

@@ -1,10 +1,19 @@
 // Signs in, polls the API and handles the controls.
 
-import { getElement, renderHistory, renderHosts, renderOverview, renderUploads } from "./views.js";
+import {
+  clearViews,
+  getElement,
+  renderAge,
+  renderHistory,
+  renderHosts,
+  renderOverview,
+  renderUploads,
+} from "./views.js";
 
 /** @import { Host } from "./api.js" */
 
 const REFRESH_INTERVAL_MS = 2000;
+const AGE_INTERVAL_MS = 500;
 const REQUEST_TIMEOUT_MS = 15000;
 const TOKEN_KEY = "sandplane-token";
 
@@ -12,6 +21,17 @@ const TOKEN_KEY = "sandplane-token";
 let hosts = [];
 /** @type {string | undefined} */
 let selectedHostId;
+/** @type {string | undefined} The session whose history is shown. */
+let sessionId;
+/** @type {number | undefined} When the overview arrived. */
+let overviewTime;
+/** @type {Host | undefined} The host as it was before a request whose outcome is unknown. */
+let unconfirmedHost;
+/** Ends the open requests when the token changes. */
+let tokenScope = new AbortController();
+
+/** The server has answered with a 4xx, so it has applied nothing. */
+class Refusal extends Error {}
 
 /** @param {string} id */
 function readInput(id) {
@@ -22,12 +42,17 @@ function findSelectedHost() {
   return hosts.find((host) => host.id === selectedHostId);
 }
 
-/** @param {string | null} token */
+/** Removes all data. It is shown again once a replica has accepted `token`. @param {string | null} token */
 function setToken(token) {
   if (token) sessionStorage.setItem(TOKEN_KEY, token);
   else sessionStorage.removeItem(TOKEN_KEY);
+  tokenScope.abort();
+  tokenScope = new AbortController();
+  hosts = [];
+  selectedHostId = sessionId = overviewTime = unconfirmedHost = undefined;
+  clearViews();
   getElement("sign-in").hidden = token !== null;
-  getElement("content").hidden = getElement("sign-out").hidden = token === null;
+  getElement("sign-out").hidden = token === null;
 }
 
 /** Sends a GET, or a POST if there is a `body`. @param {string} path @param {object} [body] */
@@ -39,68 +64,117 @@ async function callApi(path, body) {
       "Content-Type": "application/json",
     },
     body: JSON.stringify(body),
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    signal: AbortSignal.any([tokenScope.signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
   });
   const result = await response.json();
-  if (response.status === 401 || response.status === 403) setToken(null);
-  if (!response.ok) throw new Error(result.message);
+  if (response.status === 401 || response.status === 403) {
+    setToken(null);
+    getElement("error").textContent = `The sign-in failed: ${result.message}`;
+  }
+  if (!response.ok) throw new (response.status < 500 ? Refusal : Error)(result.message);
   return result;
 }
 
-/** Runs `action`, and shows its error in the element `id`. @param {string} id @param {() => Promise<void>} action */
-async function reportErrors(id, action) {
-  try {
-    await action();
-    getElement(id).textContent = "";
-  } catch (error) {
-    getElement(id).textContent = `The request failed: ${/** @type {Error} */ (error).message}`;
+/**
+ * Passes the response for `path` to `render`, or shows its error in the element `errorId`.
+ * @param {string} path @param {string} errorId @param {(result: any) => void} render
+ * @param {() => boolean} isCurrent whether the view still shows `path`
+ */
+async function loadView(path, errorId, render, isCurrent = () => true) {
+  const { signal } = tokenScope;
+  const [outcome] = await Promise.allSettled([callApi(path)]);
+  if (signal.aborted || !isCurrent()) return;
+  const isFailed = outcome.status === "rejected";
+  getElement(errorId).textContent = isFailed ? `The request failed: ${outcome.reason.message}` : "";
+  render(isFailed ? undefined : outcome.value);
+}
+
+function loadOverview() {
+  return loadView("overview", "error", (overview) => {
+    if (!overview) return;
+    [hosts, overviewTime] = [overview.hosts, Date.now()];
+    const selected = findSelectedHost();
+    if (unconfirmedHost && unconfirmedHost.generation !== selected?.generation) clearHostError();
+    renderOverview(overview);
+    renderHosts(hosts, selected);
+    renderAge(0);
+  });
+}
+
+async function loadHistory() {
+  const id = sessionId;
+  if (id === undefined) return;
+  await loadView(
+    `sessions/${encodeURIComponent(id)}/history`,
+    "history-error",
+    (history) => renderHistory(history?.events ?? []),
+    () => id === sessionId,
+  );
+}
+
+/** Calls `load` in every interval in which the page is visible. @param {() => Promise<void>} load */
+async function pollView(load) {
+  for (;;) {
+    if (sessionStorage.getItem(TOKEN_KEY) && !document.hidden) await load();
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
   }
 }
 
-async function refreshViews() {
-  if (!sessionStorage.getItem(TOKEN_KEY) || document.hidden) return;
-  await reportErrors("error", async () => {
-    const overview = await callApi("overview");
-    hosts = overview.hosts;
-    renderOverview(overview);
-    renderHosts(hosts, findSelectedHost());
-    renderUploads(await callApi("uploads"));
-  });
+function clearHostError() {
+  unconfirmedHost = undefined;
+  getElement("host-error").textContent = "";
+}
+
+/** @param {string} operation `drain` or `undrain` */
+async function changeSelectedHost(operation) {
+  const host = findSelectedHost();
+  if (!host || !confirm(`${getElement(operation).textContent} ${host.id}?`)) return;
+  clearHostError();
+  try {
+    await callApi(`hosts/${host.id}/${operation}`, { generation: host.generation });
+  } catch (error) {
+    if (host.id !== selectedHostId) return;
+    unconfirmedHost = error instanceof Refusal ? undefined : host;
+    const outcome = unconfirmedHost ? "is unconfirmed, and may still be applied" : "was refused";
+    getElement("host-error").textContent =
+      `The ${operation} of ${host.id} ${outcome}: ${/** @type {Error} */ (error).message}`;
+  }
+  await loadOverview();
 }
 
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  setToken(readInput("token") || null);
+  const token = readInput("token");
   /** @type {HTMLFormElement} */ (event.target).reset();
-  void refreshViews();
+  if (/^[ -~]+$/.test(token)) {
+    setToken(token);
+    void loadOverview();
+  } else {
+    getElement("error").textContent = "The sign-in failed: a token has only ASCII characters";
+  }
 });
 getElement("sign-out").addEventListener("click", () => setToken(null));
 getElement("hosts").addEventListener("click", (event) => {
-  selectedHostId = /** @type {HTMLElement} */ (event.target).dataset.host ?? selectedHostId;
+  const id = /** @type {HTMLElement} */ (event.target).dataset.host ?? selectedHostId;
+  if (id !== selectedHostId) clearHostError();
+  selectedHostId = id;
   renderHosts(hosts, findSelectedHost());
 });
 for (const operation of ["drain", "undrain"]) {
-  getElement(operation).addEventListener("click", () =>
-    reportErrors("host-error", async () => {
-      const host = findSelectedHost();
-      if (!host || !confirm(`${getElement(operation).textContent} ${host.id}?`)) return;
-      await callApi(`hosts/${host.id}/${operation}`, { generation: host.generation });
-      await refreshViews();
-    }),
-  );
+  getElement(operation).addEventListener("click", () => changeSelectedHost(operation));
 }
 getElement("history-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  void reportErrors("history-error", async () => {
-    renderHistory([]);
-    renderHistory(
-      (await callApi(`sessions/${encodeURIComponent(readInput("session-id"))}/history`)).events,
-    );
-  });
+  const id = readInput("session-id");
+  // A browser removes these path segments, so the server cannot refuse them.
+  sessionId = ["", ".", ".."].includes(id) ? undefined : id;
+  getElement("history-error").textContent = sessionId ? "" : `"${id}" is an invalid session id`;
+  renderHistory([]);
+  void loadHistory();
 });
 
 setToken(sessionStorage.getItem(TOKEN_KEY));
-for (;;) {
-  await refreshViews();
-  await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
-}
+setInterval(() => renderAge(Date.now() - (overviewTime ?? Date.now())), AGE_INTERVAL_MS);
+void pollView(loadOverview);
+void pollView(() => loadView("uploads", "uploads-error", renderUploads));
+void pollView(loadHistory);

@@ -3,7 +3,11 @@
 /** @import { HistoryEvent, Host, Overview, Replica, UploadList } from "./api.js" */
 
 const HOST_STATES = ["ready", "draining", "drained", "suspect", "expired", "lost"];
+/** The states of hosts that send heartbeats. The health of the others is outdated. */
+const LIVE_STATES = ["ready", "draining", "drained"];
 const MAX_UPLOAD_ROWS = 20;
+/** A refresh interval, plus the time for which an overview waits for a silent replica. */
+const MAX_CURRENT_AGE_MS = 5000;
 
 /** @param {string} id */
 export function getElement(id) {
@@ -45,12 +49,57 @@ function renderCards(id, cards) {
   );
 }
 
+/** Hides the page's content, and removes every figure and message. */
+export function clearViews() {
+  getElement("content").hidden = true;
+  document
+    .querySelectorAll("[role=alert], table, .cards, .note, #legend, #hosts")
+    .forEach((element) => element.replaceChildren());
+  /** @type {HTMLFormElement} */ (getElement("history-form")).reset();
+  renderHosts([], undefined);
+}
+
+/** @param {number} ageMs the time since the overview arrived */
+export function renderAge(ageMs) {
+  const isStale = ageMs > MAX_CURRENT_AGE_MS;
+  getElement("content").classList.toggle("stale", isStale);
+  getElement("age").textContent = isStale
+    ? `The figures are ${Math.round(ageMs / 1000)} s old.`
+    : "";
+}
+
+/** @param {Host} host */
+function isUnhealthy({ state, health }) {
+  return LIVE_STATES.includes(state) && health !== "healthy";
+}
+
 /** @param {Overview} overview */
-export function renderOverview({ sessions, resumes, replicas }) {
+function listProblems({ is_stale, replicas, hosts }) {
+  const readyCount = replicas.filter((replica) => replica.status?.is_ready).length;
+  const problems = [];
+  if (2 * readyCount <= replicas.length) problems.push("This replica finds no quorum.");
+  if (is_stale) problems.push("It is not ready, so its sessions and hosts may be outdated.");
+  const healths = hosts.filter(isUnhealthy).map((host) => host.health);
+  for (const health of new Set(healths)) {
+    const count = healths.filter((other) => other === health).length;
+    problems.push(`Hosts with ${health}: ${count}.`);
+  }
+  return problems;
+}
+
+/** @param {Overview} overview */
+export function renderOverview(overview) {
+  const { sessions, deleted_count, resumes, are_resumes_partial, replicas } = overview;
+  getElement("content").hidden = false;
+  getElement("problems").textContent = listProblems(overview).join(" ");
+  const counts = { ...sessions, dead: sessions.dead - deleted_count, deleted: deleted_count };
   renderCards(
     "sessions",
-    Object.entries(sessions).map(([state, count]) => [state, count.toLocaleString("en")]),
+    Object.entries(counts).map(([state, count]) => [state, count.toLocaleString("en")]),
   );
+  getElement("resumes-note").textContent = are_resumes_partial
+    ? "May be incomplete: a replica is silent, or started in the last 5 minutes."
+    : "";
   const formatSeconds = (/** @type {number | undefined} */ seconds) =>
     seconds === undefined ? "–" : `${Math.round(seconds * 1000).toLocaleString("en")} ms`;
   renderCards("resumes", [
@@ -75,8 +124,10 @@ function createReplicaRow({ id, status, error }) {
 }
 
 /** @param {Host} host */
-function describeHost({ id, state, health, vm_count, incarnation }) {
-  return `${id}: ${state}, ${health}, ${vm_count} VMs, incarnation ${incarnation}`;
+function describeHost({ id, state, is_draining, health, vm_count, incarnation }) {
+  const silence = is_draining ? "no heartbeat, drain pending" : "no heartbeat";
+  const condition = LIVE_STATES.includes(state) ? health : silence;
+  return `${id}: ${state}, ${condition}, ${vm_count} VMs, incarnation ${incarnation}`;
 }
 
 /**
@@ -89,7 +140,7 @@ export function renderHosts(hosts, selected) {
   const maxVmCount = hosts.reduce((maximum, host) => Math.max(maximum, host.vm_count), 1);
   hosts.forEach((host, index) => {
     const square = squares[index] ?? map.appendChild(createElement("button", []));
-    square.className = host.state;
+    square.className = isUnhealthy(host) ? "unhealthy" : host.state;
     square.title = describeHost(host);
     square.dataset.host = host.id;
     square.ariaPressed = `${host === selected}`;
@@ -100,16 +151,19 @@ export function renderHosts(hosts, selected) {
     hosts.filter((host) => host.state === state).length;
   getElement("legend").replaceChildren(
     ...HOST_STATES.map((state) => createElement("span", [`${countHosts(state)} ${state}`], state)),
+    createElement("span", [`${hosts.filter(isUnhealthy).length} of these unhealthy`], "unhealthy"),
   );
-  if (selected) {
-    getElement("host-details").textContent = describeHost(selected);
-    getElement("drain").hidden = selected.state.startsWith("drain");
-    getElement("undrain").hidden = selected.state === "ready";
-  }
+  getElement("host-details").textContent = selected
+    ? describeHost(selected)
+    : "Select a host. A square fills with the host's VM count.";
+  getElement("drain").hidden = !selected || selected.is_draining;
+  getElement("undrain").hidden = !selected?.is_draining;
 }
 
-/** @param {UploadList} list */
-export function renderUploads({ uploads, silent_hosts, is_partial }) {
+/** @param {UploadList | undefined} list */
+export function renderUploads(list) {
+  if (!list) return ["uploads", "uploads-note"].forEach((id) => getElement(id).replaceChildren());
+  const { uploads, silent_hosts, is_partial } = list;
   const rows = uploads.slice(0, MAX_UPLOAD_ROWS).map((upload) => {
     const bar = document.createElement("progress");
     bar.value = upload.done_bytes / Math.max(upload.total_bytes, 1);
@@ -134,7 +188,7 @@ export function renderHistory(events) {
   const rows = events.map((event) => {
     const state = event.rollback_required ? `${event.state} (rollback required)` : event.state;
     const result = event.rejection ? `rejected: ${event.rejection}` : state;
-    const time = event.time.slice(5, 19).replace("T", " ");
+    const time = event.time?.slice(5, 19).replace("T", " ") ?? "unknown";
     return createRow(
       [time, `${event.epoch}`, event.cause, event.host ?? "", result],
       event.rejection !== null,

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -30,7 +31,10 @@ pub(crate) struct Changes {
     /// Sessions without a record whose VMs hosts have reported.
     pub(crate) unknown_sessions: WorkSet<SessionId>,
     pub(crate) history: Mutex<History>,
-    resume_timers: Mutex<ResumeTimers>,
+    /// Until it is set, entries are applied long after their commits, so their times are unknown.
+    has_caught_up: AtomicBool,
+    /// Lock order: the state, then this.
+    pub(crate) resume_timers: Mutex<ResumeTimers>,
     /// The end time, session and duration of each resume that is not recorded yet.
     pub(crate) completed_resumes: WorkSet<(Instant, SessionId, Duration)>,
     replica_index: usize,
@@ -47,6 +51,7 @@ impl Changes {
             movable_restores: WorkSet::new(),
             unknown_sessions: WorkSet::new(),
             history: Mutex::default(),
+            has_caught_up: AtomicBool::new(false),
             resume_timers: Mutex::default(),
             completed_resumes: WorkSet::new(),
             replica_index: config.peers.range(..config.id).count(),
@@ -55,18 +60,23 @@ impl Changes {
     }
 
     pub(crate) fn record(&self, applied: Applied<Effect>, runtime: &Runtime) {
-        let Applied::Entry(effect) = applied else {
-            *self.resume_timers.lock() = ResumeTimers::default();
-            return self.notify_all_sessions();
+        let effect = match applied {
+            Applied::Entry(effect) => effect,
+            Applied::CaughtUp => return self.has_caught_up.store(true, Ordering::Relaxed),
+            Applied::Snapshot => {
+                *self.resume_timers.lock() = ResumeTimers::default();
+                return self.notify_all_sessions();
+            }
         };
+        let has_caught_up = self.has_caught_up.load(Ordering::Relaxed);
         if !effect.events.is_empty() {
-            let unix_millis = runtime.wall_time().as_millisecond();
+            let unix_millis = has_caught_up.then(|| runtime.wall_time().as_millisecond());
             let mut history = self.history.lock();
             for (session, event) in effect.events {
                 history.record(session, event, unix_millis);
             }
         }
-        for (session, stage) in effect.resume_stages {
+        for (session, stage) in effect.resume_stages.into_iter().filter(|_| has_caught_up) {
             let now = runtime.now();
             if let Some(duration) = self.resume_timers.lock().record_stage(&session, stage, now) {
                 self.completed_resumes.insert((now, session, duration));

@@ -12,8 +12,8 @@ const MAX_REPEAT_DISTANCE: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TimedEvent {
-    /// When the replica applied it, in milliseconds since 1970.
-    pub(crate) unix_millis: i64,
+    /// When the replica applied it, in milliseconds since 1970. `None` if it was catching up.
+    pub(crate) unix_millis: Option<i64>,
     pub(crate) event: SessionEvent,
 }
 
@@ -42,7 +42,7 @@ fn hash_session_id(id: &SessionId) -> u16 {
 
 impl History {
     /// Adds `event`, unless it repeats the session's latest one, as a retried rejection does.
-    pub(crate) fn record(&mut self, id: SessionId, event: SessionEvent, unix_millis: i64) {
+    pub(crate) fn record(&mut self, id: SessionId, event: SessionEvent, unix_millis: Option<i64>) {
         let is_repeat = |last: &Entry| {
             SessionEvent { index: event.index, ..last.timed_event.event.clone() } == event
         };
@@ -84,15 +84,15 @@ impl History {
     }
 }
 
-/// Returns the newest events that any replica has. A replica that replayed an event after a restart
-/// saw it late, so the earliest time counts.
+/// Returns the newest events that any replica has. A replica that lagged saw an event late, so the
+/// earliest time counts.
 pub(crate) fn merge_events(replicas: impl IntoIterator<Item = Vec<TimedEvent>>) -> Vec<TimedEvent> {
     let mut merged = BTreeMap::<_, TimedEvent>::new();
     for events in replicas {
         for command_events in events.chunk_by(|left, right| left.event.index == right.event.index) {
             for (position, timed) in command_events.iter().enumerate() {
                 let kept = merged.entry((timed.event.index, position)).or_insert(timed.clone());
-                kept.unix_millis = kept.unix_millis.min(timed.unix_millis);
+                kept.unix_millis = kept.unix_millis.into_iter().chain(timed.unix_millis).min();
             }
         }
     }
@@ -122,12 +122,12 @@ mod tests {
     fn retention_is_bounded_per_session_and_in_total() {
         let [quiet, busy] = ["quiet", "busy"].map(|id| id.parse::<SessionId>().expect("valid"));
         let mut history = History::default();
-        history.record(quiet.clone(), create_event(0), 0);
+        history.record(quiet.clone(), create_event(0), None);
         (1..MAX_TOTAL_EVENTS)
-            .for_each(|index| history.record(busy.clone(), create_event(index), 0));
+            .for_each(|index| history.record(busy.clone(), create_event(index), None));
         assert_eq!(history.list_events(&quiet).len(), 1);
         for index in MAX_TOTAL_EVENTS..MAX_TOTAL_EVENTS + 5 {
-            history.record(busy.clone(), create_event(index), 0);
+            history.record(busy.clone(), create_event(index), None);
         }
         assert_eq!(history.list_events(&quiet), []);
         assert_eq!(history.list_events(&busy).len(), MAX_SESSION_EVENTS);
@@ -137,7 +137,10 @@ mod tests {
     #[test]
     fn merge_keeps_every_event_once_with_its_earliest_time() {
         let at = |index, unix_millis| TimedEvent { unix_millis, event: create_event(index) };
-        let merged = merge_events([vec![at(2, 90), at(3, 91)], vec![at(1, 10), at(2, 20)]]);
-        assert_eq!(merged, [at(1, 10), at(2, 20), at(3, 91)]);
+        let merged = merge_events([
+            vec![at(0, None), at(1, None), at(2, Some(90)), at(3, Some(91))],
+            vec![at(1, Some(10)), at(2, Some(20))],
+        ]);
+        assert_eq!(merged, [at(0, None), at(1, Some(10)), at(2, Some(20)), at(3, Some(91))]);
     }
 }

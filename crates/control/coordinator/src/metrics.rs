@@ -3,7 +3,7 @@
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use sandplane_lifecycle::{HostHealth, HostState, SessionState};
+use sandplane_lifecycle::{Host, HostHealth, HostState, SessionState};
 
 use crate::node::Node;
 use crate::resume_times::ResumeTimes;
@@ -52,12 +52,27 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
         "API requests that were refused or displaced at the limit of their class",
         node.admission.refusal_counts.clone(),
     );
+    let list_lost_hosts = || cluster.hosts().filter(|host| host.state() == HostState::Lost);
+    let count_sessions_on_host = |host: &Host| {
+        let sessions = cluster.list_sessions(None, Some(host.id()), None);
+        sessions.filter(|session| session.host() == Some(host.id())).count() as u64
+    };
     let status = node.replica.get_status();
     for (name, help, value) in [
         (
             "epoch_alarms",
             "Sessions for which a host reported an epoch that was never issued",
             cluster.epoch_alarm_count(),
+        ),
+        (
+            "undrained_lost_hosts",
+            "Lost hosts that are not marked for a drain",
+            list_lost_hosts().filter(|host| !host.is_draining()).count() as u64,
+        ),
+        (
+            "lost_sessions",
+            "Sessions whose VMs were on lost hosts, and that are neither rolled back nor deleted",
+            list_lost_hosts().map(count_sessions_on_host).sum(),
         ),
         (
             "log_is_lost",
@@ -76,8 +91,8 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
         ),
         (
             "replica_is_ready",
-            "1 if this replica has caught up and reaches a quorum",
-            node.is_ready().into(),
+            "1 if this replica has caught up, reaches a quorum and is not stalled",
+            node.can_commit().into(),
         ),
         (
             "waiting_requests",

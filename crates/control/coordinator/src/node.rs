@@ -106,6 +106,7 @@ impl Node {
         let backup = config.replica.backup.take().map(mark_backup_restored).transpose();
         let replica_config =
             ReplicaConfig { backup: backup.map_err(StartError::Backup)?, ..config.replica.clone() };
+        let resume_times = ResumeTimes::new(runtime.now());
         Ok(Self {
             replica: Replica::start(replica_config, runtime.clone(), disk, on_apply).await?,
             lease_timers: Mutex::new(LeaseTimers::new(Term::default())),
@@ -120,7 +121,7 @@ impl Node {
             collection_failure_count: Counter::default(),
             is_store_move_checked: AtomicBool::new(false),
             log_check: LogCheck::default(),
-            resume_times: ResumeTimes::default(),
+            resume_times,
         })
     }
 
@@ -171,6 +172,11 @@ impl Node {
             "replica {} has not caught up since its start, or has no quorum",
             self.config.replica.id
         )))
+    }
+
+    /// Returns the readiness that operators see. A stalled replica still renews leases.
+    pub(crate) fn can_commit(&self) -> bool {
+        self.is_ready() && !self.replica.is_stalled()
     }
 
     pub(crate) fn is_ready(&self) -> bool {

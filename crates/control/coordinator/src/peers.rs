@@ -19,6 +19,7 @@ use crate::hosts::batches::Batch;
 use crate::hosts::bindings::GetAppliedEpoch;
 use crate::log_check::GetCheckStage;
 use crate::node::Node;
+use crate::resume_times::{AnnounceDrainWaits, RecentResumes};
 use crate::store_move::GetStoreAddress;
 use crate::verification::confirmation::{ReadSnapshot, answer_snapshot_read};
 
@@ -34,7 +35,7 @@ pub(crate) trait PeerQuery: Rpc + 'static {
 pub(crate) struct ListEvents(pub(crate) SessionId);
 
 impl Rpc for ListEvents {
-    const PATH: &'static str = "/node/v3/events";
+    const PATH: &'static str = "/node/v4/events";
     type Reply = Vec<TimedEvent>;
 }
 
@@ -49,8 +50,8 @@ impl PeerQuery for ListEvents {
 pub(crate) struct GetStatus;
 
 impl Rpc for GetStatus {
-    const PATH: &'static str = "/node/v1/status";
-    type Reply = (ReplicaStatus, Vec<Duration>);
+    const PATH: &'static str = "/node/v2/status";
+    type Reply = (ReplicaStatus, RecentResumes);
 }
 
 impl PeerQuery for GetStatus {
@@ -58,7 +59,7 @@ impl PeerQuery for GetStatus {
         let progress = node.replica.get_status();
         let status = ReplicaStatus {
             is_leader: node.replica.leader_term().is_some(),
-            is_ready: node.is_ready(),
+            is_ready: node.can_commit(),
             term: progress.term.0,
             applied_index: progress.applied_index.0,
         };
@@ -68,6 +69,7 @@ impl PeerQuery for GetStatus {
 
 pub(crate) fn create_router(node: &Arc<Node>) -> Router {
     Router::new()
+        .route(AnnounceDrainWaits::PATH, post(answer_query::<AnnounceDrainWaits>))
         .route(ListEvents::PATH, post(answer_query::<ListEvents>))
         .route(GetAppliedEpoch::PATH, post(answer_query::<Batch<GetAppliedEpoch>>))
         .route(GetCheckStage::PATH, post(answer_query::<GetCheckStage>))

@@ -1,7 +1,8 @@
 //! The durations of resumes that had to start a VM.
 //!
 //! They are timed from the log and not in the request handlers, because a hedged or repeated request
-//! runs on several replicas. Every replica follows the stages, and the leader records the result.
+//! runs on several replicas. Every replica follows the stages, and the leader records the result. A
+//! resume that waits for a drain commits nothing, so its replica announces the wait to all.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -10,9 +11,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::Histogram;
-use sandplane_lifecycle::{Instant, ResumeStage, SessionId};
+use sandplane_lifecycle::{Instant, ResumeStage, SessionId, SessionState};
+use sandplane_protocol::rpc::Rpc;
+use serde::{Deserialize, Serialize};
 
+use crate::changes::WorkSet;
 use crate::node::Node;
+use crate::peers::{PeerQuery, query_replicas};
 
 const WINDOW: Duration = Duration::from_secs(300);
 const MAX_SAMPLES: usize = 8192;
@@ -67,19 +72,54 @@ pub(crate) struct ResumeTimes {
     pub(crate) failure_count: Counter,
     /// The end and the duration of the latest resumes.
     samples: Mutex<VecDeque<(Instant, Duration)>>,
+    start_time: Instant,
+    /// The start and the session of each wait for a drain that is not announced yet.
+    pub(crate) drain_waits: WorkSet<(Instant, SessionId)>,
 }
 
-impl Default for ResumeTimes {
-    fn default() -> Self {
-        Self {
-            histogram: Histogram::new(BUCKET_SECONDS),
-            failure_count: Counter::default(),
-            samples: Mutex::default(),
+/// One replica's samples of the last [`WINDOW`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RecentResumes {
+    pub(crate) durations: Vec<Duration>,
+    /// Whether the replica has run for the whole window.
+    pub(crate) is_complete: bool,
+}
+
+/// Has the session and the age of each resume that waits for a drain.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AnnounceDrainWaits(Vec<(SessionId, Duration)>);
+
+impl Rpc for AnnounceDrainWaits {
+    const PATH: &'static str = "/node/v1/drain-waits";
+    type Reply = ();
+}
+
+impl PeerQuery for AnnounceDrainWaits {
+    fn answer(&self, node: &Node) {
+        for (id, age) in &self.0 {
+            // While the state is locked, the stage that ends the timer cannot have been recorded.
+            node.read(|state| {
+                if state.get_session(id).is_some_and(|it| it.state() == SessionState::Evicting) {
+                    let start_time = node.runtime.now().saturating_sub(*age);
+                    let mut timers = node.changes.resume_timers.lock();
+                    timers.record_stage(id, ResumeStage::AwaitingDrain, start_time);
+                }
+            });
         }
     }
 }
 
 impl ResumeTimes {
+    pub(crate) fn new(start_time: Instant) -> Self {
+        Self {
+            histogram: Histogram::new(BUCKET_SECONDS),
+            failure_count: Counter::default(),
+            samples: Mutex::default(),
+            start_time,
+            drain_waits: WorkSet::new(),
+        }
+    }
+
     fn record_success(&self, end_time: Instant, duration: Duration) {
         self.histogram.observe(duration.as_secs_f64());
         let mut samples = self.samples.lock();
@@ -89,14 +129,28 @@ impl ResumeTimes {
         samples.push_back((end_time, duration));
     }
 
-    pub(crate) fn list_recent(&self, now: Instant) -> Vec<Duration> {
+    pub(crate) fn list_recent(&self, now: Instant) -> RecentResumes {
         let samples = self.samples.lock();
-        samples.iter().filter(|(end_time, _)| now - *end_time <= WINDOW).map(|it| it.1).collect()
+        let recent = samples.iter().filter(|(end_time, _)| now - *end_time <= WINDOW);
+        let is_complete = now - self.start_time >= WINDOW;
+        RecentResumes { durations: recent.map(|it| it.1).collect(), is_complete }
+    }
+}
+
+pub(crate) async fn record_resume_times(node: Arc<Node>) {
+    futures::join!(record_completed_resumes(&node), announce_drain_waits(&node));
+}
+
+async fn announce_drain_waits(node: &Node) {
+    loop {
+        let waits = node.resume_times.drain_waits.take_all().await;
+        let ages = waits.into_iter().map(|(start_time, id)| (id, node.runtime.now() - start_time));
+        query_replicas(node, &AnnounceDrainWaits(ages.collect())).await;
     }
 }
 
 /// Records each completed resume while this replica is the leader.
-pub(crate) async fn record_resume_times(node: Arc<Node>) {
+async fn record_completed_resumes(node: &Node) {
     loop {
         let resumes = node.changes.completed_resumes.take_all().await;
         if node.replica.leader_term().is_some() {

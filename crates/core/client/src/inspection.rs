@@ -1,9 +1,13 @@
 //! The routes that explain a session's past and the cluster's present.
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use http::Method;
 use sandplane_lifecycle::SessionId;
 use sandplane_protocol::inspection::{Overview, SessionHistory, UploadList, UploadQuery};
 
-use crate::{Client, ClientError};
+use crate::exchange::{Request, decode_json};
+use crate::{Client, ClientConfig, ClientError};
 
 impl Client {
     /// Returns a session's recent transitions and rejected actions.
@@ -16,8 +20,25 @@ impl Client {
         self.get_json("/v1/uploads".into(), query).await
     }
 
-    /// Returns one replica's view of the cluster. This needs no quorum.
+    /// Returns one replica's view of the cluster. This needs no quorum. A replica that is cut off from
+    /// its peers answers too, so its view is used only if no other replica has a better one.
     pub async fn get_overview(&self) -> Result<Overview, ClientError> {
-        self.get_json("/v1/overview".into(), &()).await
+        let get_rank = |overview: &Overview| (overview.has_quorum(), !overview.is_stale);
+        let request = Request::new(Method::GET, "/v1/overview");
+        let mut best: Overview = self.get_json(request.path.clone(), &()).await?;
+        let ClientConfig { coordinator_urls, api_token, attempt_timeout, .. } = &*self.config;
+        let mut responses: FuturesUnordered<_> = (coordinator_urls.iter())
+            .map(|url| request.send(&self.runtime, url, api_token, *attempt_timeout))
+            .collect();
+        while get_rank(&best) != (true, true)
+            && let Some(response) = responses.next().await
+        {
+            if let Ok(Ok(overview)) = response.map(decode_json::<Overview>)
+                && get_rank(&overview) > get_rank(&best)
+            {
+                best = overview;
+            }
+        }
+        Ok(best)
     }
 }

@@ -12,6 +12,11 @@ use serde::{Deserialize, Serialize};
 pub struct Instant(u64);
 
 impl Instant {
+    /// Returns the instant `duration` earlier, or the first one.
+    pub fn saturating_sub(self, duration: Duration) -> Self {
+        Self::default() + (self - Self::default()).saturating_sub(duration)
+    }
+
     /// Creates an instant from nanoseconds since boot.
     pub const fn from_nanos(nanos: u64) -> Self {
         Self(nanos)

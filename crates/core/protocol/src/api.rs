@@ -207,6 +207,9 @@ pub struct Host {
     /// `ready`, `draining`, `drained`, `suspect`, `expired` or `lost`.
     #[schema(value_type = String)]
     pub state: HostState,
+    /// Whether it is marked for a drain, which `state` shows only while it sends heartbeats.
+    #[serde(default)]
+    pub is_draining: bool,
     /// `healthy`, `unresponsive`, `store_unreachable`, `write_denied`, `disk_full`, `disk_stalled` or
     /// `restore_failed`. It affects only the placement of new VMs.
     #[schema(value_type = String)]

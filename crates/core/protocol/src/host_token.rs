@@ -33,6 +33,14 @@ impl TokenSet {
     pub fn derive_host_tokens(&self, host: &HostId) -> TokenSet {
         self.to_vec().iter().map(|token| token.derive_host_token(host)).collect()
     }
+
+    /// Returns the host and the node token that yield `presented`, if it is a valid host token.
+    pub fn find_host_token(&self, presented: &str) -> Option<(HostId, Token)> {
+        let host = parse_host_id(presented)?;
+        let is_issuer = |token: &Token| token.derive_host_token(&host).matches(presented);
+        let node_token = self.find_map(|it| is_issuer(it).then(|| it.clone()))?;
+        Some((host, node_token))
+    }
 }
 
 fn parse_host_id(token: &str) -> Option<HostId> {
@@ -82,18 +90,12 @@ pub async fn require_host_token(
     next: Next,
 ) -> Result<Response, ApiError> {
     let presented = get_bearer_token(request.headers())?;
-    let (host, node_token) = parse_host_id(presented)
-        .and_then(|host| {
-            let is_issuer = |token: &Token| token.derive_host_token(&host).matches(presented);
-            let node_token = node_tokens.find_map(|it| is_issuer(it).then(|| it.clone()))?;
-            Some((host, node_token))
-        })
-        .ok_or_else(|| {
-            ErrorCode::Unauthenticated.with_message(
-                "the bearer token is not a host token of a current node token; issue one with \
+    let (host, node_token) = node_tokens.find_host_token(presented).ok_or_else(|| {
+        ErrorCode::Unauthenticated.with_message(
+            "the bearer token is not a host token of a current node token; issue one with \
                  `sandplane token host`",
-            )
-        })?;
+        )
+    })?;
     request.extensions_mut().insert(AuthenticatedHost { host, node_token, node_tokens });
     Ok(next.run(request).await)
 }

@@ -18,9 +18,10 @@ pub struct SessionHistory {
 /// A transition of a session, or a rejected action.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HistoryEvent {
-    /// When a replica first applied it, in RFC 3339 format.
-    #[schema(value_type = String, format = DateTime)]
-    pub time: jiff::Timestamp,
+    /// When a replica first applied it, in RFC 3339 format. Null if every replica that answered has
+    /// restarted since.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub time: Option<jiff::Timestamp>,
     /// Its index in the replicated log.
     pub log_index: u64,
     /// The request or report, such as `resume` or `idle_timeout`.
@@ -44,15 +45,24 @@ pub struct HistoryEvent {
 /// Response of `GET /v1/overview`: the answering replica's view, which needs no quorum.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Overview {
+    /// Whether the answering replica is not ready, so that `sessions` and `hosts` may be outdated.
+    #[serde(default)]
+    pub is_stale: bool,
     /// The number of sessions in each state.
     #[schema(value_type = BTreeMap<String, u64>)]
     pub sessions: BTreeMap<SessionState, u64>,
+    /// The number of `dead` sessions that a client has deleted.
+    #[serde(default)]
+    pub deleted_count: u64,
     /// All hosts, in ascending order of id.
     pub hosts: Vec<Host>,
     /// All replicas, in ascending order of id.
     pub replicas: Vec<Replica>,
     /// Resumes of idle sessions in the last 5 minutes. Null if there was none.
     pub resumes: Option<ResumePercentiles>,
+    /// Whether `resumes` may lack samples, because a replica is silent or has just started.
+    #[serde(default)]
+    pub are_resumes_partial: bool,
 }
 
 impl Overview {
@@ -79,7 +89,7 @@ pub struct Replica {
 pub struct ReplicaStatus {
     /// Whether it believes that it is the leader.
     pub is_leader: bool,
-    /// Whether it has caught up and reaches a quorum.
+    /// Whether it has caught up, reaches a quorum, and neither its disk nor its commits are stalled.
     pub is_ready: bool,
     /// The highest Raft term that it has seen.
     pub term: u64,

@@ -23,7 +23,7 @@ fn format_event(event: &HistoryEvent) -> [String; 5] {
         None => event.state.to_string(),
     };
     [
-        format!("{:.3}", event.time),
+        format_optional(event.time.map(|time| format!("{time:.3}"))),
         event.epoch.to_string(),
         event.cause.to_string(),
         format_optional(event.host.as_ref()),

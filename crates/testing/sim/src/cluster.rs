@@ -41,7 +41,8 @@ struct Shared {
     operator: Process,
 }
 
-pub(crate) fn create_token(role: &str) -> Token {
+/// Returns the token of `role` in every simulated cluster.
+pub fn create_token(role: &str) -> Token {
     format!("simulated-{role}-token").parse().expect("the token is long enough")
 }
 

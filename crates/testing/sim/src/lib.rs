@@ -32,7 +32,7 @@ mod template;
 mod testpoints;
 mod timeline;
 
-pub use cluster::Cluster;
+pub use cluster::{Cluster, create_token};
 pub use config::{ClusterConfig, RunOptions};
 pub use fault::{DiskFault, Fault, FaultKind, MessageFault, Node, ObjectClass, Trigger};
 pub use html::render_report;

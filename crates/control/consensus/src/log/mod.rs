@@ -5,6 +5,7 @@
 
 mod contents;
 mod files;
+mod progress;
 mod segment;
 mod storage;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use tokio::sync::{mpsc, oneshot};
 use self::contents::{Contents, Metadata};
 use self::files::SegmentFiles;
 pub(crate) use self::files::{read_file, try_open_file};
+use self::progress::Progress;
 use self::segment::{Record, StoredVote};
 pub(crate) use self::storage::{LogStorage, MAX_BATCH_BYTES};
 use crate::StartError;
@@ -55,6 +57,7 @@ pub(crate) struct Log {
     pub(crate) durable_position: Watched<Option<Position>>,
     /// The leader that the vote names, if it is known to have won.
     pub(crate) leader: Watched<Option<Leader>>,
+    pub(crate) progress: Progress,
 }
 
 /// Persists the changes of a [`Log`].
@@ -71,6 +74,7 @@ impl Log {
         replica_id: u64,
         segment_bytes: u64,
     ) -> Result<(Arc<Self>, Writer), StartError> {
+        let progress = Progress::new(runtime.clone());
         let (files, contents) =
             SegmentFiles::recover(runtime, disk, replica_id, segment_bytes).await?;
         let (sender, receiver) = mpsc::channel(QUEUE_CAPACITY);
@@ -83,6 +87,7 @@ impl Log {
             contents: Mutex::new(contents),
             queue: sender,
             vote_write: Mutex::new(None),
+            progress,
         });
         Ok((log.clone(), Writer { log, queue: receiver, files }))
     }
@@ -94,6 +99,12 @@ impl Log {
     /// Returns the position of the last entry, durable or not.
     pub(crate) fn get_last_position(&self) -> Option<Position> {
         self.contents.lock().get_last_position()
+    }
+
+    /// Records that the state includes the entries up to `index`.
+    pub(crate) fn record_apply(&self, index: u64) {
+        let contents = self.contents.lock();
+        self.progress.record_apply(contents.get_last_position().is_some_and(|it| it.index > index));
     }
 
     /// Returns the highest term in the vote and the entries.
@@ -163,6 +174,9 @@ impl Log {
         let permit = self.queue.reserve().await.map_err(describe_stopped_writer)?;
         // The lock is held while sending, so the disk receives changes in the order of the memory.
         let mut contents = self.contents.lock();
+        if records.iter().any(|record| matches!(record, Record::Append(..))) {
+            self.progress.record_append();
+        }
         let removed = records.into_iter().map(|record| contents.apply(record));
         removed.filter(|entries| !entries.is_empty()).for_each(drop_in_background);
         let (metadata, last_position) = (contents.metadata, contents.get_last_position());
@@ -204,10 +218,12 @@ impl Writer {
             let payload = changes.iter().map(|it| &it.payload[..]).collect::<Vec<_>>().concat();
             let positions = changes.iter().filter_map(|change| change.last_position);
             let max_index = positions.map(|position| position.index).max().unwrap_or(0);
+            self.log.progress.set_writing(true);
             self.files.append(&payload, max_index).await?;
             self.log.durable_position.set(last_position);
             changes.drain(..).for_each(|change| (change.on_durable)());
             self.files.compact(metadata).await?;
+            self.log.progress.set_writing(false);
         }
     }
 }

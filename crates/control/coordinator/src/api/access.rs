@@ -1,9 +1,14 @@
 //! The roles of API tokens, and the routes that each opens.
 
+use std::sync::Arc;
+
 use axum::extract::State;
 use axum::middleware::Next;
 use sandplane_protocol::{ApiError, ErrorCode, Token, TokenSet, get_bearer_token};
 use sandplane_runtime::{Request, Response};
+
+use crate::CoordinatorConfig;
+use crate::node::Node;
 
 /// The tokens of the HTTP API. Clones share the sets.
 #[derive(Clone, Debug, Default)]
@@ -26,6 +31,8 @@ pub(super) enum Role {
     Operator,
     Client,
     Metrics,
+    Node,
+    Host,
 }
 
 impl Role {
@@ -34,6 +41,8 @@ impl Role {
             Self::Operator => "operator",
             Self::Client => "client",
             Self::Metrics => "metrics",
+            Self::Node => "node",
+            Self::Host => "host",
         }
     }
 }
@@ -72,23 +81,25 @@ impl ApiTokens {
 
 /// Middleware that accepts the tokens of `required_role` and of operators.
 pub(super) async fn require_role(
-    State((tokens, required_role)): State<(ApiTokens, Role)>,
+    State((node, required_role)): State<(Arc<Node>, Role)>,
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    check_role(&tokens, required_role, &request)?;
+    check_role(&node.config, required_role, &request)?;
     Ok(next.run(request).await)
 }
 
 /// Fails unless `request` has a token of `required_role` or of an operator.
 pub(super) fn check_role(
-    tokens: &ApiTokens,
+    config: &CoordinatorConfig,
     required_role: Role,
     request: &Request,
 ) -> Result<(), ApiError> {
     let presented = get_bearer_token(request.headers())?;
-    let (role, _) = (tokens.list_roles().into_iter())
-        .find(|(_, tokens)| tokens.contains(presented))
+    let node_tokens = &config.replica.node_tokens;
+    let role = (config.api_tokens.list_roles().into_iter().chain([(Role::Node, node_tokens)]))
+        .find_map(|(role, tokens)| tokens.contains(presented).then_some(role))
+        .or_else(|| node_tokens.find_host_token(presented).map(|_| Role::Host))
         .ok_or_else(|| ErrorCode::Unauthenticated.with_message("the bearer token is not valid"))?;
     if role != required_role && role != Role::Operator {
         return Err(ErrorCode::PermissionDenied.with_message(format_args!(

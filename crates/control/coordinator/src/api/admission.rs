@@ -61,9 +61,13 @@ impl Admission {
         let create_class = |label, max_count, description| RequestClass {
             limit: RequestLimit::new(max_count, description),
             refusal_count: get_counter(label),
+            is_resume: false,
         };
         Self {
-            resumes: create_class("resume", compute_share(2), "resumes"),
+            resumes: RequestClass {
+                is_resume: true,
+                ..create_class("resume", compute_share(2), "resumes")
+            },
             guest_requests: create_class("guest", compute_share(2), "guest requests"),
             session_requests: create_class("session", compute_share(4), "session requests"),
             operator_requests: create_class("operator", compute_share(8), "operator requests"),
@@ -79,6 +83,8 @@ impl Admission {
 pub(super) struct RequestClass {
     limit: RequestLimit,
     refusal_count: Counter,
+    /// Whether a refusal counts as a failed resume.
+    is_resume: bool,
 }
 
 impl RequestClass {
@@ -96,9 +102,12 @@ pub(super) async fn require_permit(
     next: Next,
 ) -> Result<Response, ApiError> {
     let (node, role, class) = &*state;
-    check_role(&node.config.api_tokens, *role, &request)?;
-    node.check_caught_up()?;
-    let slots = RequestSlots { permit: Some(class.admit_request()?), waiter: None };
+    check_role(&node.config, *role, &request)?;
+    let permit = node.check_caught_up().and_then(|()| class.admit_request());
+    if permit.is_err() && class.is_resume {
+        node.resume_times.failure_count.inc();
+    }
+    let slots = RequestSlots { permit: Some(permit?), waiter: None };
     Ok(REQUEST_SLOTS.scope(RefCell::new(slots), next.run(request)).await)
 }
 

@@ -108,6 +108,7 @@ pub(super) fn to_api_host(host: &Host) -> api::Host {
             .collect(),
         generation: host.generation(),
         state: host.state(),
+        is_draining: host.is_draining(),
         health: host.health(),
         vm_count: host.vm_count(),
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use sandplane_lifecycle::{SessionId, SessionState};
+use sandplane_lifecycle::{ClusterState, DeadReason, SessionId, SessionState};
 use sandplane_protocol::ApiError;
 use sandplane_protocol::inspection::{
     HistoryEvent, Overview, Replica, ResumePercentiles, SessionHistory,
@@ -16,6 +16,7 @@ use super::conversions::{to_api_error, to_api_host};
 use crate::history::{TimedEvent, merge_events};
 use crate::node::Node;
 use crate::peers::{GetStatus, ListEvents, query_replicas};
+use crate::resume_times::RecentResumes;
 
 /// List a session's recent transitions and rejected actions.
 #[utoipa::path(
@@ -28,16 +29,22 @@ pub(super) async fn get_session_history(
 ) -> Result<Json<SessionHistory>, ApiError> {
     let replies = query_replicas(&node, &ListEvents(id.clone())).await;
     let events = merge_events(replies.into_iter().filter_map(|(_, reply)| reply.ok()));
-    if events.is_empty() {
-        let result = node.read_linearizable(|state| state.require_session(&id).map(drop)).await?;
-        result.map_err(to_api_error)?;
+    // The events outlast the record of a deleted session.
+    let check_session = |state: &ClusterState| match state.get_record(&id) {
+        Some(_) if !events.is_empty() => Ok(()),
+        _ => state.require_session(&id).map(drop).map_err(to_api_error),
+    };
+    let dead_reason = node.read(|state| state.get_record(&id)?.dead_reason());
+    let is_removable = dead_reason == Some(DeadReason::Deleted);
+    if node.read(check_session).is_err() || (is_removable && node.is_ready()) {
+        node.read_linearizable(check_session).await??;
     }
     Ok(Json(SessionHistory { events: events.into_iter().map(to_api_event).collect() }))
 }
 
 fn to_api_event(TimedEvent { unix_millis, event }: TimedEvent) -> HistoryEvent {
     HistoryEvent {
-        time: jiff::Timestamp::from_millisecond(unix_millis).unwrap_or_default(),
+        time: unix_millis.and_then(|it| jiff::Timestamp::from_millisecond(it).ok()),
         log_index: event.index.0,
         cause: event.cause,
         state: event.state,
@@ -53,11 +60,16 @@ fn to_api_event(TimedEvent { unix_millis, event }: TimedEvent) -> HistoryEvent {
     get, path = "/v1/overview",
     responses((status = 200, description = "The overview", body = Overview), (status = "default", description = "Error", body = ApiError))
 )]
-pub(super) async fn get_overview(State(node): State<Arc<Node>>) -> Json<Overview> {
+pub(super) async fn get_overview(
+    State(node): State<Arc<Node>>,
+) -> Result<Json<Overview>, ApiError> {
+    let _permit = node.admission.operator_requests.admit_request()?;
     let mut durations = Vec::new();
+    let mut complete_count = 0;
     let to_api_replica = |(id, reply)| match reply {
-        Ok((status, recent_durations)) => {
+        Ok((status, RecentResumes { durations: recent_durations, is_complete })) => {
             durations.extend(recent_durations);
+            complete_count += usize::from(is_complete);
             Replica { id, status: Some(status), error: None }
         }
         Err(error) => Replica { id, status: None, error: Some(format!("{error}")) },
@@ -66,12 +78,15 @@ pub(super) async fn get_overview(State(node): State<Arc<Node>>) -> Json<Overview
         query_replicas(&node, &GetStatus).await.into_iter().map(to_api_replica).collect();
     let cluster = node.read(Clone::clone);
     let count_sessions = |&state| (state, cluster.count_sessions(state) as u64);
-    Json(Overview {
+    Ok(Json(Overview {
+        is_stale: !node.can_commit(),
+        deleted_count: cluster.count_deleted_sessions() as u64,
+        are_resumes_partial: complete_count < node.config.replica.peers.len(),
         sessions: SessionState::ALL.iter().map(count_sessions).collect(),
         hosts: cluster.hosts().map(to_api_host).collect(),
         replicas,
         resumes: compute_percentiles(durations),
-    })
+    }))
 }
 
 fn compute_percentiles(mut durations: Vec<Duration>) -> Option<ResumePercentiles> {

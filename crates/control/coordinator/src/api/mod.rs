@@ -52,7 +52,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
     let admit = |role, class: &RequestClass| {
         from_fn_with_state(Arc::new((node.clone(), role, class.clone())), require_permit)
     };
-    let require = |role| from_fn_with_state((node.config.api_tokens.clone(), role), require_role);
+    let require = |role| from_fn_with_state((node.clone(), role), require_role);
     let resume_routes = Router::new()
         .route("/v1/sessions/{id}/resume", post(resume::resume_session))
         .route("/v1/sessions/{id}/guest/", any(guest_proxy::proxy_guest_request))
@@ -71,7 +71,6 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .merge(resume_routes)
         .route("/openapi.json", get(get_api_document).route_layer(require(Role::Client)));
     let operator_routes = Router::new()
-        .route("/v1/overview", get(inspection::get_overview))
         .route("/v1/sessions/{id}/verify", post(verification::verify_session))
         .route("/v1/templates/{name}/report-damage", post(verification::report_template_damage))
         .route("/v1/uploads", get(uploads::list_uploads))
@@ -88,6 +87,8 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         );
     client_routes
         .merge(operator_routes)
+        // It names the missing replicas, so it answers before this one has caught up.
+        .route("/v1/overview", get(inspection::get_overview).route_layer(require(Role::Operator)))
         .route("/metrics", get(cluster::get_metrics).route_layer(require(Role::Metrics)))
         .route("/readyz", get(cluster::check_ready))
         .with_state(node.clone())

@@ -159,6 +159,7 @@ async fn make_active(
                     let state = read_recovered_state(node).await?;
                     state.require_host(host).map_err(to_api_error)?;
                 }
+                node.resume_times.drain_waits.insert((node.runtime.now(), id.clone()));
                 let is_irrevocable = |state: &ClusterState| {
                     state.get_session(id).is_some_and(|it| state.is_eviction_irrevocable(&it))
                 };

@@ -45,7 +45,8 @@ impl ClusterState {
 
     fn rebuild_indexes(&mut self) {
         let sessions = std::mem::take(&mut self.sessions);
-        (self.sessions_by_state, self.idle_count, self.epoch_alarm_count) = Default::default();
+        (self.sessions_by_state, self.idle_count, self.deleted_count, self.epoch_alarm_count) =
+            Default::default();
         (self.pending_verifications, self.template_hosts, self.hidden_sessions) =
             Default::default();
         for session in sessions.list_after(None) {

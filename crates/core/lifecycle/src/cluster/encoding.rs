@@ -92,6 +92,7 @@ impl ClusterState {
             sessions: _,
             sessions_by_state: _,
             idle_count: _,
+            deleted_count: _,
             pending_verifications: _,
             shared_specs: _,
             epoch_alarm_count: _,

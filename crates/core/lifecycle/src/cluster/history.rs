@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::transaction::Transaction;
-use super::{Command, LeaseState, Session};
+use super::{ClusterState, Command, LeaseState, Session};
 use crate::{
     Attempt, Epoch, EventCause, HostId, LogIndex, SessionId, SessionState, SnapshotPurpose, VmEvent,
 };
@@ -29,15 +29,24 @@ pub struct SessionEvent {
 
 impl Command {
     /// Returns the cause of the transitions that the command makes. A report has one per event.
-    pub(super) fn get_cause(&self) -> EventCause {
+    pub(super) fn get_cause(&self, state: &ClusterState) -> EventCause {
         match self {
             Self::CreateSession(_) | Self::CreateUnusedSession(..) => EventCause::Create,
-            Self::Resume(_, options) | Self::FencedResume(_, options, _)
-                if options.allow_rollback =>
+            Self::Resume(id, options) | Self::FencedResume(id, options, _)
+                if options.allow_rollback
+                    && state.get_session(id).is_some_and(|it| it.is_rollback_required()) =>
             {
                 EventCause::Rollback
             }
             Self::Resume(..) | Self::FencedResume(..) => EventCause::Resume,
+            // This only makes the drain's eviction urgent, and a resume that waits for it sends it too.
+            Self::Evict(id, epoch)
+                if state
+                    .get_session(id)
+                    .is_some_and(|it| it.epoch == *epoch && state.is_being_drained(&it)) =>
+            {
+                EventCause::Drain
+            }
             Self::Evict(..) => EventCause::Evict,
             Self::Checkpoint(..) => EventCause::Checkpoint,
             Self::Delete(..) => EventCause::Delete,

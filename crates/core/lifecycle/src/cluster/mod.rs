@@ -75,6 +75,7 @@ pub struct ClusterState {
     /// they are the majority, so a scan of all sessions finds them.
     sessions_by_state: [OrdSet<SessionId>; SessionState::ALL.len()],
     idle_count: usize,
+    deleted_count: usize,
     /// The records that clients cannot see.
     hidden_sessions: OrdSet<SessionId>,
     pending_verifications: OrdSet<VerificationKey>,
@@ -103,7 +104,8 @@ impl ClusterState {
         if let Err(refusal) = command.validate() {
             return (Err(refusal), Effect::default());
         }
-        let mut transaction = Transaction::new(self, index, command.get_cause());
+        let cause = command.get_cause(self);
+        let mut transaction = Transaction::new(self, index, cause);
         let session_id = command.get_session_id().cloned();
         let result = match command {
             Command::Recover(step) => transaction.apply_recovery_step(step),
@@ -263,6 +265,11 @@ impl ClusterState {
             SessionState::Idle => self.idle_count,
             _ => self.sessions_by_state[state as usize].len(),
         }
+    }
+
+    /// Returns the number of dead sessions that a client has deleted.
+    pub fn count_deleted_sessions(&self) -> usize {
+        self.deleted_count
     }
 
     /// Returns the number of sessions with an epoch alarm.

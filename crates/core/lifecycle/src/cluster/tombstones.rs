@@ -130,6 +130,7 @@ impl Transaction<'_> {
             }
             self.state.hidden_sessions.remove(id);
             self.state.sessions.remove(id);
+            self.state.deleted_count -= usize::from(session.counts_as_deleted());
             self.state.sessions_by_state[SessionState::Dead as usize].remove(id);
             self.state.removals = Removals {
                 last_index: Some(self.index()),

@@ -129,6 +129,10 @@ impl<'a> Transaction<'a> {
 }
 
 impl Session {
+    pub(super) fn counts_as_deleted(&self) -> bool {
+        self.deleted_at_epoch.is_some() && self.exists()
+    }
+
     /// Returns whether [`ClusterState::update_indexes`] only counts it as idle.
     pub(super) fn is_unindexed(&self) -> bool {
         self.exists()
@@ -167,6 +171,8 @@ impl ClusterState {
         } else if previous.is_some() && previous_state.is_none() {
             self.hidden_sessions.remove(&session.id);
         }
+        self.deleted_count += usize::from(session.counts_as_deleted());
+        self.deleted_count -= usize::from(previous.is_some_and(Session::counts_as_deleted));
         self.template_hosts.update(previous, session);
         if let Some(key) = previous.and_then(Session::get_verification_key) {
             self.pending_verifications.remove(&key);

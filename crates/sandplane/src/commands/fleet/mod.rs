@@ -198,8 +198,9 @@ async fn update_throttle(
 
 fn format_hosts(hosts: &[Host]) -> String {
     let rows = hosts.iter().map(|host| {
-        let Host { id, state, health, vm_count, incarnation, earlier_incarnations, generation } =
-            host;
+        let Host {
+            id, state, health, vm_count, incarnation, earlier_incarnations, generation, ..
+        } = host;
         let earlier: Vec<_> = earlier_incarnations.iter().map(ToString::to_string).collect();
         [
             id.to_string(),

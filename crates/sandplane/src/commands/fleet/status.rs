@@ -2,7 +2,8 @@
 
 use anyhow::ensure;
 use sandplane_client::Client;
-use sandplane_lifecycle::HostState;
+use sandplane_lifecycle::{HostHealth, HostState, SessionState};
+use sandplane_protocol::api::Host;
 use sandplane_protocol::inspection::{Overview, Replica};
 
 use crate::output::{OutputFormat, format_optional, format_table};
@@ -13,13 +14,31 @@ pub(super) async fn show_status(client: &Client, format: OutputFormat) -> anyhow
     let printed = format.print_result(&overview, format_overview(&overview));
     ensure!(
         overview.has_quorum(),
-        "the coordinators have no quorum, and VMs freeze when their leases end; start the missing replicas"
+        "the coordinators have no quorum, and VMs freeze when their leases end; start the missing replicas, and check the disks and the network of those that are not ready"
+    );
+    let host_count = list_live_hosts(&overview).filter(|host| host.health.is_store_fault()).count();
+    ensure!(
+        host_count == 0,
+        "the object store is unreachable or denies writes on {host_count} hosts"
     );
     printed
 }
 
+/// Returns the hosts that send heartbeats. The health of the others is outdated.
+fn list_live_hosts(overview: &Overview) -> impl Iterator<Item = &Host> {
+    use HostState::{Drained, Draining, Ready};
+    overview.hosts.iter().filter(|host| matches!(host.state, Ready | Draining | Drained))
+}
+
 fn format_overview(overview: &Overview) -> String {
-    let sessions = overview.sessions.iter().map(|(state, count)| format!("{count} {state}"));
+    let sessions = overview.sessions.iter().map(|(state, count)| match state {
+        SessionState::Dead => format!("{count} {state} ({} deleted)", overview.deleted_count),
+        _ => format!("{count} {state}"),
+    });
+    let faults = HostHealth::ALL.iter().filter_map(|&health| {
+        let count = list_live_hosts(overview).filter(|host| host.health == health).count();
+        (health != HostHealth::Healthy && count > 0).then(|| format!("; {count} {health}"))
+    });
     let hosts = HostState::ALL.iter().map(|&state| {
         format!("{} {state}", overview.hosts.iter().filter(|host| host.state == state).count())
     });
@@ -28,9 +47,16 @@ fn format_overview(overview: &Overview) -> String {
         format!("{}, p50 {p50:.0} ms, p99 {p99:.0} ms, max {max:.0} ms", it.count)
     });
     format!(
-        "Sessions: {}\nHosts: {}\nResumes in the last 5 minutes: {resumes}\n\n{}",
+        "{}Sessions: {}\nHosts: {}{}\nResumes in the last 5 minutes: {resumes}{}\n\n{}",
+        if overview.is_stale {
+            "The answering replica is not ready; its counts may be outdated.\n"
+        } else {
+            ""
+        },
         sessions.collect::<Vec<_>>().join(", "),
         hosts.collect::<Vec<_>>().join(", "),
+        faults.collect::<String>(),
+        if overview.are_resumes_partial { " (may be incomplete)" } else { "" },
         format_table(
             ["REPLICA", "TERM", "APPLIED", "STATE"],
             overview.replicas.iter().map(format_replica)

@@ -105,11 +105,12 @@ fn find_state(
     start_time: Timestamp,
 ) -> Option<FoundState> {
     // An earlier return that timed out may have been applied, with an epoch unknown to the load.
-    let earlier_events = events.iter().filter(|it| it.time + MAX_CLOCK_SKEW <= start_time);
+    let earlier_events =
+        events.iter().filter(|it| it.time.is_some_and(|time| time + MAX_CLOCK_SKEW <= start_time));
     let epoch = earlier_events.map(|event| event.epoch).fold(previous_epoch, Epoch::max);
     let has_later_epoch = events.iter().any(|event| event.epoch > epoch);
     let events: Vec<_> = events.iter().filter(|event| event.epoch == epoch).collect();
-    let at_start = events.iter().rfind(|event| event.time <= start_time).or(events.first())?;
+    let at_start = events.iter().rfind(|event| event.time <= Some(start_time)).or(events.first())?;
     // The state that the resume changed. Only this one is independent of the clocks.
     let found = if has_later_epoch { events.last()? } else { at_start };
     let was_drained = events.iter().any(|event| event.cause == EventCause::Drain);
@@ -136,7 +137,7 @@ mod tests {
     /// Returns what a return at 100 s found. The session became active at 0 s, with epoch 1.
     fn find_state_after(rows: &[(i64, EventCause, SessionState, u64)]) -> Option<FoundState> {
         let create_event = |&(second, cause, state, epoch): &(i64, _, _, u64)| HistoryEvent {
-            time: Timestamp::from_second(second).unwrap(),
+            time: Timestamp::from_second(second).ok(),
             log_index: 0,
             cause,
             state,

@@ -1,0 +1,319 @@
+//! What the overview, the history and the metrics tell an operator during faults.
+
+#![allow(clippy::unwrap_used)]
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use http::{Method, StatusCode};
+use sandplane_client::{Client, ClientConfig, Device};
+use sandplane_lifecycle::{EventCause, HostState, SessionId, SessionState};
+use sandplane_protocol::api::{CreateSession, ResumeSession};
+use sandplane_protocol::json::read_body;
+use sandplane_protocol::{ErrorCode, Token};
+use sandplane_runtime::Body;
+use sandplane_runtime_sim::TransferCost;
+use sandplane_sim::{Cluster, ClusterConfig, ClusterSimulation, Node, RunOptions, create_token};
+
+const SECOND: Duration = Duration::from_secs(1);
+const HOST: Node = Node::Host(1);
+
+/// Runs `steps` on a cluster of one host, with an active session that has an unsaved write.
+fn run_cluster(steps: impl AsyncFnOnce(&Cluster, &Client, &SessionId)) {
+    let mut config = ClusterConfig { host_count: 1, max_requests: 8, ..ClusterConfig::default() };
+    config.deleted_retention = 10 * SECOND;
+    config.timeouts.idle_timeout = 3600 * SECOND;
+    config.timeouts.lease_duration = 30 * SECOND;
+    config.timeouts.host_lost_timeout = 60 * SECOND;
+    let simulation = ClusterSimulation::new(0, config, &RunOptions::default()).unwrap();
+    let report = simulation.run(async |cluster| {
+        cluster.wait_until_ready(60 * SECOND).await;
+        let client = cluster.create_client(cluster.client_runtime());
+        let (id, size): (SessionId, _) = ("s".parse().unwrap(), Some(1 << 20));
+        let request = CreateSession {
+            memory_bytes: size,
+            disk_bytes: size,
+            ..CreateSession::new(id.clone())
+        };
+        client.create_session(&request).await.unwrap();
+        client.open_guest(&id).write(Device::Disk, 0, "unsaved".into()).await.unwrap();
+        steps(cluster, &client, &id).await;
+    });
+    assert!(report.violations.is_empty(), "{:?}", report.violations);
+}
+
+async fn send_request(
+    cluster: &Cluster,
+    node: Node,
+    (method, path): (Method, &str),
+    token: &Token,
+) -> (StatusCode, String) {
+    let request = (http::Request::builder().method(method).uri(node.to_url() + path))
+        .header(http::header::AUTHORIZATION, token.to_header_value())
+        .header(http::header::CONTENT_TYPE, "application/json");
+    let response = cluster.operator_runtime().send(request.body(Body::from("{}")).unwrap()).await;
+    let (parts, body) = response.unwrap().into_parts();
+    let body = read_body(body, usize::MAX).await.unwrap();
+    (parts.status, String::from_utf8_lossy(&body).into())
+}
+
+fn derive_host_token(cluster: &Cluster) -> Token {
+    create_token("node").derive_host_token(&cluster.get_host_id(1))
+}
+
+async fn read_metric(cluster: &Cluster, node: Node, name: &str) -> f64 {
+    let api_token = cluster.create_client_config().api_token;
+    let token = if node == HOST { derive_host_token(cluster) } else { api_token };
+    let (_, text) = send_request(cluster, node, (Method::GET, "/metrics"), &token).await;
+    let prefix = format!("sandplane_{name} ");
+    text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
+}
+
+async fn list_readiness(cluster: &Cluster) -> Vec<bool> {
+    let token = &create_token("unused");
+    let requests = (cluster.list_replicas())
+        .map(|node| send_request(cluster, node, (Method::GET, "/readyz"), token));
+    join_all(requests).await.into_iter().map(|(status, _)| status.is_success()).collect()
+}
+
+async fn evict_session(client: &Client, id: &SessionId) {
+    client.evict_session(id, client.get_session(id).await.unwrap().epoch).await.unwrap();
+    client.wait_for_session_state(id, SessionState::Idle).await.unwrap();
+}
+
+async fn list_causes(client: &Client, id: &SessionId) -> Vec<EventCause> {
+    client.get_session_history(id).await.unwrap().events.iter().map(|it| it.cause).collect()
+}
+
+async fn drain_host(client: &Client) {
+    let host = client.list_hosts().await.unwrap().remove(0);
+    client.drain_host(&host.id, host.generation).await.unwrap();
+}
+
+fn delay_store_transfers(cluster: &Cluster, delay: Duration) {
+    cluster.store().set_cost_model(move |transfer| TransferCost {
+        delay: if transfer.key.contains("/sessions/") { delay } else { Duration::ZERO },
+        ..TransferCost::from_bytes(0)
+    });
+}
+
+#[test]
+fn replicas_are_not_ready_while_stalled_disks_prevent_commits() {
+    let (leader, first, second) = (Node::Leader, Node::Follower(1), Node::Follower(2));
+    for nodes in [vec![first], vec![first, second], vec![leader, first]] {
+        run_cluster(async |cluster, client, id| {
+            let nodes: Vec<_> = nodes.iter().map(|&node| cluster.resolve_node(node)).collect();
+            nodes
+                .iter()
+                .for_each(|&node| cluster.get_machine(node).disk().stall_syncs(15 * SECOND));
+            let check = async {
+                cluster.world().sleep(10 * SECOND).await;
+                let is_ready = |node| nodes.len() == 1 && !nodes.contains(&node);
+                let expected: Vec<_> = cluster.list_replicas().map(is_ready).collect();
+                assert_eq!(list_readiness(cluster).await, expected, "{nodes:?}");
+                assert_eq!(client.get_overview().await.unwrap().has_quorum(), nodes.len() == 1);
+            };
+            futures::join!(evict_session(client, id), check);
+            cluster.world().sleep(10 * SECOND).await;
+            assert_eq!(list_readiness(cluster).await, [true; 3]);
+        });
+    }
+}
+
+#[test]
+fn overview_of_a_replica_that_is_cut_off_is_used_only_if_there_is_no_other() {
+    run_cluster(async |cluster, client, id| {
+        let isolated = cluster.resolve_node(Node::Follower(1));
+        let network = cluster.world().network();
+        for peer in cluster.list_servers().filter(|&node| node != isolated) {
+            network.partition(cluster.get_machine(isolated), cluster.get_machine(peer));
+        }
+        cluster.world().sleep(5 * SECOND).await;
+        evict_session(client, id).await;
+        cluster.world().sleep(SECOND).await;
+        // Each client starts with a random replica. It sends no hedge while that waits for its peers.
+        let config =
+            ClientConfig { max_hedge_delay: 20 * SECOND, ..cluster.create_client_config() };
+        let get_overview = async |config| {
+            Client::new(cluster.client_runtime(), config).unwrap().get_overview().await.unwrap()
+        };
+        for overview in join_all((0..12).map(|_| get_overview(config.clone()))).await {
+            assert!(overview.has_quorum() && overview.sessions[&SessionState::Idle] == 1);
+        }
+        let coordinator_urls = vec![isolated.to_url()];
+        assert!(get_overview(ClientConfig { coordinator_urls, ..config }).await.is_stale);
+    });
+}
+
+#[test]
+fn overview_names_the_replica_for_whose_floor_the_others_wait() {
+    run_cluster(async |cluster, client, _| {
+        cluster.allow_lease_expiry();
+        cluster.list_replicas().for_each(|node| cluster.kill_node(node));
+        cluster.list_replicas().take(2).for_each(|node| cluster.start_node(node));
+        cluster.world().sleep(SECOND).await;
+        let overview = client.get_overview().await.unwrap();
+        let answers: Vec<_> = overview.replicas.iter().map(|it| it.status.is_some()).collect();
+        assert_eq!((answers, overview.is_stale), (vec![true, true, false], true));
+    });
+}
+
+#[test]
+fn resumes_that_are_refused_at_their_limit_count_as_failures() {
+    run_cluster(async |cluster, _, _| {
+        let (node, token) =
+            (cluster.resolve_node(Node::Leader), cluster.create_client_config().api_token);
+        let route = (Method::POST, "/v1/sessions/s/resume");
+        let responses =
+            join_all((0..64).map(|_| send_request(cluster, node, route.clone(), &token))).await;
+        let failure_count = responses.iter().filter(|(status, _)| !status.is_success()).count();
+        assert!(failure_count > 0);
+        assert_eq!(read_metric(cluster, node, "resume_failures_total").await, failure_count as f64);
+    });
+}
+
+#[test]
+fn store_that_answers_no_read_or_no_write_shows_in_the_metrics() {
+    run_cluster(async |cluster, client, id| {
+        delay_store_transfers(cluster, 100 * SECOND);
+        let check = async {
+            cluster.world().sleep(90 * SECOND).await;
+            assert!(read_metric(cluster, HOST, "host_oldest_put_age_seconds").await > 60.0);
+            delay_store_transfers(cluster, Duration::ZERO);
+        };
+        futures::join!(evict_session(client, id), check);
+        assert_eq!(read_metric(cluster, HOST, "host_oldest_put_age_seconds").await, 0.0);
+        assert_eq!(read_metric(cluster, HOST, "host_store_is_failing").await, 0.0);
+        client.open_guest(id).write(Device::Disk, 0, "second".into()).await.unwrap();
+        cluster.store().set_available(false);
+        let epoch = client.get_session(id).await.unwrap().epoch;
+        client.evict_session(id, epoch).await.unwrap();
+        cluster.world().sleep(10 * SECOND).await;
+        assert_eq!(read_metric(cluster, HOST, "host_store_is_failing").await, 1.0);
+    });
+}
+
+#[test]
+fn unsaved_age_outlasts_restarts_of_the_agent_until_the_vm_is_saved() {
+    run_cluster(async |cluster, client, id| {
+        let (world, write_time) = (cluster.world(), cluster.world().now());
+        let read_age = || read_metric(cluster, HOST, "host_unsaved_age_seconds");
+        cluster.allow_lease_expiry();
+        cluster.store().set_available(false);
+        for _ in 0..3 {
+            world.sleep(100 * SECOND).await;
+            cluster.kill_node(HOST);
+            cluster.start_node(HOST);
+            world.sleep(5 * SECOND).await;
+            let age = (world.now() - write_time).as_secs_f64();
+            assert!((age..age + 5.0).contains(&read_age().await), "the write is {age} s old");
+        }
+        cluster.store().set_available(true);
+        client.checkpoint_session(id, client.get_session(id).await.unwrap().epoch).await.unwrap();
+        client.open_guest(id).write(Device::Disk, 0, "second".into()).await.unwrap();
+        world.sleep(SECOND).await;
+        assert!(read_age().await < 60.0);
+    });
+}
+
+#[test]
+fn lost_host_counts_until_it_is_drained_and_its_session_until_it_is_deleted() {
+    run_cluster(async |cluster, client, id| {
+        let read_counts = async || {
+            let read_count = |name| read_metric(cluster, cluster.resolve_node(Node::Leader), name);
+            [read_count("undrained_lost_hosts").await, read_count("lost_sessions").await]
+        };
+        assert_eq!(read_counts().await, [0.0, 0.0]);
+        cluster.allow_lease_expiry();
+        cluster.cut_power(HOST);
+        cluster.world().sleep(120 * SECOND).await;
+        assert_eq!(read_counts().await, [1.0, 1.0]);
+        drain_host(client).await;
+        assert_eq!(read_counts().await, [0.0, 1.0]);
+        let host = client.list_hosts().await.unwrap().remove(0);
+        assert_eq!((host.state, host.is_draining), (HostState::Lost, true));
+        client.delete_session(id, None).await.unwrap();
+        assert_eq!(read_counts().await, [0.0, 0.0]);
+    });
+}
+
+#[test]
+fn resume_that_only_allows_a_rollback_is_no_rollback() {
+    run_cluster(async |_, client, id| {
+        evict_session(client, id).await;
+        let epoch = Some(client.get_session(id).await.unwrap().epoch);
+        let request = ResumeSession { allow_rollback: true, epoch, host: None };
+        client.resume_session(id, &request).await.unwrap();
+        let causes = list_causes(client, id).await;
+        assert!(causes.ends_with(&[EventCause::Resume, EventCause::VmRestored]), "{causes:?}");
+    });
+}
+
+#[test]
+fn event_keeps_its_time_or_has_none_after_restarts() {
+    run_cluster(async |cluster, client, id| {
+        let read_time = async || client.get_session_history(id).await.unwrap().events[0].time;
+        let first_time = read_time().await.unwrap();
+        cluster.world().sleep(310 * SECOND).await;
+        assert!(!client.get_overview().await.unwrap().are_resumes_partial);
+        for (index, node) in cluster.list_replicas().enumerate() {
+            cluster.kill_node(node);
+            cluster.start_node(node);
+            cluster.world().sleep(5 * SECOND).await;
+            let error = read_time().await.map(|time| time.duration_since(first_time).as_secs());
+            assert_eq!(error, (index < 2).then_some(0));
+            assert!(client.get_overview().await.unwrap().are_resumes_partial);
+        }
+    });
+}
+
+#[test]
+fn deleted_session_has_a_history_and_is_counted_until_its_record_is_removed() {
+    run_cluster(async |cluster, client, id| {
+        client.delete_session(id, None).await.unwrap();
+        assert!(list_causes(client, id).await.contains(&EventCause::Delete));
+        assert_eq!(client.get_overview().await.unwrap().deleted_count, 1);
+        cluster.world().sleep(60 * SECOND).await;
+        let error = client.get_session_history(id).await.unwrap_err();
+        assert_eq!(error.code(), Some(ErrorCode::NotFound));
+        assert_eq!(client.get_overview().await.unwrap().deleted_count, 0);
+    });
+}
+
+#[test]
+fn resume_that_waits_for_a_drain_is_timed_with_its_wait_and_is_no_evict() {
+    run_cluster(async |cluster, client, id| {
+        delay_store_transfers(cluster, 10 * SECOND);
+        drain_host(client).await;
+        let coordinator_urls = vec![cluster.resolve_node(Node::Follower(1)).to_url()];
+        let config = ClientConfig { coordinator_urls, ..cluster.create_client_config() };
+        let follower_client = Client::new(cluster.client_runtime(), config).unwrap();
+        let start_time = cluster.world().now();
+        let session = follower_client.resume_session(id, &ResumeSession::default()).await.unwrap();
+        let seconds = (cluster.world().now() - start_time).as_secs_f64();
+        let max_seconds = client.get_overview().await.unwrap().resumes.unwrap().max_seconds;
+        assert!(seconds >= 1.0 && max_seconds > seconds - 0.1, "{max_seconds} of {seconds} s");
+
+        // A resume sends this command once it cannot interrupt the drain any more.
+        let epoch = client.wait_for_session_state(id, SessionState::Evicting).await.unwrap().epoch;
+        assert_eq!(epoch, session.epoch);
+        client.evict_session(id, epoch).await.unwrap();
+        assert!(!list_causes(client, id).await.contains(&EventCause::Evict));
+    });
+}
+
+#[test]
+fn node_and_host_tokens_are_forbidden_and_not_unknown() {
+    run_cluster(async |cluster, _, _| {
+        let forged_token = create_token("other").derive_host_token(&cluster.get_host_id(1));
+        let cases =
+            [(create_token("node"), 403), (derive_host_token(cluster), 403), (forged_token, 401)];
+        for (token, expected) in cases {
+            for path in ["/v1/hosts", "/v1/overview", "/v1/sessions", "/metrics"] {
+                let node = cluster.resolve_node(Node::Leader);
+                let (status, _) = send_request(cluster, node, (Method::GET, path), &token).await;
+                assert_eq!(status, expected, "{path}");
+            }
+        }
+    });
+}

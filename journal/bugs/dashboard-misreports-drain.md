@@ -1,0 +1,18 @@
+# A resume that waited for a drain was misreported
+
+Found by a model that wrote none of the code, testing the dashboard.
+
+**How it showed.** A resume of 24 s was shown as 40 ms, with an `evict` that no client sent. The progress of the
+upload stood still for most of its time.
+
+**Cause.** A waiting resume commits no resume, so no timer started. It commits an eviction to make the drain urgent.
+Only finished packs count as progress.
+
+**Fix.** The replica announces the wait to all replicas, which start their timers. A commit would have counted only
+the waits that the state machine refuses. An eviction command for a session that a drain is evicting has the cause
+`drain`, also if a client sent it.
+
+**Remains.** `done_bytes` is right, since a pack is stored only once it is whole, but it rises in steps of one pack.
+
+**Tests.** `resume_that_waits_for_a_drain_is_timed_with_its_wait_and_is_no_evict`, and the case
+`operator/dashboard_misreports_drain`.
