@@ -52,11 +52,11 @@ function renderCards(id, cards) {
 /** Hides the page's content, and removes every figure and message. */
 export function clearViews() {
   getElement("content").hidden = true;
+  renderHosts([], undefined);
   document
     .querySelectorAll("[role=alert], table, .cards, .note, #legend, #hosts")
     .forEach((element) => element.replaceChildren());
   /** @type {HTMLFormElement} */ (getElement("history-form")).reset();
-  renderHosts([], undefined);
 }
 
 /** @param {number} ageMs the time since the overview arrived */

@@ -155,7 +155,10 @@ async fn each_kind_of_route_accepts_only_its_own_token() {
     for (url, request_line, own_token) in routes {
         for token in tokens.into_iter().filter(|token| *token != Some(own_token)) {
             let response = send_request(url, request_line, token, "data").await;
-            assert_eq!(response.status(), 401, "{request_line}: {response:?}");
+            let is_api_route = own_token == api_token;
+            let has_other_role = token == Some(&node_token) || token == Some(&host_token);
+            let expected = if is_api_route && has_other_role { 403 } else { 401 };
+            assert_eq!(response.status(), expected, "{request_line}: {response:?}");
         }
     }
     assert_eq!(
