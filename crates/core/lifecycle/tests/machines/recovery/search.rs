@@ -189,3 +189,25 @@ fn idle_timeout_is_the_later_of_the_backup_and_the_manifest() {
         assert_eq!(fixture.get_session().idle_timeout(), Some(Duration::from_secs(90)));
     }
 }
+
+#[test]
+fn late_search_waits_for_an_older_adopted_vm_and_ends_with_the_acceptance() {
+    let create_command = |vm| Command::RecordLateSearch {
+        session: get_session_id(),
+        unix_millis: 0,
+        result: find_manifest(create_manifest(vm)).unwrap(),
+    };
+    let mut fixture = Fixture::new();
+    fixture.recover(Some(3));
+    fixture.assert_no_effect(create_command(2)).unwrap();
+    fixture.commit(create_command(4));
+    assert_eq!(fixture.get_session().saved_id(), Some(create_snapshot_id(4)));
+    assert!(fixture.get_session().is_rollback_required());
+
+    fixture.report_unassigned("a", 5, WRITTEN);
+    fixture.assert_no_effect(create_command(5)).unwrap();
+    let refusal = Refusal::AwaitingVm(parse_name("a"));
+    assert_eq!(fixture.assert_no_effect(create_command(6)), Err(refusal));
+    fixture.accept_rollback();
+    fixture.assert_no_effect(create_command(6)).unwrap();
+}
