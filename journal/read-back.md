@@ -36,8 +36,8 @@ minimum of 240. With `r22_eviction_skips_read_back`, seeds 2 and 3 reach 324 and
 The cold p99 of the reduced `hosts-return-empty` is 0.361 s (bound 0.35 s), from resumes during the drain.
 Since a final snapshot is saved before its read-back ends, that of the reduced `heartbeat-partition-one-way`, which is the
 slowest of about 76 resumes, is 0.33 to 0.53 s on seeds 0 to 5 (bound 0.5 s; before: 0.32 to 0.44 s). The cause was not traced.
-The reduced `coordinator-faults` recovers from an outage in 1.9 to 2.9 s on seeds 0 to 5 (bound 2.6 s; before: 2.0 to 2.7 s).
-It exceeds the bound on some seeds either way, and now on seed 0.
+The reduced `coordinator-faults` recovers from an outage in 1.9 to 2.9 s on seeds 0 to 5, against a bound of 2.6 s and 1.4 to
+1.9 s on 9804ebf. The cause was not traced. It is not the rewrite of the log's last frame: without that, four seeds gave 2.5 to 2.8 s.
 The other former bounds stay in the scenario files as expected failures, each with a `known_max` or a `known_min`.
 
 An eviction now moves about as many bytes as the resume before it, and a wave is limited by the store's download
