@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 """A request that waits for the upload from a draining host must return to its VM once the host is undrained.
 
-Steps: write 24 MiB to a session, limit the store's uploads to 600 kB/s, and drain its host. Return once, which
-defers the drain. Then send a guest read through a coordinator, which waits for the upload. Undrain
-the host 2 s later.
+Steps: drain a host until the last eviction of its session uploads 24 MiB at 600 kB/s. Send a guest read through
+a coordinator, which waits for the upload. Undrain the host 2 s later.
 Expected: the host is no longer draining, so the read is answered, or gets a retryable 503, within 5 s of the undrain.
 With --control the read is sent after the undrain. With --outage the store fails every request instead.
 """
@@ -21,12 +20,10 @@ IS_CONTROL = "--control" in sys.argv
 
 def check_undrain():
     cluster = Cluster(2, host_flags="--precopy-rounds 0")
-    session = cluster.create_session("s", os.urandom(24 * MIB), memory_bytes=4 * MIB, disk_bytes=32 * MIB)
-    cluster.set_store_profile(
-        **dict(error_probability=1.0) if "--outage" in sys.argv else dict(upload_bandwidth="600kB")
-    )
-    cluster.set_draining(session["host"], True)
-    cluster.defer_drain("s")
+    session = cluster.create_session("s", memory_bytes=4 * MIB, disk_bytes=32 * MIB)
+    cluster.start_slow_drain(session["host"], ["s"], os.urandom(24 * MIB), "600kB")
+    if "--outage" in sys.argv:
+        cluster.set_store_profile(error_probability=1.0)
     read_task = None if IS_CONTROL else start_task(cluster.read_disk, "s", 16, timeout=90)
     time.sleep(2)
     assert IS_CONTROL or not read_task.done(), "the read did not wait for the upload"

@@ -61,11 +61,10 @@ fn measure_unrelated_resume(waiter_count: usize, planted_bug: Option<&str>) -> D
         let host = client.list_hosts().await.unwrap().remove(0);
         client.drain_host(&host.id, host.generation).await.unwrap();
 
-        // The first return defers each drain, and no later one interrupts it.
-        for id in &drained_ids {
-            client.resume_session(id, &Default::default()).await.unwrap();
-            client.wait_for_session_state(id, SessionState::Evicting).await.unwrap();
-        }
+        // No resume can return to a VM that has exited during its upload.
+        let vms = cluster.get_vms(1);
+        world.sleep(SECOND).await;
+        vms.get_vms().iter().for_each(|vm| vms.crash_vm(vm.key()));
         let mut waiters = Vec::new();
         for id in drained_ids {
             let client = client.clone();
@@ -73,6 +72,7 @@ fn measure_unrelated_resume(waiter_count: usize, planted_bug: Option<&str>) -> D
             waiters.push(runtime.spawn(resume));
             world.sleep(SECOND / 20).await;
         }
+        world.sleep(2 * SECOND).await;
         let (start_time, request) = (world.now(), ResumeSession::default());
         let resume = runtime.timeout(10 * SECOND, client.resume_session(&unrelated_id, &request));
         drop(resume.await.map(Result::unwrap));

@@ -35,7 +35,9 @@ impl VmMachine {
     pub(super) fn update_deferred_drain(&mut self, has_converged: bool, host: &HostView) {
         let Some(drain) = &self.deferred_drain else { return };
         let round_count = self.upload_count - drain.upload_count;
-        let is_uploaded = has_converged || round_count > host.checkpoints.precopy_rounds.into();
+        // The last upload cannot start before the one in flight ends, so the VM serves until then.
+        let is_uploaded = (has_converged && self.upload.is_none())
+            || round_count > host.checkpoints.precopy_rounds.into();
         let is_read_back = self.get_read_back_plan().is_none_or(|plan| plan.is_final);
         self.deferred_drain
             .iter_mut()
