@@ -18,6 +18,10 @@ read-back of a deferred drain dates from its first eviction. Rules version 4 has
 **Rejected.** Returning the binding of an `evicting` session: it does not help a VM that is frozen, and changes what a 200 means.
 Deferring at once: a small VM would be interrupted twice for nothing.
 
+**Two wrong first attempts,** both found by `fleet-roll-full`. Without pre-copy rounds the VM froze again after 1 s, although its last
+upload could not start before the interrupted one ended. And the read-back read all of that interrupted upload, which made the roll
+outlast its scenario. The simulator also ended an eviction's span at the return, which hid that from `wave_seconds`.
+
 **Tests.** `returns_are_served_during_a_slow_drain_and_do_not_keep_it_from_ending`,
 `returns_to_a_draining_host_neither_await_nor_restart_the_read_back`, and the case `latency/return_during_slow_drain`. `swarm` catches
 `r27_deferred_drain_never_continues`.

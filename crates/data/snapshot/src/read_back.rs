@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::future::select;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
-use sandplane_lifecycle::{ReadBackPlan, SnapshotRef};
+use sandplane_lifecycle::{ReadBackPlan, SnapshotOrigin, SnapshotRef};
 use sandplane_vm::PageSets;
 use tokio::sync::Notify;
 
@@ -78,7 +78,7 @@ impl SnapshotEngine {
         missing_pages: &PageSets,
         progress: &ReadBackProgress,
     ) -> Result<(), RestoreError> {
-        let ReadBackPlan { snapshot, is_final } = plan;
+        let ReadBackPlan { snapshot, is_final, interrupted_upload } = plan;
         let mut cached_operation = Operation::for_upload(&self.shared).with_cache();
         cached_operation.is_speculative = !is_final;
         let manifest = cached_operation.read_manifest(snapshot, None).await?;
@@ -93,7 +93,10 @@ impl SnapshotEngine {
         let select_unverified = |source: &PackPages| {
             progress.select_unverified(&operation.format_pack_key(source), source, &missing_pages)
         };
-        let unverified: Vec<_> = sources.iter().filter_map(select_unverified).collect();
+        let is_omitted = |source: &PackPages| {
+            matches!(source.writer, SnapshotOrigin::Session { id, .. } if Some(id) == *interrupted_upload)
+        };
+        let unverified: Vec<_> = sources.iter().filter(|it| !is_omitted(it)).filter_map(select_unverified).collect();
         let jobs = unverified.into_iter().map(|it| operation.read_back_pack(it, progress));
         operation.run_concurrently(jobs).await?;
 

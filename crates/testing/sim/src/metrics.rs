@@ -65,7 +65,8 @@ pub struct Metrics {
     pub samples: Vec<Sample>,
     /// Each upload, from its capture until it was stored or stopped.
     pub uploads: Vec<Span>,
-    /// Each eviction, from its commit until the session left `evicting`.
+    /// Each eviction, from its commit until the session left `evicting`. A return that defers a drain
+    /// does not end it.
     pub evictions: Vec<Span>,
     /// Each start of a VM that ended in its activation.
     pub restores: Vec<Restore>,
@@ -127,7 +128,11 @@ impl MetricsRecorder {
     }
 
     pub(crate) fn observe_session(&mut self, now: Duration, record: &Session) {
-        let (id, state) = (record.id(), record.state());
+        let id = record.id();
+        let state = match record.state() {
+            SessionState::Active if record.has_deferred_drain() => SessionState::Evicting,
+            state => state,
+        };
         let placement = self.placements.remove(id).filter(|(epoch, _)| *epoch == record.epoch());
         let placed_at = placement.map_or(now, |(_, time)| time);
         if state == SessionState::Resuming {

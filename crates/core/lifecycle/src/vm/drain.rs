@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use super::{HostView, VmMachine};
-use crate::{Assignment, Instant};
+use super::{HostView, Upload, VmMachine};
+use crate::{Assignment, Instant, Intent};
 
 /// A returning client has the VM for at least this long.
 const MIN_SERVICE_DURATION: Duration = Duration::from_secs(1);
@@ -27,6 +27,11 @@ impl VmMachine {
             is_transferred: false,
         });
         self.deferred_drain = assignment.awaits_drain_readiness.then_some(drain);
+        let is_return = matches!(assignment.intent, Intent::Serve { .. }) && assignment.is_drain;
+        let is_final = |it: &&Upload| it.is_latest_state && !it.is_from_earlier_eviction_epoch;
+        if let Some(upload) = self.upload.as_ref().filter(is_final).filter(|_| is_return) {
+            self.ended_read_backs.interrupted_upload.get_or_insert(upload.id);
+        }
     }
 
     /// Notes whether the transfers have ended, given whether the pre-copy `has_converged`.

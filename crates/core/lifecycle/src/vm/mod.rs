@@ -291,6 +291,7 @@ impl VmMachine {
         {
             self.last_activity = now;
         }
+        self.follow_deferred_drain(&assignment, now);
         self.apply_saved_snapshot(&assignment);
         let is_new_epoch =
             self.assignment().is_some_and(|previous| previous.epoch != assignment.epoch);
@@ -310,7 +311,6 @@ impl VmMachine {
             Intent::Hold | Intent::Retire => self.abort_requests(),
             Intent::Restore | Intent::Evict { .. } => {}
         }
-        self.follow_deferred_drain(&assignment, now);
         let eviction_epoch = self.get_eviction_epoch();
         self.assignment = Some(assignment);
         if self.get_eviction_epoch() != eviction_epoch {

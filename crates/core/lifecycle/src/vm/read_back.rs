@@ -7,7 +7,7 @@
 use sandplane_testpoint::is_bug_planted;
 
 use super::{HostView, Process, VmMachine};
-use crate::{Epoch, Intent, SnapshotBasis, SnapshotOrigin, SnapshotRef};
+use crate::{Epoch, Intent, SnapshotBasis, SnapshotId, SnapshotOrigin, SnapshotRef};
 
 /// An eviction reads at most this many successive parents, since each checkpoint replaces the parent.
 /// That covers the saved snapshot and the default number of pre-copy rounds.
@@ -21,6 +21,9 @@ pub struct ReadBackPlan {
     /// `false`: it is the parent, and is read only to shorten the final read-back. That one decides
     /// about damage, because the parent's packs can be collected meanwhile.
     pub is_final: bool,
+    /// This eviction's final upload that a return has turned into a checkpoint. Its packs are omitted,
+    /// as they would have been without that return.
+    pub interrupted_upload: Option<SnapshotId>,
 }
 
 /// The snapshots whose read-back has ended in the present eviction.
@@ -28,6 +31,8 @@ pub struct ReadBackPlan {
 pub(super) struct EndedReadBacks {
     parents: Vec<SnapshotRef>,
     final_snapshot: Option<SnapshotRef>,
+    /// The first one. See [`ReadBackPlan::interrupted_upload`].
+    pub(super) interrupted_upload: Option<SnapshotId>,
 }
 
 impl VmMachine {
@@ -70,15 +75,15 @@ impl VmMachine {
             && !is_rewrite
             && !is_bug_planted("r22_eviction_skips_read_back");
         let parent = assignment.parent().filter(|_| is_needed)?;
-        let stored = self.get_final_snapshot();
+        let (stored, interrupted_upload) = (self.get_final_snapshot(), ended.interrupted_upload);
         let is_parent_unread = stored.as_ref() != Some(parent)
             && !ended.parents.contains(parent)
             && ended.parents.len() < MAX_PARENT_READ_BACKS;
         if is_parent_unread {
-            return Some(ReadBackPlan { snapshot: parent.clone(), is_final: false });
+            return Some(ReadBackPlan { snapshot: parent.clone(), is_final: false, interrupted_upload });
         }
         let snapshot = stored.filter(|it| ended.final_snapshot.as_ref() != Some(it))?;
-        Some(ReadBackPlan { snapshot, is_final: true })
+        Some(ReadBackPlan { snapshot, is_final: true, interrupted_upload })
     }
 
     /// Returns the stored snapshot of the VM's latest state, or else the parent. The final snapshot

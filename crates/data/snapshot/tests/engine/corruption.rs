@@ -267,7 +267,7 @@ async fn read_back(
     missing_pages: Range<u32>,
     progress: &ReadBackProgress,
 ) -> Result<(), RestoreError> {
-    let plan = ReadBackPlan { snapshot, is_final: true };
+    let plan = ReadBackPlan { snapshot, is_final: true, interrupted_upload: None };
     fixture.engine.read_back(&plan, &[Default::default(), missing_pages.collect()], progress).await
 }
 
@@ -369,7 +369,7 @@ fn read_back_of_a_former_parent_neither_counts_nor_awaits_the_packs_that_were_re
             let snapshot = fixture.save_session(&mut session, true).await;
             session.vm.write(Device::Memory, 0..128, 2);
             let successor = fixture.save_session(&mut session, true).await;
-            let (plan, progress) = (ReadBackPlan { snapshot, is_final: false }, Default::default());
+            let (plan, progress) = (ReadBackPlan { snapshot, is_final: false, interrupted_upload: None }, Default::default());
             let (engine, missing_pages) = (&fixture.engine, Default::default());
             let read_back = engine.read_back(&plan, &missing_pages, &progress);
             let (start_time, delay) = (fixture.runtime.now(), std::time::Duration::from_secs(60));
@@ -388,6 +388,21 @@ fn read_back_of_a_former_parent_neither_counts_nor_awaits_the_packs_that_were_re
             assert_eq!(engine.stats().invalid_reads, 0);
         });
     }
+}
+
+#[test]
+fn read_back_omits_the_packs_of_an_interrupted_final_upload() {
+    run_test(0, async |fixture| {
+        let mut session = Session::with_packs("alice", 4);
+        let interrupted_upload = fixture.save_session(&mut session, true).await.snapshot_id();
+        let snapshot = fixture.save_session(&mut session, true).await;
+        fixture.store.set_faults(|_, key| {
+            assert!(!key.ends_with(".pack"), "read {key}");
+            None
+        });
+        let plan = ReadBackPlan { snapshot, is_final: true, interrupted_upload };
+        fixture.engine.read_back(&plan, &Default::default(), &Default::default()).await.unwrap();
+    });
 }
 
 #[test]

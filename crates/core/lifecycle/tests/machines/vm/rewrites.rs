@@ -387,7 +387,9 @@ fn returns_to_a_draining_host_neither_await_nor_restart_the_read_back() {
         assert_eq!(agent.get_pending_event(), None);
         let started = plan.take();
         plan = agent.machine.select_read_back_plan(started.as_ref());
-        assert!(plan.is_some() && (started.is_none() || started == plan));
+        assert!(started.is_none() || started == plan);
+        let saved_id = agent.cluster.get_session().saved_id();
+        assert_eq!(plan.as_ref().unwrap().interrupted_upload, saved_id);
         agent.commit(Command::Evict(get_session_id(), Epoch(epoch)));
         agent.perform(Action::Freeze, Observation::Frozen);
         assert_eq!(agent.machine.get_eviction_epoch(), Some(Epoch(1)));
