@@ -18,7 +18,8 @@ const MAX_CONNECTION_COUNT: usize = 32_768;
 /// Returns how many connections a server keeps open: a quarter of the limit on open files.
 ///
 /// A node that admits as many requests, each with an inbound and an outbound connection, still has
-/// a quarter of its descriptors for its log, its VMs and its peers.
+/// a quarter of its descriptors for its log, its VMs and its peers. The same limit applies to the
+/// outbound connections that it keeps for later requests.
 pub fn get_connection_limit() -> usize {
     let quarter = getrlimit(Resource::Nofile).current.map_or(u64::MAX, |limit| limit / 4);
     usize::try_from(quarter).unwrap_or(usize::MAX).clamp(1, MAX_CONNECTION_COUNT)

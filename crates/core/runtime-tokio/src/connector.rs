@@ -16,9 +16,10 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use sandplane_runtime::CONNECT_TIMEOUT;
 use tokio::net::{TcpStream, lookup_host};
+use tokio::sync::Semaphore;
 use tower::{BoxError, Service, ServiceExt};
 
-use crate::socket::SharedStream;
+use crate::socket::{Pooling, SharedStream};
 
 /// A destination whose TCP handshake takes longer than this counts as unreachable.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(60);
@@ -35,7 +36,11 @@ type Destination = (String, u16);
 
 /// Cheaply cloned handle to the connect timeouts of all destinations.
 #[derive(Clone, Default)]
-pub(crate) struct Connector(Arc<Mutex<BTreeMap<Destination, SlowLink>>>);
+pub(crate) struct Connector {
+    slow_links: Arc<Mutex<BTreeMap<Destination, SlowLink>>>,
+    /// One permit for each connection that may be kept in a pool. `None` sets no limit.
+    pool_slots: Option<Arc<Semaphore>>,
+}
 
 /// A destination that is being measured, or was found slow.
 struct SlowLink {
@@ -60,14 +65,22 @@ async fn measure_connect_timeout(destination: &Destination) -> Option<Duration> 
 }
 
 impl Connector {
+    /// Lets at most `max_count` connections, to all destinations together, outlive their request.
+    pub(crate) fn with_pool_limit(max_count: usize) -> Self {
+        Self { pool_slots: Some(Arc::new(Semaphore::new(max_count))), ..Self::default() }
+    }
+
     /// Returns the present limit on a TCP handshake with the server of `uri`.
     pub(crate) fn get_connect_timeout(&self, uri: &Uri) -> Duration {
-        self.0.lock().get(&get_destination(uri)).map_or(CONNECT_TIMEOUT, |it| it.connect_timeout)
+        self.slow_links
+            .lock()
+            .get(&get_destination(uri))
+            .map_or(CONNECT_TIMEOUT, |it| it.connect_timeout)
     }
 
     /// Records a connect, successful or not, that took `duration`.
     fn record_connect(&self, destination: Destination, duration: Duration) {
-        let mut links = self.0.lock();
+        let mut links = self.slow_links.lock();
         if links.get(&destination).is_some_and(|link| link.is_being_measured) {
             return;
         }
@@ -82,7 +95,7 @@ impl Connector {
 
     async fn measure_link(self, destination: Destination) {
         let timeout = measure_connect_timeout(&destination).await;
-        let mut links = self.0.lock();
+        let mut links = self.slow_links.lock();
         // A partition does not show that a slow link has become fast.
         let timeout = timeout.or_else(|| Some(links.get(&destination)?.connect_timeout));
         match timeout.filter(|timeout| *timeout > CONNECT_TIMEOUT) {
@@ -110,7 +123,9 @@ impl Service<Uri> for Connector {
             let started_at = Instant::now();
             let result = connector.oneshot(uri).await;
             this.record_connect(destination, started_at.elapsed());
-            Ok(TokioIo::new(SharedStream::new(result?.into_inner())))
+            let permit = this.pool_slots.map(Semaphore::try_acquire_owned).transpose();
+            let pooling = permit.map_or(Pooling::Forbidden, |_permit| Pooling::Allowed { _permit });
+            Ok(TokioIo::new(SharedStream::with_pooling(result?.into_inner(), pooling)))
         })
     }
 }
@@ -131,9 +146,39 @@ mod tests {
     use std::convert::Infallible;
     use std::net::SocketAddr;
 
+    use sandplane_runtime::Body;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::{TcpListener, TcpSocket};
 
     use super::*;
+    use crate::transport::create_client_builder;
+
+    #[tokio::test]
+    async fn connections_beyond_the_pool_limit_are_closed_after_their_request() {
+        let client = create_client_builder().build::<_, Body>(Connector::with_pool_limit(1));
+        let mut servers = Vec::new();
+        for is_pooled in [true, false, false] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let uri: Uri = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+            let serve = async {
+                let (mut stream, _) = listener.accept().await.unwrap();
+                let mut head = Vec::new();
+                while !head.ends_with(b"\r\n\r\n") {
+                    head.push(stream.read_u8().await.unwrap());
+                }
+                stream.write_all(b"HTTP/1.1 204 No Content\r\n\r\n").await.unwrap();
+                stream
+            };
+            let (response, mut stream) = tokio::join!(client.get(uri), serve);
+            response.unwrap();
+            if !is_pooled {
+                // The pool would keep the connection for longer than this timeout.
+                let end = tokio::time::timeout(Duration::from_secs(30), stream.read_u8()).await;
+                end.expect("the connection stays open").unwrap_err();
+            }
+            servers.push(stream);
+        }
+    }
 
     /// Returns a listener and the connection that fills its accept queue. The kernel drops each
     /// further SYN.
@@ -172,7 +217,7 @@ mod tests {
         };
         assert!(connector.clone().oneshot(uri.clone()).await.is_err());
         accept_slowly().await;
-        while connector.0.lock().values().any(|link| link.is_being_measured) {
+        while connector.slow_links.lock().values().any(|link| link.is_being_measured) {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
         let (result, ()) = tokio::join!(connector.clone().oneshot(uri), accept_slowly());
@@ -187,7 +232,7 @@ mod tests {
         let uri: Uri = format!("http://{}", socket.local_addr().unwrap()).parse().unwrap();
         let (connector, connect_timeout) = (Connector::default(), 3 * CONNECT_TIMEOUT);
         let link = SlowLink { connect_timeout, is_being_measured: true };
-        connector.0.lock().insert(get_destination(&uri), link);
+        connector.slow_links.lock().insert(get_destination(&uri), link);
         connector.clone().measure_link(get_destination(&uri)).await;
         assert_eq!(connector.get_connect_timeout(&uri), connect_timeout);
     }

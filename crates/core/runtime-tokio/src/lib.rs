@@ -6,6 +6,7 @@
     reason = "this crate implements the runtime and never runs under the simulator"
 )]
 
+mod body_buffer;
 mod clock;
 mod connections;
 mod connector;

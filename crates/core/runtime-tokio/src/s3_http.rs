@@ -15,7 +15,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
 use http::{HeaderValue, Method, Response, Uri};
-use http_body_util::{BodyExt, StreamBody};
+use http_body_util::StreamBody;
 use hyper::body::{Frame, Incoming};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::{CaptureConnection, capture_connection};
@@ -28,6 +28,7 @@ use parking_lot::RwLock;
 use sandplane_runtime::StoreError;
 
 use crate::S3Config;
+use crate::body_buffer::copy_body;
 use crate::s3_listing::remove_foreign_keys;
 use crate::s3_response::{check_content_range, check_response, classify_error_response};
 use crate::server::PROGRESS_HEADER;
@@ -220,7 +221,7 @@ impl S3HttpClient {
 }
 
 async fn read_body(body: Incoming) -> Result<Bytes, StoreError> {
-    Ok(body.collect().await.map_err(|error| StoreError::Failed(format_causes(&error)))?.to_bytes())
+    copy_body(body).await.map_err(|error| StoreError::Failed(format_causes(&error)))
 }
 
 pub(crate) fn create_stall_error(idle_time: Duration) -> StoreError {

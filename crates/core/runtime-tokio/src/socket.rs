@@ -10,6 +10,7 @@ use hyper_util::client::legacy::connect::{Connected, Connection};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
 
 /// Exceeds the largest TLS record, so it also completes one that was partly sent.
 const INVALID_TLS_BYTES: usize = 20 << 10;
@@ -20,10 +21,20 @@ struct Socket {
     byte_count: u64,
     /// See [`SocketHandle::require_shutdown`].
     is_shutdown_required: bool,
+    pooling: Pooling,
 }
 
 /// The owner of a connection. Dropping it closes the socket.
 pub(crate) struct SharedStream(Arc<Mutex<Socket>>);
+
+/// Whether a client may keep a connection open after its request.
+pub(crate) enum Pooling {
+    /// The permit, if any, limits the number of such connections.
+    Allowed {
+        _permit: Option<OwnedSemaphorePermit>,
+    },
+    Forbidden,
+}
 
 /// Refers to a connection without keeping it open.
 #[derive(Clone)]
@@ -38,7 +49,12 @@ pub(crate) struct SocketProgress {
 
 impl SharedStream {
     pub(crate) fn new(stream: TcpStream) -> Self {
-        Self(Arc::new(Mutex::new(Socket { stream, byte_count: 0, is_shutdown_required: false })))
+        Self::with_pooling(stream, Pooling::Allowed { _permit: None })
+    }
+
+    pub(crate) fn with_pooling(stream: TcpStream, pooling: Pooling) -> Self {
+        let socket = Socket { stream, byte_count: 0, is_shutdown_required: false, pooling };
+        Self(Arc::new(Mutex::new(socket)))
     }
 
     pub(crate) fn create_handle(&self) -> SocketHandle {
@@ -122,7 +138,12 @@ impl SocketHandle {
 
 impl Connection for SharedStream {
     fn connected(&self) -> Connected {
-        Connected::new().extra(self.create_handle())
+        let connected = Connected::new().extra(self.create_handle());
+        if matches!(self.0.lock().pooling, Pooling::Forbidden) {
+            // hyper sends a new connection's first request without looking at this.
+            connected.poison();
+        }
+        connected
     }
 }
 

@@ -21,6 +21,7 @@ use tower::timeout::Timeout;
 use tower::util::BoxCloneSyncService;
 use tower::{BoxError, ServiceExt};
 
+use crate::connections::get_connection_limit;
 use crate::connector::{Connector, UNREACHABLE_TIMEOUT};
 use crate::server::is_node_path;
 use crate::socket::{SharedStream, SocketHandle};
@@ -82,7 +83,7 @@ impl Default for HttpTransport {
     fn default() -> Self {
         Self {
             config: TransportConfig::default(),
-            plaintext_pools: Pools::new(Connector::default(), Connector::default()),
+            plaintext_pools: Pools::new(Connector::default(), create_limited_connector()),
             tls_pools: Mutex::default(),
             last_logged_failure: Mutex::default(),
         }
@@ -185,15 +186,21 @@ fn describe_handshake_error(error: &rustls::Error) -> String {
 
 fn create_tls_pools(roots: TrustRoots<'_>) -> Result<Pools<TlsConnector>, TlsError> {
     let config = create_client_config(roots)?;
-    let create_connector = |protocols: &[&[u8]]| {
+    let create_connector = |tcp_connector, protocols: &[&[u8]]| {
         let mut config = config.clone();
         config.alpn_protocols = protocols.iter().map(|name| name.to_vec()).collect();
-        create_tls_connector(config)
+        add_tls(tcp_connector, config)
     };
     Ok(Pools::new(
-        create_connector(&[HTTP_PROTOCOL, NODE_PROTOCOL]),
-        create_connector(&[HTTP_PROTOCOL]),
+        create_connector(Connector::default(), &[HTTP_PROTOCOL, NODE_PROTOCOL]),
+        create_connector(create_limited_connector(), &[HTTP_PROTOCOL]),
     ))
+}
+
+/// A burst of requests leaves as many idle connections to its destination, and hyper limits them only
+/// for each destination.
+fn create_limited_connector() -> Connector {
+    Connector::with_pool_limit(get_connection_limit())
 }
 
 /// The client moves a request to another connection only if none of it was written.
@@ -205,7 +212,10 @@ pub(crate) fn create_client_builder() -> Builder {
 }
 
 pub(crate) fn create_tls_connector(config: ClientConfig) -> TlsConnector {
-    let tcp_connector = Connector::default();
+    add_tls(Connector::default(), config)
+}
+
+fn add_tls(tcp_connector: Connector, config: ClientConfig) -> TlsConnector {
     let connector = HttpsConnector::from((tcp_connector.clone(), config));
     BoxCloneSyncService::new(tower::service_fn(move |uri: Uri| {
         let timeout = tcp_connector.get_connect_timeout(&uri) * HANDSHAKE_TIMEOUT_FACTOR;
