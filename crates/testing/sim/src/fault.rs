@@ -143,6 +143,8 @@ pub enum FaultKind {
     VmCrash(usize),
     /// Ends the open captures of a host's VMs, as broken control connections do. Instantaneous.
     EndedCaptures(usize),
+    /// A host's disk loses each page of its VMs with this probability. Instantaneous.
+    LostPages(usize, f64),
     /// A host's VM operations fail, and stall for up to 15 s, each with this probability.
     VmErrors(usize, f64),
     /// A node's syncs wait until the end, as does a host's creation of VMs.
@@ -201,6 +203,7 @@ impl FaultKind {
             Self::StoppedVms(_) => "fault_stopped_vms",
             Self::VmCrash(_) => "fault_vm_crash",
             Self::EndedCaptures(_) => "fault_ended_captures",
+            Self::LostPages(..) => "fault_lost_pages",
             Self::VmErrors(..) => "fault_vm_errors",
             Self::StalledSync(_) => "fault_stalled_sync",
             Self::FailedSync(_) => "fault_failed_sync",
@@ -270,6 +273,7 @@ impl FaultKind {
             | Self::Drain(number)
             | Self::VmCrash(number)
             | Self::EndedCaptures(number)
+            | Self::LostPages(number, _)
             | Self::VmErrors(number, _) => Some(number),
             _ => match self.list_nodes_mut().first() {
                 Some(Node::Host(number)) => Some(*number),

@@ -12,6 +12,7 @@ use futures::StreamExt;
 use futures::future;
 use futures::stream::FuturesUnordered;
 use jiff::SignedDuration;
+use rand::RngExt;
 use rand::seq::IndexedRandom;
 use sandplane_runtime_sim::{DiskImage, Message, MessageAction, StoreFaults};
 use sandplane_testpoint::record_coverage;
@@ -181,6 +182,12 @@ impl Injector<'_> {
                     candidates.choose(&mut world.create_rng(&format!("fault at {start:?}")))
                 {
                     vms.crash_vm(vm.key());
+                }
+            }
+            FaultKind::LostPages(number, probability) => {
+                let rng = &mut world.create_rng(&format!("fault at {start:?}"));
+                for vm in cluster.get_vms(number).get_vms() {
+                    vm.lose_pages(|_, _| rng.random_bool(probability));
                 }
             }
             FaultKind::StalledSync(node) => {

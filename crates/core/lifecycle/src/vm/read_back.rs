@@ -80,7 +80,11 @@ impl VmMachine {
             && !ended.parents.contains(parent)
             && ended.parents.len() < MAX_PARENT_READ_BACKS;
         if is_parent_unread {
-            return Some(ReadBackPlan { snapshot: parent.clone(), is_final: false, interrupted_upload });
+            return Some(ReadBackPlan {
+                snapshot: parent.clone(),
+                is_final: false,
+                interrupted_upload,
+            });
         }
         let snapshot = stored.filter(|it| ended.final_snapshot.as_ref() != Some(it))?;
         Some(ReadBackPlan { snapshot, is_final: true, interrupted_upload })

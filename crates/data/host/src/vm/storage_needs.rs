@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{Fuse, FusedFuture};
 use futures::{FutureExt, select_biased};
-use sandplane_lifecycle::SnapshotRef;
+use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef, StoredSnapshot};
 use sandplane_runtime::Backoff;
 use sandplane_snapshot::{PageSource, RestoreError};
 use sandplane_vm::{Device, PageSets, RoaringBitmap, StorageNeeds, Vm, VmError};
@@ -81,10 +81,15 @@ impl Repairer<'_> {
         device: Device,
         pages: &RoaringBitmap,
     ) -> Result<(), RestoreError> {
-        let data = match self.get_newest_snapshot()? {
-            Some(snapshot) => self.read_pages(&snapshot, device, pages).await?,
-            None => vec![0; pages.len() as usize * self.vm.geometry().page_bytes as usize].into(),
-        };
+        let [stored, saved] = self.get_newest_snapshots()?;
+        let mut result = None;
+        for snapshot in stored.iter().chain(&saved) {
+            if matches!(result, None | Some(Err(RestoreError::Corrupt(_)))) {
+                result = Some(self.read_pages(snapshot, device, pages).await);
+            }
+        }
+        let length = pages.len() as usize * self.vm.geometry().page_bytes as usize;
+        let data = result.unwrap_or_else(|| Ok(vec![0; length].into()))?;
         self.vm.repair_pages(device, pages, data).await.map_err(RestoreError::Writer)
     }
 
@@ -104,14 +109,18 @@ impl Repairer<'_> {
             .await
     }
 
-    /// Returns the saved snapshot or the template. Fails while a newer one may have been recorded.
-    fn get_newest_snapshot(&self) -> Result<Option<SnapshotRef>, RestoreError> {
+    /// Returns a stored successor of the saved snapshot, which a coordinator may have recorded by now,
+    /// and the saved snapshot or the template.
+    fn get_newest_snapshots(&self) -> Result<[Option<SnapshotRef>; 2], RestoreError> {
         let machine = self.slot.machine.lock();
-        let stored_id = machine.get_stored_snapshot().map(|stored| stored.id);
-        let assignment =
-            machine.assignment().filter(|it| stored_id.is_none() || stored_id == it.saved_id());
-        assignment.map(|it| it.parent().cloned()).ok_or_else(|| {
-            RestoreError::Writer(VmError::Failed("the saved snapshot is not known yet".into()))
-        })
+        let assignment = machine.assignment().ok_or_else(|| {
+            RestoreError::Writer(VmError::Failed("the VM has no assignment".into()))
+        })?;
+        let stored = machine.get_stored_snapshot().filter(|it| it.parent == assignment.saved_id());
+        let stored = stored.map(|StoredSnapshot { id, manifest, .. }| SnapshotRef {
+            origin: SnapshotOrigin::Session { session: assignment.session.clone(), id },
+            manifest,
+        });
+        Ok([stored, assignment.parent().cloned()])
     }
 }

@@ -369,7 +369,10 @@ fn read_back_of_a_former_parent_neither_counts_nor_awaits_the_packs_that_were_re
             let snapshot = fixture.save_session(&mut session, true).await;
             session.vm.write(Device::Memory, 0..128, 2);
             let successor = fixture.save_session(&mut session, true).await;
-            let (plan, progress) = (ReadBackPlan { snapshot, is_final: false, interrupted_upload: None }, Default::default());
+            let (plan, progress) = (
+                ReadBackPlan { snapshot, is_final: false, interrupted_upload: None },
+                Default::default(),
+            );
             let (engine, missing_pages) = (&fixture.engine, Default::default());
             let read_back = engine.read_back(&plan, &missing_pages, &progress);
             let (start_time, delay) = (fixture.runtime.now(), std::time::Duration::from_secs(60));

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join;
-use sandplane_lifecycle::SessionState;
+use sandplane_lifecycle::{SessionState, VmEvent};
 use sandplane_protocol::guest::Device;
+use sandplane_runtime_sim::MessageAction;
 use sandplane_sim::ClusterConfig;
 use sandplane_vm_sim::{DiskLoss, Faults};
 
@@ -34,6 +35,22 @@ fn lost_page_of_the_saved_snapshot_is_repaired_after_a_store_outage() {
         script.write_page(0).await;
         script.start_eviction().await;
         script.check_saved_contents().await;
+    });
+}
+
+#[test]
+fn lost_page_is_repaired_from_a_snapshot_that_the_host_does_not_know_as_saved() {
+    run_script(&create_config(), &[], async |script| {
+        let report = script.filter_reports(|event| {
+            matches!(event, VmEvent::SnapshotStored(_)).then_some(MessageAction::Drop)
+        });
+        let read_lost_page = async {
+            report.await;
+            lose_memory_page(script, 0);
+            script.check_contents(1).await;
+            script.clear_filter();
+        };
+        join(script.save_checkpoint(), read_lost_page).await;
     });
 }
 

@@ -98,15 +98,15 @@ impl FileStorage {
 
     /// Ends the process if contents of the VM no longer exist and cannot be repaired.
     fn exit_if_lost<T>(&self, area: Area, result: Result<T, PageFileError>) -> io::Result<T> {
-        let is_repairable = || {
-            self.are_repairs_enabled
-                && matches!(area, Area::Live(_))
-                && !self.files[area.index()].is_shut_down()
-        };
+        let is_repairable = || self.are_repairs_enabled && !self.files[area.index()].is_shut_down();
         result.map_err(|error| match error {
             PageFileError::Io(error) => error,
             PageFileError::Mismatch { .. } | PageFileError::Unreadable(_) if is_repairable() => {
-                io::Error::new(LOST_PAGE, error)
+                match area {
+                    Area::Live(_) => io::Error::new(LOST_PAGE, error),
+                    // Only the open capture needs the page, and the agent replaces that.
+                    Area::Preserved(_) => io::Error::other(error),
+                }
             }
             error => exit_with_loss(area.device(), error),
         })

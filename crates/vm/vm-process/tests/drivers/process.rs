@@ -12,7 +12,7 @@ use futures::FutureExt;
 use rustix::process::{Pid, Signal, kill_process_group};
 use sandplane_lifecycle::VmSize;
 use sandplane_protocol::guest::ByteRange;
-use sandplane_vm::{Device, StorageNeeds, VmDriver, VmError};
+use sandplane_vm::{Device, StorageNeeds, Vm, VmDriver, VmError};
 use sandplane_vm_process::{ProcessDriver, require_adoptable_vms, terminate_all_vms};
 
 use crate::machines::{Machine, ProcessMachine, create_driver_config, get_test_arguments};
@@ -219,17 +219,23 @@ fn replace_page(path: &Path, page: usize, byte: u8) {
     file.set_modified(modified).unwrap();
 }
 
+/// Tells `vm` that an agent serves its needs, and returns them.
+async fn announce_agent(vm: &dyn Vm) -> StorageNeeds {
+    let unknown = StorageNeeds { space_request_count: 1, ..StorageNeeds::default() };
+    vm.wait_for_storage_needs(&unknown).await
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn lost_page_is_repaired_only_with_the_bytes_that_were_written() {
     let (machine, _driver, vm) = start_machine::<ProcessMachine>().await;
     call(&*vm, "PUT", "/disk?offset=0", vec![2; 3 * PAGE]).await.unwrap();
-    // This returns at once, and tells the VM that an agent serves its needs.
-    let unknown = StorageNeeds { space_request_count: 1, ..StorageNeeds::default() };
-    let no_needs = vm.wait_for_storage_needs(&unknown).await;
+    let no_needs = announce_agent(&*vm).await;
     for (offered_byte, expected) in [(2, Ok(vec![2; 2].into())), (3, Err(VmError::Exited))] {
         replace_page(&machine.get_vm_directory(&create_key(1)).join("disk"), 1, 0);
         let repair = async {
-            let [_, pages] = vm.wait_for_storage_needs(&no_needs).await.lost_pages;
+            let needs =
+                tokio::time::timeout(Duration::from_secs(60), vm.wait_for_storage_needs(&no_needs));
+            let [_, pages] = needs.await.expect("the VM reports no lost page").lost_pages;
             assert_eq!(pages, [1].into());
             vm.repair_pages(Device::Disk, &pages, vec![offered_byte; PAGE].into()).await
         };
@@ -238,6 +244,27 @@ async fn lost_page_is_repaired_only_with_the_bytes_that_were_written() {
         assert_eq!(repair, expected.clone().map(drop));
         assert_eq!(read, expected);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lost_preserved_page_fails_only_its_capture() {
+    let (machine, _driver, vm) = start_machine::<ProcessMachine>().await;
+    announce_agent(&*vm).await;
+    call(&*vm, "PUT", "/disk?offset=0", "old").await.unwrap();
+    let captured = capture(&*vm, 1, None).await;
+    call(&*vm, "PUT", "/disk?offset=0", "new").await.unwrap();
+    // The preserved pages are in files without a name.
+    let directory = machine.get_vm_directory(&create_key(1));
+    let pid = machine.find_pid(&create_key(1)).unwrap().as_raw_pid();
+    for entry in fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten() {
+        let target = fs::read_link(entry.path()).unwrap_or_default();
+        if target.starts_with(&directory) && target.to_string_lossy().ends_with("(deleted)") {
+            replace_page(&entry.path(), 0, 0);
+        }
+    }
+    assert!(matches!(read_captured(&*captured, Device::Disk).await, Err(VmError::Failed(_))));
+    let recaptured = capture(&*vm, 2, None).await;
+    assert!(read_captured(&*recaptured, Device::Disk).await.unwrap().starts_with(b"new"));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

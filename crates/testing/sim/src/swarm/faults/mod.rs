@@ -1,6 +1,7 @@
 //! Drawing a fault list from a seed.
 
 mod late_resumes;
+mod lost_pages;
 mod sequences;
 mod slow_restores;
 
@@ -134,6 +135,7 @@ pub(super) fn generate_faults(seed: u64, config: &ClusterConfig, phase: Duration
         faults.extend(generator.draw_sequences(phase));
         faults.extend(generator.draw_late_resumes(phase));
         faults.extend(generator.draw_slow_restores(phase));
+        faults.extend(generator.draw_page_losses(phase, &faults));
     }
     faults.retain(|fault| fault.start < phase);
     faults.sort_by_key(|fault| fault.start);
