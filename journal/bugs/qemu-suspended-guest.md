@@ -10,9 +10,8 @@ the save.
 
 **Fix:** `Machine::stop` wakes a suspended guest and stops it again, and the poll wakes one within a second. A
 suspension resets the ports and drops their bytes, so the channel is replaced afterwards, which cuts open requests.
-The init also makes `/sys/power/state` read-only, because the host has no means to wake a guest that suspends to idle. By
-its source, QEMU 7.2 aborts if a stop falls between the guest's request to suspend and the next iteration of the main
-loop; that is reported as a crash, and was not seen.
+The init also makes `/sys/power/state` read-only, because the host has no means to wake a guest that suspends to idle. QEMU 7.2 can still
+[abort](qemu-aborts-when-stopped-in-a-suspension.md).
 
 **Test:** `suspended_guest_is_woken`, and the cases `qemu/suspended_guest_saves_unresumable_snapshot` and
 `qemu/suspended_guest_outlives_lease` with the previous init.

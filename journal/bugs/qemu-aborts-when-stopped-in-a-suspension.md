@@ -1,0 +1,18 @@
+# QEMU 7.2 aborts if a stop meets a request to suspend (open)
+
+**Found by:** A model that was fixing suspended guests, reading QEMU's source.
+
+**Symptom:** `invalid runstate transition: 'paused' -> 'suspended'`. QEMU alone, with firmware that requests S3 in a
+loop, aborted within 17 stops in each of three runs. It was never seen with a Linux guest. It would be reported as a
+crash, and need a rollback.
+
+**Cause:** The main loop handles the request after the commands of its iteration, and a CPU can make it while `stop`
+waits for that CPU.
+
+**Fix:** None. Only root can suspend, and in a new template only after it has made `/sys/power/state` writable.
+
+**Test:** None: a Linux guest suspends about once a second, and the window is one iteration of the main loop.
+
+**Rejected:** A check before the stop, such as for a disabled APIC, which only narrows the window. Stopping by a
+migration, whose state has the same missing transition. Freezing the CPUs' threads first: one can be waiting for QEMU's
+lock with the request. Hiding S3 from the guest, which then suspends to idle and cannot be woken.
