@@ -22,6 +22,7 @@ mod resume_times;
 mod store_binding;
 mod store_move;
 mod store_records;
+mod template_sweep;
 mod tombstones;
 mod verification;
 
@@ -186,5 +187,6 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         store_records::write_missing_records(&node, &engine),
         store_move::follow_store_address(&node, &engine),
         tombstones::look_up_reported_sessions(&node),
+        template_sweep::sweep_templates(&node, &engine),
     );
 }

@@ -49,6 +49,10 @@ impl LogCheck {
         *self.stage.lock()
     }
 
+    pub(crate) fn is_finished(&self) -> bool {
+        self.get_stage() == CheckStage::Finished
+    }
+
     fn advance_stage(&self, stage: CheckStage) {
         let mut current = self.stage.lock();
         *current = stage.max(*current);

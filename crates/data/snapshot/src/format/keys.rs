@@ -1,7 +1,8 @@
 //! Object keys. Each ends in a hash of the object's contents, so no key has two values.
 
 use sandplane_lifecycle::{
-    ClusterId, Incarnation, SessionId, SnapshotId, SnapshotOrigin, SnapshotRef, StoreId, VmId,
+    ClusterId, Incarnation, SessionId, SnapshotId, SnapshotOrigin, SnapshotRef, StoreId,
+    TemplateName, VmId,
 };
 
 use super::{Hash, truncate_hash};
@@ -119,6 +120,11 @@ impl KeySpace {
         format!("{}/sessions/{session}/", self.format_root(session.as_str()))
     }
 
+    /// Returns the prefix of every upload of the template `name`.
+    pub(crate) fn format_template_prefix(&self, name: &TemplateName) -> String {
+        format!("{}/templates/{name}/", self.format_root(name.as_str()))
+    }
+
     /// Returns the prefix of every object that `origin`'s manifest can name directly.
     pub(crate) fn format_owner_prefix(&self, origin: &SnapshotOrigin) -> String {
         match origin {
@@ -134,7 +140,7 @@ impl KeySpace {
                 format!("{}{id}/", self.format_session_prefix(session))
             }
             SnapshotOrigin::Template { name, upload_id, .. } => {
-                format!("{}/templates/{name}/{upload_id:016x}/", self.format_root(name.as_str()))
+                format!("{}{upload_id:016x}/", self.format_template_prefix(name))
             }
         }
     }

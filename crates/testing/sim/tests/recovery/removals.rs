@@ -137,3 +137,27 @@ fn failing_collection_is_counted() {
     };
     assert_result(None, is_counted, true);
 }
+
+#[test]
+fn other_uploads_of_a_registered_template_are_swept_unless_the_cluster_was_restored() {
+    for is_restored in [false, true] {
+        let count_objects = async |script: &Script| {
+            let count_after_sweeps = async || {
+                script.cluster.world().sleep(3 * script.cluster.config().sweep_interval).await;
+                let keys = script.cluster.store().list_keys();
+                [1, 2]
+                    .map(|id| keys.iter().filter(|it| it.contains(&format!("/{id:016x}/"))).count())
+            };
+            let backup = script.client.export_backup().await.unwrap();
+            let template = script.upload_template(1).await;
+            if is_restored {
+                script.restore_backup(backup).await;
+            }
+            script.upload_template(2).await;
+            let unregistered_counts = count_after_sweeps().await;
+            script.client.register_template(&template).await.unwrap();
+            (unregistered_counts, count_after_sweeps().await)
+        };
+        assert_result(None, count_objects, ([2, 2], [2, if is_restored { 2 } else { 0 }]));
+    }
+}

@@ -78,13 +78,17 @@ impl Script {
     }
 
     pub(crate) async fn register_template(&self) -> Template {
+        self.client.register_template(&self.upload_template(1).await).await.unwrap()
+    }
+
+    pub(crate) async fn upload_template(&self, upload_id: u64) -> Template {
         let size = VmSize { memory_bytes: 4096, disk_bytes: 4096 };
         let range = ByteRange { device: Device::Memory, offset: 0, length: size.memory_bytes };
         let extent = Extent { range, fill: Fill { key: 1, entropy: Entropy::MAX } };
         let (runtime, geometry) =
             (self.cluster.client_runtime(), Geometry { size, page_bytes: 4096 });
         let name = "base".parse().unwrap();
-        let origin = SnapshotOrigin::Template { name, upload_id: 1, platform: None };
+        let origin = SnapshotOrigin::Template { name, upload_id, platform: None };
         let capture = Arc::new(GeneratedCapture::new(runtime, geometry, &[extent]));
         let request = UploadRequest {
             origin,
@@ -94,8 +98,7 @@ impl Script {
             reuse_stored_packs: false,
         };
         let snapshot = self.cluster.create_client_engine().await.upload(request).await.unwrap();
-        let template = Template::from_snapshot(&snapshot, size).unwrap();
-        self.client.register_template(&template).await.unwrap()
+        Template::from_snapshot(&snapshot, size).unwrap()
     }
 
     pub(crate) fn find_key(&self, condition: impl Fn(&String) -> bool) -> String {
