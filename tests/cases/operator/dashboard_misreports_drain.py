@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """The data that the dashboard shows must describe a resume that waited for a slow drain.
 
-Steps: write 24 MiB to a session, limit uploads to 1.5 MB/s, drain its host, and resume it. Poll the upload's progress.
+Steps: write 24 MiB to a session, limit uploads to 1.5 MB/s, drain its host, and resume it. Poll the upload's progress,
+in whole MiB, until the host is drained.
 Expected: the longest resume of /v1/overview is at least half of the client's time; the history has no `evict`, which no
 client sent; and the upload's progress never stands still for more than half of its time.
 --control sets no limit, and resumes once the host is drained.
@@ -27,17 +28,20 @@ def check_drain_figures():
     cluster.set_draining(session["host"], True)
     assert not IS_CONTROL or cluster.wait_for_state("s", ["idle"]), "the drain did not end"
     resume_task, progress_samples = start_task(cluster.send_command, "s", "resume", {}, timeout=60), []
-    while not resume_task.done():
+    deadline = time.monotonic() + 90
+    # The resume returns to the draining host, so the upload outlasts it.
+    while not resume_task.done() or cluster.get_host(session["host"])["state"] != "drained":
+        assert time.monotonic() < deadline, "the drain did not end"
         progress_samples += [upload["done_bytes"] for upload in cluster.call_api("GET", "uploads").json["uploads"]]
         time.sleep(0.5)
     response = resume_task.result()
     assert response.status == 200, f"resume: {response}"
     max_seconds = cluster.call_api("GET", "overview").json["resumes"]["max_seconds"]
     causes = [event["cause"] for event in cluster.call_api("GET", "sessions/s/history").json["events"]]
-    stalled_seconds = max(Counter(progress_samples).values(), default=0) / 2
+    stalled_seconds = max(Counter(sample // MIB for sample in progress_samples).values(), default=0) / 2
     check_that(max_seconds > response.elapsed / 2 - 1, "the longest resume includes the wait", max_seconds)
     check_that("evict" not in causes, "the history has no evict", causes)
-    check_that(stalled_seconds <= response.elapsed / 2, "the progress advances", progress_samples)
+    check_that(stalled_seconds <= len(progress_samples) / 4, "the progress advances", progress_samples)
     return (
         f"a resume of {response.elapsed:.1f} s is shown as {max_seconds:.2f} s, with {causes.count('evict')} evict "
         f"rows; the progress stood still for {stalled_seconds} s"
