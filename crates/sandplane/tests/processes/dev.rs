@@ -85,9 +85,10 @@ fn signal_node(node: &NodeDescription, signal: Signal) {
 }
 
 /// Returns whether the node's process exists, even as a zombie. Another may have reused its id.
+/// The command line ends early if the process releases its memory between two reads.
 fn has_process(node: &NodeDescription) -> bool {
     fs::read_to_string(format!("/proc/{}/cmdline", node.pid))
-        .is_ok_and(|text| text.is_empty() || text.split_terminator('\0').eq(&node.argv))
+        .is_ok_and(|text| (node.argv.join("\0") + "\0").starts_with(&text))
 }
 
 pub(crate) fn assert_no_processes(description: &ClusterDescription) {
