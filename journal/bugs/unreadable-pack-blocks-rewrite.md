@@ -9,8 +9,13 @@ stayed `evicting`, and after a return no checkpoint succeeded.
 and that load, with its salvage of single frames, retried without limit.
 
 **Fix.** Both apply the same rule. The pages stay missing and are inherited, so the snapshot is `incomplete`. The engine remembers
-such objects, or the read-back, the base, the saved snapshot and each salvage would each wait 10 s or 2 minutes in turn.
+such objects for 2 minutes, or the read-back, the base, the saved snapshot and each salvage would each wait 10 s or 2 minutes in turn.
 The background load pauses during a rewrite, which otherwise waited 30 s for it to stall on the same pack.
 
-**Tests.** `load_for_a_rewrite_gives_up_on_packs_that_stay_unreadable_while_the_store_answers`, and the case
+**A second hang,** found by a model that reviewed the fix. A checkpoint then waited 10 minutes for a verdict on that snapshot, which a
+coordinator never reaches on an object whose reads keep failing. It now gives 409 after 20 s. A verdict from failed reads was rejected,
+since it would make sessions `dead` without evidence.
+
+**Tests.** `a_checkpoint_is_refused_if_its_incomplete_snapshot_gets_no_verdict`,
+`load_for_a_rewrite_gives_up_on_packs_that_stay_unreadable_while_the_store_answers`, and the case
 `data/unreadable_pack_blocks_rewrite`.

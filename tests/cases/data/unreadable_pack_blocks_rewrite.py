@@ -7,8 +7,8 @@ read the intact part of the disk, write elsewhere, and drain the host. Wait 45 s
 Expected: the session is idle (architecture.md: a drain always ends; uploads.md, Rewrites: if the VM lacks some pages,
 "an eviction ends").
 With --control the pack is not damaged. --evict sends `evict` instead of the drain. --checkpoint sends `evict`,
-returns to the session once its snapshot is not intact, writes, and expects a checkpoint to record a snapshot. The call
-cannot give 200, because that snapshot inherits the damaged pages.
+returns to the session once its snapshot is not intact, writes, and expects a checkpoint to give 409,
+because its snapshot is stored and inherits the damaged pages.
 """
 
 import os
@@ -17,7 +17,7 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from harness import MIB, check_that, enter_network_namespace, map_concurrently, run_case, start_task, wait_until
+from harness import MIB, check_that, enter_network_namespace, map_concurrently, run_case, wait_until
 from harness.clients_support import MinioCluster
 from harness.data_support import IS_CONTROL, describe_session, invert_bytes
 
@@ -25,19 +25,13 @@ WAIT_SECONDS = int(sys.argv[sys.argv.index("--wait") + 1]) if "--wait" in sys.ar
 CHUNK_BYTES = MIB // 4
 
 
-def get_saved_sequence(cluster):
-    return int(cluster.get_session("s1")["saved_snapshot"]["id"].rpartition("-")[2])
-
-
 def check_checkpoint(cluster):
     cluster.send_command("s1", "evict")
     wait_until(lambda: cluster.get_session("s1")["saved_snapshot"]["integrity"] != "intact", WAIT_SECONDS)
     cluster.write_disk(cluster.resume_session("s1"), b"latest work", 64 * MIB)
-    start_task(cluster.send_command, "s1", "checkpoint", timeout=WAIT_SECONDS)
-    # The VM's first two snapshots are the eviction's and its rewrite, which may lack the write.
-    is_saved = wait_until(lambda: get_saved_sequence(cluster) > 2, WAIT_SECONDS)
-    check_that(is_saved, "the checkpoint after the return is recorded")
-    return describe_session(cluster, "s1")
+    status = cluster.send_command("s1", "checkpoint", timeout=WAIT_SECONDS).status
+    check_that(status == (200 if IS_CONTROL else 409), "the checkpoint after the return is answered", status)
+    return f"checkpoint status {status}: {describe_session(cluster, 's1')}"
 
 
 def check_drain():

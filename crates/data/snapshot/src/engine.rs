@@ -37,7 +37,8 @@ pub(crate) struct Shared {
     pub(crate) hedging: ReadHedging,
     pub(crate) cache: Option<Arc<ObjectCache>>,
     pub(crate) suspect_objects: SuspectObjects,
-    /// The objects that have stayed unreadable while the store answered.
+    /// The objects that have stayed unreadable while the store answered, each with the latest such
+    /// time in milliseconds.
     pub(crate) unreadable_objects: SuspectObjects,
     pub(crate) templates: Mutex<TemplateTable>,
 }

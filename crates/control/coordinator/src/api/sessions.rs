@@ -6,18 +6,17 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query, RawQuery, State};
 use http::StatusCode;
-use sandplane_lifecycle::{
-    Command, Integrity, NewSession, Refusal, SessionId, SessionSpec, SessionState,
-};
+use sandplane_lifecycle::{Command, NewSession, Refusal, SessionId, SessionSpec, SessionState};
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_snapshot::check_listable_name;
 
 use super::admission::reserve_wait;
+use super::checkpoint::wait_for_checkpoint;
 use super::commit;
 use super::conversions::{read_session, to_api_error, to_api_session};
 use super::resume::wait_for_binding;
-use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, describe_removal, wait_for_session};
+use super::wait::{HOST_TIMEOUT, describe_removal, wait_for_session};
 use super::waiters::Priority;
 use crate::node::Node;
 use crate::recovery::read_recovered_state;
@@ -163,31 +162,7 @@ pub(super) async fn checkpoint_session(
 ) -> Result<Json<api::Session>, ApiError> {
     reserve_wait(&node, &id, Priority::Upload)?;
     let accepted = commit(&node, Command::Checkpoint(id.clone(), request.epoch)).await?;
-    let saved = wait_for_session(&node, &id, (TRANSFER_TIMEOUT, "the upload"), |state, session| {
-        // After a rollback, a later snapshot says nothing about the writes before the call.
-        let has_same_history = session.rollback_count() == accepted.rollback_count;
-        if let Some(saved) = session.saved().filter(|_| has_same_history)
-            && saved.covered_index >= accepted.index
-        {
-            return match saved.integrity {
-                Integrity::Intact => Some(Ok(to_api_session(&node, state, session))),
-                Integrity::Suspect | Integrity::Incomplete => None,
-                // A retry would upload the VM again with the same result. The request has changed
-                // nothing that a background checkpoint could not have.
-                Integrity::Corrupt => Some(Err(ErrorCode::InvalidState.with_message(format_args!(
-                    "the snapshot is stored, but cannot be restored until an object is put back: {}",
-                    session.damage().unwrap_or("run `sandplane fleet verify`")
-                )))),
-            };
-        }
-        let can_upload = has_same_history
-            && matches!(session.state(), SessionState::Active | SessionState::Evicting);
-        (!can_upload).then(|| {
-            Err(ErrorCode::Unavailable
-                .with_message("the VM became unavailable before its snapshot was saved"))
-        })
-    });
-    saved.await.map(Json)
+    wait_for_checkpoint(&node, &id, accepted).await.map(Json)
 }
 
 /// Set the time without activity after which the session is evicted. Does not resume it.

@@ -20,11 +20,11 @@ const MAX_SUSPECT_COUNT: usize = 4096;
 pub(crate) struct SuspectObjects(Mutex<BTreeMap<Hash, u64>>);
 
 impl SuspectObjects {
-    pub(crate) fn contains_object(&self, key: &str) -> bool {
-        self.0.lock().contains_key(&hash_bytes(key.as_bytes()))
+    pub(crate) fn get_number(&self, key: &str) -> Option<u64> {
+        self.0.lock().get(&hash_bytes(key.as_bytes())).copied()
     }
 
-    /// `read_number` must rise with each call.
+    /// `read_number` must not fall between calls.
     pub(crate) fn add_object(&self, key: &str, read_number: u64) {
         let mut numbers = self.0.lock();
         numbers.insert(hash_bytes(key.as_bytes()), read_number);

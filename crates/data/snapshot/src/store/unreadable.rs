@@ -26,7 +26,7 @@ pub(crate) struct FailedReads {
 
 impl FailedReads {
     /// Records a failed read of the object `key`, and returns whether the range is unreadable although
-    /// the store answers. The failures of an object that was found unreadable before count at once.
+    /// the store answers. The failures of an object that was recently found unreadable count at once.
     pub(crate) async fn record_failure(
         &mut self,
         operation: &Operation<'_>,
@@ -39,9 +39,14 @@ impl FailedReads {
         let unreadable_objects = &operation.engine.unreadable_objects;
         let (now, stall_timeout) =
             (operation.engine.runtime.now(), operation.engine.config.stall_timeout);
+        let throttling_timeout = stall_timeout.saturating_mul(THROTTLING_TIMEOUT_FACTOR);
+        let elapsed = now - Instant::default();
+        let verdict_time = unreadable_objects.get_number(key).map(Duration::from_millis);
         let timeout = match is_throttled {
-            _ if unreadable_objects.contains_object(key) => Duration::ZERO,
-            true => stall_timeout.saturating_mul(THROTTLING_TIMEOUT_FACTOR),
+            _ if verdict_time.is_some_and(|it| elapsed.saturating_sub(it) < throttling_timeout) => {
+                Duration::ZERO
+            }
+            true => throttling_timeout,
             false => stall_timeout / FAILURE_TIMEOUT_DIVISOR,
         };
         if now - *self.start_time.get_or_insert(now) < timeout {
@@ -53,7 +58,7 @@ impl FailedReads {
         }
         let is_unreadable = self.marker_read_count >= REQUIRED_MARKER_READS;
         if is_unreadable {
-            unreadable_objects.add_object(key, operation.engine.stats.lock().requests);
+            unreadable_objects.add_object(key, elapsed.as_millis() as u64);
         }
         is_unreadable
     }

@@ -347,6 +347,23 @@ fn read_back_finds_no_damage_in_a_store_outage_or_while_its_packs_are_throttled(
 }
 
 #[test]
+fn pack_that_was_unreadable_long_ago_is_not_rejected_after_a_short_failure() {
+    run_test(0, async |fixture| {
+        let (_, snapshot) = save_two_generations(&fixture).await;
+        for (seconds, is_intact) in [(600, false), (5, true)] {
+            let runtime = fixture.runtime.clone();
+            let end_time = runtime.now() + std::time::Duration::from_secs(seconds);
+            fixture.store.set_faults(move |_, key| {
+                (key.ends_with(".pack") && runtime.now() < end_time).then_some(Fault::LoseResponse)
+            });
+            let result = read_back(&fixture, snapshot.clone(), 0..0, &Default::default()).await;
+            assert_eq!(result.is_ok(), is_intact);
+            fixture.runtime.sleep_until(end_time).await;
+        }
+    });
+}
+
+#[test]
 fn read_back_omits_its_own_packs_and_the_pages_that_are_missing_or_verified() {
     run_test(0, async |fixture| {
         let (_, snapshot) = save_two_generations(&fixture).await;

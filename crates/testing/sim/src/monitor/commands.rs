@@ -109,6 +109,8 @@ impl Monitor {
                 continue;
             }
             let records = (change.previous, record);
+            let host = record.host().and_then(|host| committed.get_host(host));
+            let is_host_draining = host.is_some_and(|host| host.is_draining());
             for result in [
                 check_binding(undisturbed, record),
                 change.check_epoch(),
@@ -117,7 +119,7 @@ impl Monitor {
                 self.check_saved_snapshot(cluster, truth, record),
                 self.check_verdict((cluster, damage), truth, records, examined_index),
                 self.check_rewrite((cluster, damage), truth, records, rewrites.contains(id)),
-                self.check_final_snapshot((cluster, damage), truth, records),
+                self.check_final_snapshot((cluster, damage), truth, records, is_host_draining),
                 change.check_activation(truth),
                 change.check_idle_eviction(truth, self.world.now(), self.idle_timeout),
                 change.check_loss(truth, is_lease_command && self.world.now() < *expiry_deadline),

@@ -160,21 +160,28 @@ impl Monitor {
     }
 
     /// Checks the snapshot that ends an eviction, whether or not anything has reported damage. No page
-    /// that the VM held may depend on a pack that was damaged before the eviction began. A return that
-    /// defers a drain does not begin another one.
+    /// that the VM held may depend on a pack that was damaged before the eviction began. A return on a
+    /// draining host does not begin another one.
     pub(super) fn check_final_snapshot(
         &self,
         (cluster, log): (&ClusterId, &DamageLog),
         truth: &mut SessionTruth,
         (previous, record): (Option<&Session>, &Session),
+        is_host_draining: bool,
     ) -> Result<(), Finding> {
         let start = &mut truth.eviction_start;
-        if let Some(eviction_epoch) =
-            record.assignments().find_map(|(_, it)| it.get_eviction_epoch())
-        {
-            start.take_if(|(epoch, _)| *epoch != eviction_epoch);
-            start.get_or_insert((eviction_epoch, self.world.now()));
-            return Ok(());
+        let was_leased = previous
+            .is_some_and(|it| matches!(it.state(), SessionState::Active | SessionState::Evicting));
+        match record.state() {
+            SessionState::Evicting => {
+                start.take_if(|(epoch, _)| *epoch != record.epoch());
+                start.get_or_insert((record.epoch(), self.world.now()));
+            }
+            SessionState::Active if was_leased && is_host_draining => {
+                *start = start.map(|(_, time)| (record.epoch(), time));
+            }
+            SessionState::Active => *start = None,
+            _ => {}
         }
         let is_final = record.state() == SessionState::Idle
             && previous.is_some_and(|previous| {

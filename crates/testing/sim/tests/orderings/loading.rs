@@ -1,29 +1,40 @@
-//! An eviction begins while its VM is partly loaded.
+//! A VM is saved while it is partly loaded.
 
 use std::time::Duration;
 
 use sandplane_lifecycle::{SessionState, VmEvent};
-use sandplane_runtime_sim::MessageAction;
+use sandplane_protocol::ErrorCode;
+use sandplane_runtime_sim::{MessageAction, ObjectDamage};
+use sandplane_sim::ClusterConfig;
 use sandplane_throttle::Latency;
 
-use crate::script::{create_config, run_script};
+use crate::script::{Script, create_config, run_script};
 
-#[test]
-fn an_eviction_pauses_the_background_load_and_a_return_continues_it() {
+/// The background load takes one slow request for each page.
+fn create_slow_load_config() -> ClusterConfig {
     let mut config = create_config();
-    // The background load takes one slow request for each page.
     (config.cache_bytes, config.engine.prefetch_concurrency) = (0, 1);
     (config.engine.pack_bytes, config.engine.working_set_bytes) = (4096, 4096);
     config.engine.working_set_slack_bytes = 0;
     let p50 = Duration::from_millis(200);
     config.store.profile.get_latency = Latency::LogNormal { p50, p99: p50 * 2 };
-    run_script(&config, &[], async |script| {
-        for page_index in 1..8 {
-            script.write_page(page_index).await;
-        }
-        script.start_eviction().await;
-        script.wait_for_state(SessionState::Idle).await;
-        script.resume_session(Some(2)).await;
+    config
+}
+
+/// Writes eight pages, and resumes the session on the second host.
+async fn start_lazy_restore(script: &Script) {
+    for page_index in 1..8 {
+        script.write_page(page_index).await;
+    }
+    script.start_eviction().await;
+    script.wait_for_state(SessionState::Idle).await;
+    script.resume_session(Some(2)).await;
+}
+
+#[test]
+fn an_eviction_pauses_the_background_load_and_a_return_continues_it() {
+    run_script(&create_slow_load_config(), &[], async |script| {
+        start_lazy_restore(script).await;
         let vm = script.cluster.get_vms(2).get_vms().remove(0);
         let count_missing_pages = || vm.get_missing_pages().iter().map(|it| it.len()).sum::<u64>();
         let completion = script.filter_reports(|event| {
@@ -37,6 +48,27 @@ fn an_eviction_pauses_the_background_load_and_a_return_continues_it() {
         script.resume_session(None).await;
         script.clear_filter();
         script.wait_until("the end of the load", || count_missing_pages() == 0).await;
+        script.check_contents(8).await;
+    });
+}
+
+#[test]
+fn a_checkpoint_is_refused_if_its_incomplete_snapshot_gets_no_verdict() {
+    let mut config = create_slow_load_config();
+    config.timeouts.idle_timeout = Duration::from_secs(300);
+    run_script(&config, &[], async |script| {
+        let cluster = &script.cluster;
+        start_lazy_restore(script).await;
+        let mut keys = cluster.store().list_keys();
+        keys.retain(|key| key.ends_with(".pack"));
+        keys.iter().for_each(|key| cluster.damage_object(key, ObjectDamage::InvertedByte(2000)));
+        cluster.list_replicas().for_each(|replica| script.set_store_blocked(replica, true));
+        script.sleep(Duration::from_secs(10)).await;
+
+        let result = script.session.checkpoint(script.get_session().await.epoch).await;
+        assert_eq!(result.unwrap_err().code(), Some(ErrorCode::InvalidState));
+        cluster.repair_objects();
+        cluster.list_replicas().for_each(|replica| script.set_store_blocked(replica, false));
         script.check_contents(8).await;
     });
 }
