@@ -25,3 +25,9 @@ each VM start adds a PUT to every resume.
 **Tests.** `store_shows_the_loss_before_a_resume_while_the_host_is_away` and
 `resume_waits_for_the_heartbeat_of_a_host_with_unsaved_writes`, both also with the planted bug
 `r14_resume_precedes_log_check`; the case `recovery/lost_log_serves_stale_snapshot`.
+
+**Incomplete.** Another model found two gaps. A create could reissue a lost session's VM id; it now makes the same
+check (`create_does_not_reuse_the_id_of_a_lost_session`). A later checkpoint of a VM that the log knows raises no alarm,
+because it looks like an upload that was never reported. If its host never returns, a rollback takes the older snapshot.
+That is open, and recording the VM's newest manifest before a rollback would fix it
+(`recovery/lost_log_hides_later_checkpoint`).

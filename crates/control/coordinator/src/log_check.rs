@@ -162,8 +162,9 @@ async fn compare_with_log(node: &Node, sessions: &[ListedSession]) -> Result<(),
     Ok(())
 }
 
-/// Returns once a resume of `id` cannot start a VM from a record that the check could show as stale.
-pub(crate) async fn check_before_resume(node: &Node, id: &SessionId) -> Result<(), ApiError> {
+/// Returns once a create or resume of `id` cannot start a VM from a state that the check could show as
+/// stale.
+pub(crate) async fn check_before_start(node: &Node, id: &SessionId) -> Result<(), ApiError> {
     let check = &node.log_check;
     let has_serving_vm = || {
         let state = node.read(|state| state.get_session(id)).map(|session| session.state());

@@ -13,6 +13,7 @@ use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_snapshot::SnapshotEngine;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
+use crate::log_check::check_before_start;
 use crate::node::Node;
 
 /// Each removal voids the lookups in flight, so removals are large and rare.
@@ -137,6 +138,7 @@ pub(crate) async fn propose_creation(
     node: &Node,
     request: NewSession,
 ) -> Result<Outcome, ApiError> {
+    check_before_start(node, &request.id).await?;
     for _ in 0..MAX_LOOKUP_COUNT {
         let id = &request.id;
         let (is_lookup_needed, removal_index) =

@@ -25,7 +25,7 @@ use super::verification::{verify_saved_snapshot, wait_for_verification};
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
 use super::waiters::Priority;
 use crate::hosts::bindings::BindingWatch;
-use crate::log_check::check_before_resume;
+use crate::log_check::check_before_start;
 use crate::node::{Node, ReturnedBinding};
 use crate::recovery::{prepare_recovered_session, read_recovered_state};
 
@@ -118,7 +118,7 @@ async fn make_active(
     id: &SessionId,
     mut request: ResumeRequest,
 ) -> Result<(api::Session, Attempt), ResumeError> {
-    check_before_resume(node, id).await?;
+    check_before_start(node, id).await?;
     prepare_recovered_session(node, id, &request.options).await?;
     let mut was_applied = false;
     let mut was_verified = is_bug_planted("r20_resume_skips_verification");

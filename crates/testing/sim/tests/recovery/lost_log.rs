@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use sandplane_lifecycle::ClusterState;
+use sandplane_protocol::api::CreateSession;
 use sandplane_runtime_sim::DiskImage;
 use sandplane_sim::Node;
 
@@ -101,4 +102,23 @@ fn restart_of_all_nodes_without_a_rollback_raises_no_alarm_although_a_host_stays
         script.read_value().await
     };
     assert_result(None, read_value, 2);
+}
+
+#[test]
+fn create_does_not_reuse_the_id_of_a_lost_session() {
+    let is_created = async |script: &Script| {
+        script.client.create_session(&CreateSession::new("other".parse().unwrap())).await.unwrap();
+        let images = copy_replica_disks(script);
+        script.create_idle_session(1).await;
+        let host_id = script.cluster.get_host_id(1);
+        script.cluster.cut_power(HOST);
+        script.cluster.cut_power(Node::Host(2));
+        script.cluster.get_machine(HOST).disk().erase();
+        restart_replicas(script, images).await;
+        script.cluster.start_node(HOST);
+        script.wait_for_state(|state| state.get_host(&host_id).unwrap().incarnation().0 > 1).await;
+        script.client.create_session(&CreateSession::new(script.id.clone())).await.is_ok()
+    };
+    assert_result(None, is_created, false);
+    assert_result(UNCHECKED_RESUME, is_created, true);
 }
