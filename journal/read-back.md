@@ -43,3 +43,29 @@ The other former bounds stay in the scenario files as expected failures, each wi
 An eviction now moves about as many bytes as the resume before it, and a wave is limited by the store's download
 bandwidth. The simulator's settling bound counts the pages that an evicting VM reads back; without that term, four
 scenarios exceeded it.
+
+## Where the time went
+
+The main job with every size and bandwidth divided by 16 (20 MB/s per connection), drains at 20 and 40 s, for 55 s. Each column is one
+run of a development build on a machine with a load of 50 to 100 on 32 cores, so only large differences count.
+
+| Measure | 9804ebf | Read-back | Load paused, replaced packs skipped | Also returns during a drain, two runs |
+|---|---|---|---|---|
+| Cold resume, p50 and p99, ms | 126, 339 | 395, 31,323 | 391, 35,850 | 241, 532; 298, 794 |
+| Return during an upload, p99, ms | 209 | 24,211 | 30,956 | 118; 1,051 |
+| Evictions that reached `idle` | 226 | 44 | 112 | 77; 72 |
+| Their p50 and p99, s | 0.4, 4.1 | 6.4, 46.9 | 1.2, 33.8 | 3.4, 29.1; 3.1, 11.9 |
+| Downloaded, GiB | 1.9 | 3.3 | 2.6 | 2.7; 2.5 |
+
+- The latencies of many seconds were resumes on a draining host, which waited for the read-back: `bugs/return-waits-for-drain.md`.
+- The background load continued during an eviction. It competed with the read-back, and each page that it installed had to be read
+  back too. It now pauses.
+- A parent's read-back read packs that its successor had replaced: `bugs/read-back-reads-collected-packs.md`.
+- Pages that the VM lacks were never read, and neither were template pages that it had not loaded.
+
+What remains is one read of what each VM holds, on a store that this job nearly saturates without it. A return that ends an eviction
+discards its read-back, and the VM then loads more. Keeping that progress, or sharing a template's reads among VMs, would trust an
+earlier read, so neither was done.
+
+The faster drain of `hosts-return-empty` could end before its poll at 152 s. Its hosts then served again before their erasure, which
+destroyed running VMs. The scenario now polls every 60 s, which keeps its intended timeline for any drain of 120 to 180 s.

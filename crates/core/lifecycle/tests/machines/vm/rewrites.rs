@@ -215,6 +215,11 @@ fn saved_snapshot_does_not_become_final_once_it_is_suspect() {
 fn exit_during_the_read_back_requires_no_rollback() {
     let mut agent = save_before_read_back();
     agent.observe(Observation::Exited);
+    report_final_snapshot(agent);
+}
+
+/// Sends the pending report, and asserts that it ends the eviction without a loss.
+fn report_final_snapshot(mut agent: Agent) {
     agent.send_report();
     agent.cluster.assert_state(SessionState::Idle, 1);
     assert!(!agent.cluster.get_session().is_rollback_required());
@@ -233,9 +238,7 @@ fn exit_during_a_rewrite_falls_back_on_the_stored_final_snapshot() {
         agent.restart_as_rewrite();
         agent.observe(Observation::Exited);
         agent.observe(Observation::UploadFailed);
-        agent.send_report();
-        agent.cluster.assert_state(SessionState::Idle, 1);
-        assert!(!agent.cluster.get_session().is_rollback_required());
+        report_final_snapshot(agent);
     }
 }
 
