@@ -6,7 +6,8 @@ Found by a model that wrote none of the code, testing the dashboard.
 
 **Cause.** The cause depended only on the request's flag.
 
-**Fix.** It is `rollback` only if the session needs one.
+**Fix.** It is `rollback` only if the session needs one. That applies from rules version 4 on: without the limit,
+the logs of earlier releases replayed to another history, which the upgrade tests refused.
 
 **Tests.** `resume_that_only_allows_a_rollback_is_no_rollback`, and the case
 `operator/history_reports_false_rollback`.

@@ -107,6 +107,10 @@ async fn client_commands_accept_urls_and_report_an_unknown_outcome() {
     cluster.run_cli(&format!("fleet hosts {url}")).expect_failure(1, &["--api-token-file"]);
     cluster
         .run_cli(&format!("fleet hosts {url} --api-token-file secrets/node-token"))
+        .expect_failure(1, &["is a node token"]);
+    fs::write(cluster.get_directory().join("unknown-token"), "a-token-that-no-node-has").unwrap();
+    cluster
+        .run_cli(&format!("fleet hosts {url} --api-token-file unknown-token"))
         .expect_failure(1, &["token is not valid"]);
 
     let create = format!("session create late {url} --api-token-file token --timeout 500ms");

@@ -30,20 +30,24 @@ pub struct SessionEvent {
 impl Command {
     /// Returns the cause of the transitions that the command makes. A report has one per event.
     pub(super) fn get_cause(&self, state: &ClusterState) -> EventCause {
+        // The log of an earlier release replays to the history that the release showed.
+        let is_version4 = state.rules_version >= super::RulesVersion::Version4;
         match self {
             Self::CreateSession(_) | Self::CreateUnusedSession(..) => EventCause::Create,
             Self::Resume(id, options) | Self::FencedResume(id, options, _)
                 if options.allow_rollback
-                    && state.get_session(id).is_some_and(|it| it.is_rollback_required()) =>
+                    && (!is_version4
+                        || state.get_session(id).is_some_and(|it| it.is_rollback_required())) =>
             {
                 EventCause::Rollback
             }
             Self::Resume(..) | Self::FencedResume(..) => EventCause::Resume,
             // This only makes the drain's eviction urgent, and a resume that waits for it sends it too.
             Self::Evict(id, epoch)
-                if state
-                    .get_session(id)
-                    .is_some_and(|it| it.epoch == *epoch && state.is_being_drained(&it)) =>
+                if is_version4
+                    && state
+                        .get_session(id)
+                        .is_some_and(|it| it.epoch == *epoch && state.is_being_drained(&it)) =>
             {
                 EventCause::Drain
             }
