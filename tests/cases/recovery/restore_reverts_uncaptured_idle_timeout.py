@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+"""A restore must keep an idle timeout that was set after both the backup and the session's last capture.
+
+Steps: evict s1, and take a backup. Set its idle timeout to one day. Restore the backup as docs/operations.md says.
+Expected: `idle_timeout_seconds` is 86400.
+With --control s1 is resumed, written and evicted after the change.
+"""
+
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from harness import SHORT_LEASE_FLAGS, Cluster, check_equal, run_case
+from harness.leads_support import IS_CONTROL
+from harness.recovery_support import HostSupervisor, restore_backup, write_backup
+
+TIMEOUT_SECONDS = 86400
+
+
+def check_uncaptured_idle_timeout():
+    cluster = Cluster(1, coordinator_flags=SHORT_LEASE_FLAGS)
+    HostSupervisor(cluster)
+    generation = cluster.create_idle_session("s1", b"old")["idle_timeout_generation"]
+    backup_path = write_backup(cluster)
+    response = cluster.send_command("s1", "idle-timeout", {"seconds": TIMEOUT_SECONDS, "generation": generation})
+    assert response.json.get("idle_timeout_seconds") == TIMEOUT_SECONDS, f"idle-timeout: {response}"
+    if IS_CONTROL:
+        cluster.write_disk(cluster.resume_session("s1"), b"new")
+        cluster.evict_session("s1")
+    restore_backup(cluster, backup_path)
+    restored_seconds = cluster.get_session("s1")["idle_timeout_seconds"]
+    check_equal(restored_seconds, TIMEOUT_SECONDS, "idle_timeout_seconds after the restore")
+    return f"idle_timeout_seconds={restored_seconds}"
+
+
+run_case(check_uncaptured_idle_timeout)
