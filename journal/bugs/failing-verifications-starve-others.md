@@ -9,7 +9,8 @@ Found by a model that wrote none of the code, reading the verifier.
 **Fix.** A verification gives up its slot after 5 s of failures. Failed ones take turns behind new ones, in at most
 four slots.
 
-**Cost.** A store outage of more than 5 s restarts the verifications in progress.
+**Cost.** A store outage of more than 5 s restarts the verifications in progress once. Their retries
+outlast 30 s, and have their own limits on requests and buffers.
 
 **Tests.** `failing_verifications_take_turns_and_leave_slots_to_new_ones`; the case
 `data/failing_verifications_starve_others`.

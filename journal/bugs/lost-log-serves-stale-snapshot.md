@@ -26,8 +26,13 @@ each VM start adds a PUT to every resume.
 `resume_waits_for_the_heartbeat_of_a_host_with_unsaved_writes`, both also with the planted bug
 `r14_resume_precedes_log_check`; the case `recovery/lost_log_serves_stale_snapshot`.
 
-**Incomplete.** Another model found two gaps. A create could reissue a lost session's VM id; it now makes the same
-check (`create_does_not_reuse_the_id_of_a_lost_session`). A later checkpoint of a VM that the log knows raises no alarm,
-because it looks like an upload that was never reported. If its host never returns, a rollback takes the older snapshot.
-That is open, and recording the VM's newest manifest before a rollback would fix it
-(`recovery/lost_log_hides_later_checkpoint`).
+**The first fix was incomplete.** Another model found four gaps (`recovery/lost_log_hides_later_checkpoint`):
+
+- A create could reissue a lost session's VM id. It now makes the same check as a resume.
+- A later checkpoint of a VM that the log knows was ignored, and collected after a rollback. It looks like an upload
+  that was never reported, so it raises no alarm. `NoteUnrecordedCapture` records its id, and a resume that would roll
+  the session back or find it dead first makes it the saved snapshot, if its packs are complete.
+- The tombstone of a session that the state shows as alive now counts as evidence.
+- A state without sessions skipped the check. Only a replica with an empty disk skips it now.
+
+The tests are in `crates/testing/sim/tests/recovery/lost_log.rs`.

@@ -43,7 +43,9 @@ def check_later_checkpoint():
     if is_created_again:
         print(f"the repeated create: {cluster.call_api('POST', 'sessions', {'id': 's1'}).status}")
     wait_until(lambda: cluster.get_host("host-1").get("state") == "lost", 30)
-    response = cluster.accept_rollback("s1")
+    # A refused create leaves no session to roll back.
+    is_known = "epoch" in cluster.get_session("s1")
+    response = cluster.accept_rollback("s1") if is_known else cluster.send_command("s1", "resume", {})
     print(f"resume: {str(response)[:250]}")
     content = cluster.read_disk("s1", len(data)).body if response.status == 200 else None
     if content is not None and content != data:

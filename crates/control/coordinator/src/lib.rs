@@ -171,7 +171,7 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         Default::default(),
     );
     let engine = node.engine.get_or_init(|| engine).clone();
-    let engines = [&engine, &verifier.engine];
+    let engines = [&engine, &verifier.engine, &verifier.retry_engine];
     futures::join!(
         store_binding::follow_store_id(&node, &engines),
         store_binding::maintain_store_binding(&node, &engine),

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use sandplane_lifecycle::{
-    ClusterState, Host, HostId, LeaseState, Refusal, SessionId, SessionState,
+    ClusterState, Command, Host, HostId, LeaseState, Refusal, SessionId, SessionState, SnapshotId,
 };
 use sandplane_protocol::rpc::Rpc;
 use sandplane_protocol::{ApiError, ErrorCode};
@@ -39,12 +39,18 @@ pub(crate) enum CheckStage {
 
 #[derive(Default)]
 pub(crate) struct LogCheck {
+    /// Whether the replica's disk held data at its start.
+    had_stored_state: bool,
     stage: Mutex<CheckStage>,
     /// The hosts whose heartbeats this replica has compared with the log.
     checked_hosts: Mutex<BTreeSet<HostId>>,
 }
 
 impl LogCheck {
+    pub(crate) fn new(had_stored_state: bool) -> Self {
+        Self { had_stored_state, ..Self::default() }
+    }
+
     fn get_stage(&self) -> CheckStage {
         *self.stage.lock()
     }
@@ -122,8 +128,10 @@ async fn wait_for_hosts(node: &Node) {
         if node.replica.is_ready() {
             let (state, now) = (node.read(Clone::clone), node.runtime.now());
             let timeout = node.config.timeouts.silence_before(LeaseState::Suspect);
-            // A recovery examines the hosts and the store itself.
-            if state.recovery_phase().is_some() || state.get_session_id_at(0).is_none() {
+            // A recovery examines the hosts and the store itself, and a new cluster has lost nothing.
+            if state.recovery_phase().is_some()
+                || (!check.had_stored_state && state.get_session_id_at(0).is_none())
+            {
                 return check.advance_stage(CheckStage::Finished);
             }
             if check.are_hosts_checked(&state) || *deadline.get_or_insert(now + timeout) <= now {
@@ -144,20 +152,37 @@ async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), Recove
     check_marker(engine).await
 }
 
-/// Commits the loss of the log if one of `sessions` has an object of a VM that was never assigned.
+/// Commits the loss of the log if one of `sessions` has an object of a VM that was never assigned, or a
+/// tombstone that no delete explains. Otherwise notes the manifests that the log lacks.
 async fn compare_with_log(node: &Node, sessions: &[ListedSession]) -> Result<(), ApiError> {
     let find_loss = |state: &ClusterState| {
         sessions.iter().find_map(|session| {
-            let vm = session.get_newest_writer()?.vm;
-            Some((&session.id, vm, state.detect_unissued_vm(&session.id, vm)?))
+            let id = &session.id;
+            let lost_vm =
+                session.get_newest_writer().and_then(|it| state.detect_unissued_vm(id, it.vm));
+            Some((
+                id,
+                lost_vm.or_else(|| state.detect_lost_delete(id, session.get_delete_floor()?))?,
+            ))
         })
     };
-    // The local state can lack a VM that was assigned just before the listing.
+    // The local state can lack a command that was committed just before the listing.
     if find_loss(&node.read(Clone::clone)).is_some()
-        && let Some((id, vm, command)) = find_loss(&node.read_linearizable(Clone::clone).await?)
+        && let Some((id, command)) = find_loss(&node.read_linearizable(Clone::clone).await?)
     {
-        tracing::error!(session = %id, %vm, "the store has objects of a VM that the log lacks; {}", Refusal::LogLost);
-        node.propose(command).await?.ok();
+        tracing::error!(session = %id, "the store shows a VM or a delete that the log lacks; {}", Refusal::LogLost);
+        return node.propose(command).await.map(drop);
+    }
+    let state = node.read(Clone::clone);
+    for session in
+        sessions.iter().filter(|_| !is_bug_planted("r14_rollback_skips_unrecorded_capture"))
+    {
+        let is_unrecorded = |&capture: &SnapshotId| {
+            state.get_session(&session.id).is_some_and(|it| it.is_capture_unrecorded(capture))
+        };
+        if let Some(capture) = session.get_newest_capture().filter(is_unrecorded) {
+            node.propose(Command::NoteUnrecordedCapture(session.id.clone(), capture)).await?.ok();
+        }
     }
     Ok(())
 }

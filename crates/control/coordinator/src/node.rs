@@ -100,6 +100,8 @@ impl Node {
         runtime: Runtime,
         disk: Arc<dyn Disk>,
     ) -> Result<Self, StartError> {
+        // The replica's start reports an unreadable disk.
+        let had_stored_state = sandplane_consensus::has_stored_state(&*disk).await.unwrap_or(true);
         let changes = Arc::new(Changes::new(&config.replica));
         let (recorder, clock) = (changes.clone(), runtime.clone());
         let on_apply = Box::new(move |applied| recorder.record(applied, &clock));
@@ -120,7 +122,7 @@ impl Node {
             host_streams: HostStreams::new(),
             collection_failure_count: Counter::default(),
             is_store_move_checked: AtomicBool::new(false),
-            log_check: LogCheck::default(),
+            log_check: LogCheck::new(had_stored_state),
             resume_times,
         })
     }

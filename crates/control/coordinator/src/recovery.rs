@@ -9,8 +9,8 @@ use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use sandplane_consensus::{Backup, FormatError};
 use sandplane_lifecycle::{
-    ClusterState, Command, DeadReason, LeaseState, RecoveryPhase, RecoveryStep, Refusal,
-    ResumeOptions, SearchResult, Session, SessionId, TemplateName,
+    ClusterState, Command, LeaseState, RecoveryPhase, RecoveryStep, Refusal, ResumeOptions,
+    SearchResult, Session, SessionId, TemplateName,
 };
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::Backoff;
@@ -239,7 +239,8 @@ pub(crate) async fn list_session(
     node.runtime.timeout(STORE_TIMEOUT, list).await.map_err(|_| RecoveryError::Timeout)?
 }
 
-/// Lists a recovered session again if a resume with `options` would accept its state or find it dead.
+/// Lists a recovered session, or one with an unrecorded capture, again if
+/// a resume with `options` would accept its state or find it dead.
 /// A manifest that the recovery's listing omitted would otherwise be collected after the rollback.
 /// Before an acceptance it also voids the tombstones that may still arrive from the lost cluster.
 pub(crate) async fn prepare_recovered_session(
@@ -251,15 +252,16 @@ pub(crate) async fn prepare_recovered_session(
         true => read_recovered_state(node).await?.get_session(id),
         false => node.read(|state| state.get_session(id)),
     };
-    let Some(session) = session.filter(|it| it.is_unverified()) else { return Ok(()) };
+    let session = session.filter(|it| it.is_unverified() || it.get_unrecorded_capture().is_some());
+    let Some(session) = session else { return Ok(()) };
     let is_accepted = options.allow_rollback && options.epoch == Some(session.epoch());
     let prepare = async {
-        if (is_accepted || session.dead_reason() == Some(DeadReason::HostLost))
+        if (is_accepted || session.dead_reason().is_some())
             && !is_bug_planted("r14_rollback_trusts_first_listing")
         {
             search_recovered_session(node, &session).await?;
         }
-        if is_accepted {
+        if is_accepted && session.is_unverified() {
             let (engine, floor) =
                 (wait_for_engine(node).await, node.read(ClusterState::get_counter_floor));
             let write = node.runtime.timeout(STORE_TIMEOUT, engine.write_live_note(id, floor));
@@ -277,8 +279,9 @@ async fn search_recovered_session(node: &Node, session: &Session) -> Result<(), 
     let mut listed = list_session(node, session.id()).await?;
     let (engine, state) = (wait_for_engine(node).await, node.read(Clone::clone));
     // This cluster's own uploads are recorded by their hosts.
-    listed.retain_manifests(|id| {
-        session.is_newer_capture(id) && state.is_incarnation_before_restore(id.incarnation)
+    listed.retain_manifests(|id| match session.is_unverified() {
+        true => session.is_newer_capture(id) && state.is_incarnation_before_restore(id.incarnation),
+        false => Some(id) == session.get_unrecorded_capture(),
     });
     let result = engine.find_newest_manifest(&listed).await?;
     if result != SearchResult::NoManifest {

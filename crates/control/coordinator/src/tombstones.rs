@@ -108,7 +108,9 @@ pub(crate) async fn sweep_removed_sessions(node: &Node, engine: &SnapshotEngine)
         let mut groups = pin!(engine.list_stored_sessions());
         // After a failure the next sweep finds the rest.
         while let Some(Ok(group)) = groups.next().await {
-            for session in group.into_iter().filter(|it| it.has_objects() && it.has_tombstone()) {
+            for session in
+                group.into_iter().filter(|it| it.has_objects() && it.get_delete_floor().is_some())
+            {
                 if node.read(|state| state.get_record(&session.id)).is_none()
                     && record_lookup(node, &session.id).await.is_ok()
                 {

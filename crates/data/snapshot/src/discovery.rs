@@ -40,9 +40,18 @@ impl ListedSession {
         !self.lengths.is_empty()
     }
 
-    /// Returns whether a delete of it is stored, which may be a late one.
-    pub fn has_tombstone(&self) -> bool {
-        self.floors.deleted.is_some()
+    /// Returns the highest counter floor under which a delete of it is stored.
+    pub fn get_delete_floor(&self) -> Option<u64> {
+        self.floors.deleted
+    }
+
+    /// Returns the newest capture that has a manifest.
+    pub fn get_newest_capture(&self) -> Option<SnapshotId> {
+        self.lengths
+            .keys()
+            .filter(|key| key.ends_with(".manifest"))
+            .filter_map(|key| parse_writer(key))
+            .max()
     }
 
     /// Returns the newest capture that has stored an object.

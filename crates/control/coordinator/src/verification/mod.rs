@@ -26,7 +26,7 @@ use crate::node::Node;
 
 /// A verification whose reads fail for this long gives up its slot, and is repeated later.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
-/// Limits of all verifications together, so that they leave the leader's link to heartbeats.
+/// Limits of all first attempts together, and of all retries, so that they leave the leader's link to heartbeats.
 const MAX_STORE_REQUESTS: u32 = 4;
 const READ_BUFFER_BYTES: u32 = 128 << 20;
 /// Minimum time between two reads of one session's snapshot.
@@ -48,6 +48,8 @@ enum VerificationError {
 pub(crate) struct Verifier<'a> {
     node: &'a Node,
     pub(crate) engine: SnapshotEngine,
+    /// Outlasts longer outages, so that a long verification which has failed before can finish.
+    pub(crate) retry_engine: SnapshotEngine,
     /// The applied log index at the start of each template's latest read that found no damage.
     /// That read serves every request up to the index.
     intact_templates: Mutex<BTreeMap<SnapshotRef, LogIndex>>,
@@ -58,12 +60,18 @@ impl<'a> Verifier<'a> {
         let config = EngineConfig {
             max_requests: MAX_STORE_REQUESTS,
             restore_buffer_bytes: READ_BUFFER_BYTES,
-            stall_timeout: STALL_TIMEOUT,
             ..EngineConfig::default()
         };
+        let retry_engine = SnapshotEngine::new(
+            node.runtime.clone(),
+            store.clone(),
+            cluster.clone(),
+            config.clone(),
+        );
+        let config = EngineConfig { stall_timeout: STALL_TIMEOUT, ..config };
         let engine = SnapshotEngine::new(node.runtime.clone(), store, cluster, config);
         let engine = node.verification_engine.get_or_init(|| engine).clone();
-        Self { node, engine, intact_templates: Mutex::default() }
+        Self { node, engine, retry_engine, intact_templates: Mutex::default() }
     }
 
     fn is_leading(&self) -> bool {
@@ -74,8 +82,9 @@ impl<'a> Verifier<'a> {
     /// state, so one that fails or loses its leader is run again.
     pub(crate) async fn verify_pending_snapshots(&self) {
         let (node, runtime) = (self.node, &self.node.runtime);
-        let verify = async |id: SessionId| {
-            let result = self.verify_session(&id).await;
+        let verify = async |(id, is_retry): (SessionId, bool)| {
+            let engine = if is_retry { &self.retry_engine } else { &self.engine };
+            let result = self.verify_session(engine, &id).await;
             if let Err(error) = &result {
                 tracing::warn!(session = %id, %error, "cannot verify the saved snapshot");
             }
@@ -88,7 +97,8 @@ impl<'a> Verifier<'a> {
             if self.is_leading() {
                 let ids = node
                     .read(|state| queue.start_verifications(state.list_pending_verifications()));
-                verifications.extend(ids.into_iter().map(&verify));
+                verifications
+                    .extend(ids.into_iter().map(|id| verify((id.clone(), queue.has_failed(&id)))));
             }
             match runtime.timeout(POLL_INTERVAL, verifications.next()).await {
                 Ok(Some((id, has_failed))) => queue.finish_verification(id, has_failed),
@@ -116,7 +126,7 @@ impl<'a> Verifier<'a> {
                     .collect()
             });
             for (template, report_index) in reports {
-                if self.read_template(&template, report_index).await.is_ok() {
+                if self.read_template(&self.retry_engine, &template, report_index).await.is_ok() {
                     // After a failure the report is still there in the next round.
                     let command = Command::ClearTemplateDamage(template.name, report_index);
                     self.node.propose(command).await.ok();
@@ -128,7 +138,11 @@ impl<'a> Verifier<'a> {
         }
     }
 
-    async fn verify_session(&self, id: &SessionId) -> Result<(), VerificationError> {
+    async fn verify_session(
+        &self,
+        engine: &SnapshotEngine,
+        id: &SessionId,
+    ) -> Result<(), VerificationError> {
         let request = self.node.read(|state| {
             let session = state.get_session(id)?;
             let template = session.spec().template.clone();
@@ -137,7 +151,7 @@ impl<'a> Verifier<'a> {
         let Some((examined_index, saved, template)) = request else { return Ok(()) };
         let template = template.as_deref();
         let result = if saved.snapshot.manifest.is_truncated() {
-            match self.engine.reread_manifest(&saved.snapshot).await {
+            match engine.reread_manifest(&saved.snapshot).await {
                 // The verification stays pending, and continues with the completed record.
                 Ok(manifest) => {
                     let command = Command::RecordManifest(id.clone(), Box::new(manifest));
@@ -146,7 +160,7 @@ impl<'a> Verifier<'a> {
                 Err(error) => Err(error),
             }
         } else {
-            self.read_snapshot(&saved.snapshot, template, examined_index).await
+            self.read_snapshot(engine, &saved.snapshot, template, examined_index).await
         };
         let damage = match (is_restorable(&result), result) {
             (_, Ok(())) => None,
@@ -169,14 +183,15 @@ impl<'a> Verifier<'a> {
     /// Checks everything that a restore of `snapshot` needs.
     async fn read_snapshot(
         &self,
+        engine: &SnapshotEngine,
         snapshot: &SnapshotRef,
         template: Option<&Template>,
         request_index: LogIndex,
     ) -> Result<(), RestoreError> {
         let read_whole_objects = async {
-            self.engine.verify_objects(snapshot).await?;
+            engine.verify_objects(snapshot).await?;
             let Some(template) = template else { return Ok(()) };
-            self.read_template(template, request_index).await
+            self.read_template(engine, template, request_index).await
         };
         let result = read_whole_objects.await;
         if is_restorable(&result) != Some(false) {
@@ -184,7 +199,7 @@ impl<'a> Verifier<'a> {
         }
         // The damage may be confined to pages that the snapshot does not use, or to this node's reads.
         let (own_read, peer_read) =
-            (pin!(self.engine.verify(snapshot)), pin!(is_intact_on_peer(self.node, snapshot)));
+            (pin!(engine.verify(snapshot)), pin!(is_intact_on_peer(self.node, snapshot)));
         match select(own_read, peer_read).await {
             Either::Left((result, peer_read)) if is_restorable(&result) == Some(false) => {
                 if peer_read.await {
@@ -202,6 +217,7 @@ impl<'a> Verifier<'a> {
     /// Checks every byte of `template`, and reports damage that is not reported yet.
     async fn read_template(
         &self,
+        engine: &SnapshotEngine,
         template: &Template,
         request_index: LogIndex,
     ) -> Result<(), RestoreError> {
@@ -210,7 +226,7 @@ impl<'a> Verifier<'a> {
             return Ok(());
         }
         let applied_index = self.node.replica.get_status().applied_index;
-        let result = self.engine.verify_objects(&template.snapshot).await;
+        let result = engine.verify_objects(&template.snapshot).await;
         let is_reported = self.node.read(|state| state.is_template_damaged(&template.name));
         match result {
             Ok(_) => _ = intact_templates.insert(template.snapshot.clone(), applied_index),

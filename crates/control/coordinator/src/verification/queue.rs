@@ -35,6 +35,10 @@ impl VerificationQueue {
         ids
     }
 
+    pub(super) fn has_failed(&self, id: &SessionId) -> bool {
+        self.failed_ids.contains(id)
+    }
+
     pub(super) fn finish_verification(&mut self, id: SessionId, has_failed: bool) {
         self.running_ids.remove(&id);
         self.failed_ids.remove(&id);

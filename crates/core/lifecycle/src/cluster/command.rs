@@ -160,11 +160,14 @@ pub enum Command {
     RecordLostLog(u64),
     /// Records the store's address. Only an id that replaces the current one can change it.
     RecordStoreAddress(crate::StoreId, String),
+    /// Notes a manifest that lost commands may have recorded, so that a rollback does not skip it.
+    NoteUnrecordedCapture(SessionId, SnapshotId),
     /// Starts the retention of removable records at the given wall time in milliseconds.
     ScheduleRemovals(Vec<SessionId>, i64),
-    /// Records a snapshot of the lost cluster that the recovery's search did not see.
+    /// Records a snapshot of the lost cluster that the recovery's search did not see, or the one of
+    /// [`Self::NoteUnrecordedCapture`].
     RecordLateSearch {
-        /// A session whose recovered state no client has accepted.
+        /// The session.
         session: SessionId,
         /// The proposer's wall time, for display.
         unix_millis: i64,

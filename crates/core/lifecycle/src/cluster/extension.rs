@@ -41,6 +41,8 @@ pub(super) struct Version4SessionFields {
     pub(super) idle_timeout_version: Generation,
     /// The wall time in milliseconds at which a leader first found the record removable.
     pub(super) removable_since: Option<i64>,
+    /// A capture whose manifest was in the store, but not in the log, after all replicas restarted.
+    pub(super) unrecorded_capture: Option<crate::SnapshotId>,
     /// The latest VM that was adopted since the latest restore.
     pub(super) adopted_vm: Option<VmId>,
     /// The newest reported VM that cannot be adopted yet: it does not answer, or the VM of an earlier

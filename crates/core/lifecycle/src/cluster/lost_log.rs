@@ -6,8 +6,8 @@
 use sandplane_testpoint::is_bug_planted;
 
 use super::transaction::Transaction;
-use super::{ClusterState, Command, Host, RecoveryPhase, Refusal};
-use crate::{HostId, Incarnation, LogIndex, SessionId, VmId};
+use super::{ClusterState, Command, Host, RecoveryPhase, Refusal, Session};
+use crate::{HostId, Incarnation, LogIndex, SessionId, SnapshotId, VmId};
 
 impl ClusterState {
     /// Returns whether a host or the store has shown that the log lacks committed commands.
@@ -53,13 +53,59 @@ impl ClusterState {
             .then_some(Command::RecordLostLog(self.counter_floor))
     }
 
+    /// Returns the command to commit if session `id` exists, although a cluster with `counter_floor` has
+    /// stored its delete. The state must have been read linearizably after that tombstone.
+    pub fn detect_lost_delete(&self, id: &SessionId, counter_floor: u64) -> Option<Command> {
+        let is_live = self.get_session(id).is_some_and(|it| it.deleted_at_epoch.is_none());
+        (is_live
+            && counter_floor == self.counter_floor
+            && !self.is_log_lost()
+            && self.recovery_phase.is_none())
+        .then_some(Command::RecordLostLog(self.counter_floor))
+    }
+
     /// Refuses all but what hosts need to register and to raise their sessions' alarms.
     pub(super) fn is_refused_after_log_loss(&self, command: &Command) -> bool {
         self.is_log_lost() && !command.is_allowed_in(Some(RecoveryPhase::Adopting))
     }
 }
 
+impl Session {
+    /// Returns whether lost commands may have recorded `capture`, and that is not noted yet. It may also
+    /// be an upload that was never reported, so it is no evidence of a loss.
+    pub fn is_capture_unrecorded(&self, capture: SnapshotId) -> bool {
+        let is_last_vm =
+            self.activated.as_ref().map_or(self.has_lost_vm, |vm| vm.placement.vm == capture.vm);
+        is_last_vm
+            && self.deleted_at_epoch.is_none()
+            && self.is_newer_capture(capture)
+            && Some(capture) > self.extension().version4.unrecorded_capture
+    }
+
+    /// Returns the noted capture, while it is newer than the saved snapshot and its VM is out of reach.
+    pub fn get_unrecorded_capture(&self) -> Option<SnapshotId> {
+        let is_vm_away = self.is_rollback_required() || self.dead_reason().is_some();
+        self.extension()
+            .version4
+            .unrecorded_capture
+            .filter(|&it| is_vm_away && self.is_newer_capture(it))
+    }
+}
+
 impl Transaction<'_> {
+    pub(super) fn note_unrecorded_capture(
+        &mut self,
+        id: &SessionId,
+        capture: SnapshotId,
+    ) -> Result<(), Refusal> {
+        self.update_session(id, |_, session| {
+            if session.is_capture_unrecorded(capture) {
+                session.extension_mut().version4.unrecorded_capture = Some(capture);
+            }
+            Ok(())
+        })
+    }
+
     pub(super) fn record_lost_log(&mut self, counter_floor: u64) -> Result<(), Refusal> {
         if counter_floor != self.state.counter_floor {
             return Err(Refusal::StaleObservation);

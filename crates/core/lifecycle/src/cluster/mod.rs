@@ -143,6 +143,9 @@ impl ClusterState {
                 transaction.schedule_removals(&ids, unix_millis);
                 Ok(())
             }
+            Command::NoteUnrecordedCapture(id, capture) => {
+                transaction.note_unrecorded_capture(&id, capture)
+            }
             Command::RecordLookup { session, removal_index, has_tombstone } => {
                 transaction.record_lookup(session, removal_index, has_tombstone)
             }

@@ -195,6 +195,9 @@ impl Transaction<'_> {
         session.set_template_suspect(self.state.has_damaged_template(session));
         session.was_activated = true;
         session.has_lost_vm = false;
+        if session.extension().version4.unrecorded_capture.is_some() {
+            session.extension_mut().version4.unrecorded_capture = None;
+        }
         session.is_unverified = false;
         session.start_failure = None;
     }

@@ -95,7 +95,8 @@ impl Transaction<'_> {
         self.store_session(session);
     }
 
-    /// Replaces the saved snapshot of an unverified session with a newer one of the lost cluster.
+    /// Replaces the saved snapshot of an unverified session with a newer one of the lost cluster, or that
+    /// of another session with its unrecorded capture.
     pub(super) fn record_late_search(
         &mut self,
         id: &SessionId,
@@ -103,7 +104,19 @@ impl Transaction<'_> {
         unix_millis: i64,
     ) -> Result<(), Refusal> {
         let mut session = Arc::unwrap_or_clone(self.state.require_session(id)?);
-        let found_id = result.get_snapshot().and_then(SnapshotRef::snapshot_id).filter(|found| {
+        let found_id = result.get_snapshot().and_then(SnapshotRef::snapshot_id);
+        let is_complete = matches!(&result, SearchResult::Manifest(it) if it.is_complete);
+        if !session.is_unverified
+            && is_complete
+            && found_id.is_some()
+            && found_id == session.get_unrecorded_capture()
+        {
+            record_coverage("unrecorded_snapshot_recovered");
+            let has_suspect_parent = session.has_suspect_parent();
+            self.record_search(id, result, unix_millis);
+            return if has_suspect_parent { self.request_verification(id) } else { Ok(()) };
+        }
+        let found_id = found_id.filter(|found| {
             session.is_unverified
                 && session.starting.is_none()
                 && session.is_newer_capture(*found)

@@ -107,7 +107,6 @@ fn restart_of_all_nodes_without_a_rollback_raises_no_alarm_although_a_host_stays
 #[test]
 fn create_does_not_reuse_the_id_of_a_lost_session() {
     let is_created = async |script: &Script| {
-        script.client.create_session(&CreateSession::new("other".parse().unwrap())).await.unwrap();
         let images = copy_replica_disks(script);
         script.create_idle_session(1).await;
         let host_id = script.cluster.get_host_id(1);
@@ -121,4 +120,39 @@ fn create_does_not_reuse_the_id_of_a_lost_session() {
     };
     assert_result(None, is_created, false);
     assert_result(UNCHECKED_RESUME, is_created, true);
+}
+
+#[test]
+fn rollback_uses_the_checkpoint_whose_command_was_lost() {
+    let read_recovered_value = async |script: &Script| {
+        write_after_copy(script).await;
+        let images = copy_replica_disks(script);
+        script.save_checkpoint().await;
+        script.cluster.cut_power(HOST);
+        restart_replicas(script, images).await;
+        script
+            .wait_for_state(|state| state.get_session(&script.id).unwrap().is_rollback_required())
+            .await;
+        script.accept_rollback().await.unwrap();
+        script.read_value().await
+    };
+    assert_result(None, read_recovered_value, 2);
+    assert_result(Some("r14_rollback_skips_unrecorded_capture"), read_recovered_value, 1);
+}
+
+#[test]
+fn tombstone_shows_a_lost_delete() {
+    let is_log_lost = async |script: &Script| {
+        script.create_idle_session(1).await;
+        let images = copy_replica_disks(script);
+        script.client.delete_session(&script.id, None).await.unwrap();
+        restart_replicas(script, images).await;
+        script.cluster.world().sleep(Duration::from_secs(20)).await;
+        script
+            .cluster
+            .get_coordinator(Node::Replica(1))
+            .unwrap()
+            .read_state(ClusterState::is_log_lost)
+    };
+    assert_result(None, is_log_lost, true);
 }
