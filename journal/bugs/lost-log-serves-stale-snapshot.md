@@ -16,7 +16,9 @@ VM that has stored nothing, on a host that stays silent. The replicas and the st
 an intact cluster with one dead host, whose idle sessions must resume.
 
 **Cost.** Only after a restart of all replicas: resumes wait for the hosts, and need a listing until the leader has
-listed the store. They get 503 while that replica cannot reach the store.
+listed the store. They get 503 while that replica cannot reach the store. The reduced `coordinator-faults` recovers
+from such an outage in 2.4 to 3.0 s over nine seeds, and did in 1.9 to 2.9 s. Seed 0 at full size takes 3.04 s against a bound of
+2.6 s, with a cold p99 of 4.26 s against 3.6 s. Other changes are in these figures too.
 
 **Rejected.** A periodic copy of the log index in the store misses the commands of its last period. Waiting for
 silent hosts until they are lost blocks all resumes for ten minutes, and then has the same result. An object for

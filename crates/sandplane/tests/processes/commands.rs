@@ -30,15 +30,20 @@ async fn interrupted_demo_fails_and_cleans_up() {
     let directory = tempfile::tempdir().unwrap();
     let mut command = create_command("demo --sessions 8");
     let mut demo = command.env("TMPDIR", directory.path()).stderr(Stdio::null()).spawn().unwrap();
-    let mut description = None;
+    let (mut description, pid) = (None, Pid::from_child(&demo));
     wait_until("the demo has a VM", async || {
+        // The demo is stopped during each search for VMs, which could otherwise outlast it.
+        kill_process(pid, Signal::CONT).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        kill_process(pid, Signal::STOP).unwrap();
         let entry = fs::read_dir(&directory).unwrap().next();
         description = entry.and_then(|entry| ClusterDescription::read(&entry.unwrap().path()).ok());
         let mut hosts = description.iter().flat_map(|it| &it.hosts);
         hosts.any(|host| !sandplane_local_cluster::find_vm_pids(&host.data_dir).unwrap().is_empty())
     })
     .await;
-    kill_process(Pid::from_child(&demo), Signal::INT).unwrap();
+    kill_process(pid, Signal::INT).unwrap();
+    kill_process(pid, Signal::CONT).unwrap();
     assert_eq!(demo.wait().unwrap().code(), Some(1));
     assert_no_processes(&description.unwrap());
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
