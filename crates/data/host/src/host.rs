@@ -16,7 +16,7 @@ use sandplane_protocol::RequestLimit;
 use sandplane_protocol::node::HostIdentity;
 use sandplane_runtime::{Runtime, Task};
 use sandplane_snapshot::{SnapshotEngine, UploadHandle};
-use sandplane_vm::{Vm, VmDriver};
+use sandplane_vm::{PageSets, Vm, VmDriver};
 use tokio::sync::Notify;
 
 use crate::HostConfig;
@@ -78,6 +78,8 @@ pub(crate) struct VmSlot {
     pub(crate) vm: Mutex<Option<Arc<dyn Vm>>>,
     /// Alive while the VM may lack a page.
     pub(crate) paging: Mutex<Weak<Paging>>,
+    /// The pages that the host's disk has lost, and whose repair has failed.
+    pub(crate) unrepairable_pages: Mutex<PageSets>,
     /// Signals the VM's task that its next action may have changed.
     pub(crate) task_signal: Notify,
     /// Signals each decision of the VM's task, which may have aborted the open requests.
@@ -215,6 +217,7 @@ impl Host {
             is_reported: AtomicBool::new(false),
             vm: Mutex::new(None),
             paging: Mutex::default(),
+            unrepairable_pages: Mutex::default(),
             task_signal: Notify::new(),
             request_signal: Notify::new(),
             access_sampler: AccessSampler::default(),

@@ -24,7 +24,7 @@ mod tombstones;
 mod upload;
 mod verification;
 
-pub use cache::{ObjectCache, SpaceClaim, format_cache_file_name};
+pub use cache::{CachePin, ObjectCache, SpaceClaim, format_cache_file_name};
 pub use collection::StoredObject;
 pub use config::{EngineConfig, UploadOrder};
 pub use discovery::ListedSession;

@@ -133,6 +133,11 @@ impl SimVm {
         self.guest.get_missing_pages().pages
     }
 
+    /// Returns the pages that the storage has lost, and that are not repaired.
+    pub fn get_lost_pages(&self) -> PageSets {
+        self.guest.inspect_storage(|it| it.lost_pages.lock().clone())
+    }
+
     /// Returns the missing pages on which an access is blocked.
     pub fn list_page_faults(&self) -> Vec<PageFault> {
         self.guest.list_faults()

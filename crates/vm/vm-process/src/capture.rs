@@ -130,12 +130,18 @@ impl Capture for ProcessCapture {
         let CaptureGuard { connection, number } = &self.guard;
         let (mut stream, mut indexes) = (None, pages.iter().peekable());
         let mut data = BytesMut::with_capacity(pages.len() as usize * PAGE_BYTES as usize);
+        let mut failure = None;
         loop {
             let chunk = indexes.by_ref().take(CHUNK_PAGES).collect();
             let command = Command::ReadCapture(*number, device, chunk);
-            data.put(connection.send_unordered(&mut stream, command, &[], &[]).await?.payload);
+            match connection.send_unordered(&mut stream, command, &[], &[]).await {
+                Ok(frame) => data.put(frame.payload),
+                // The VM finds the lost pages of the other chunks only by reading them.
+                Err(error @ VmError::Failed(_)) => failure = failure.or(Some(error)),
+                Err(error) => return Err(error),
+            }
             if indexes.peek().is_none() {
-                return Ok(data.freeze());
+                return failure.map_or(Ok(data.freeze()), Err);
             }
         }
     }

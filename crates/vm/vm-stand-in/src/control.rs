@@ -110,7 +110,9 @@ impl<P: Platform> Control<'_, P> {
         pages: &RoaringBitmap,
         data: &[u8],
     ) -> Result<Option<u32>, VmError> {
-        self.state.pages.repair(device, pages, data).map_err(describe_failure("repair pages"))
+        let result = self.state.pages.repair(device, pages, data);
+        let result = result.inspect_err(|error| self.guest.needs.record_write_error(error));
+        result.map_err(describe_failure("repair pages"))
     }
 
     /// Returns the pages that are still missing.

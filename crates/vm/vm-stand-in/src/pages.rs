@@ -418,9 +418,16 @@ impl<S: Storage> Pages<S> {
         let capture = capture.ok_or_else(|| io::Error::other("the capture has ended"))?;
         let page_bytes = self.geometry.page_bytes;
         let captured = &capture.pages[device as usize];
+        // Every run is read, so that all lost pages are repaired before the next attempt.
+        let mut loss = Ok(());
         let mut data = read_page_runs(captured, pages, page_bytes, |offset, buffer| {
-            self.read_storage(device, offset, buffer)
+            match self.read_storage(device, offset, buffer) {
+                Err(error) if error.kind() == LOST_PAGE => loss = Err(error),
+                result => result?,
+            }
+            Ok(())
         })?;
+        loss?;
         let preserved = pages & &capture.preserved[device as usize];
         for (offset, span) in iterate_subset_runs(&preserved, pages, page_bytes) {
             self.storage.read_at(Area::Preserved(device), offset, &mut data[span])?;

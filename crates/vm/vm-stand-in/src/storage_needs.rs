@@ -21,8 +21,8 @@ pub(crate) struct NeedTracker {
 #[derive(Default)]
 struct State {
     needs: StorageNeeds,
-    /// Number of space requests that an agent has handled. `None` until one has asked for the needs.
-    handled_request_count: Option<u64>,
+    /// Whether an agent has asked for the needs.
+    has_agent: bool,
 }
 
 pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
@@ -55,7 +55,8 @@ impl NeedTracker {
     /// Waits until the agent has handled the space requests made so far.
     pub(crate) async fn wait_for_space(&self) {
         let request_count = self.state.lock().needs.space_request_count;
-        let is_handled = |it: &State| it.handled_request_count.is_none_or(|it| it >= request_count);
+        let is_handled =
+            |it: &State| !it.has_agent || it.needs.handled_request_count >= request_count;
         self.wait_for_state(|state| is_handled(state).then_some(())).await;
     }
 
@@ -88,9 +89,14 @@ impl<P: Platform> Guest<P> {
     pub async fn wait_for_storage_needs(&self, known: &StorageNeeds) -> StorageNeeds {
         self.state.lock().pages.storage.enable_repairs();
         self.needs.update_state(|state| {
-            let count = &mut state.handled_request_count;
-            *count = Some(known.space_request_count).max(*count);
+            state.has_agent = true;
+            let count = &mut state.needs.handled_request_count;
+            *count = known.space_request_count.max(*count);
         });
-        self.needs.wait_for_state(|it| (it.needs != *known).then(|| it.needs.clone())).await
+        let is_new = |needs: &StorageNeeds| {
+            needs.space_request_count != known.space_request_count
+                || needs.lost_pages != known.lost_pages
+        };
+        self.needs.wait_for_state(|it| is_new(&it.needs).then(|| it.needs.clone())).await
     }
 }

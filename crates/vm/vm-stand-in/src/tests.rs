@@ -166,6 +166,20 @@ fn refused_write_is_repeated_once_after_the_agent_has_freed_space() {
 }
 
 #[test]
+fn new_agent_learns_which_space_requests_are_handled() {
+    let guest = start_guest();
+    let read_needs = |known: &StorageNeeds| guest.wait_for_storage_needs(known).now_or_never();
+    guest.platform().writable_bytes.store(0, SeqCst);
+    let write = guest.serve_request(create_request("PUT", "/disk?offset=0", "data"));
+    futures::executor::block_on(write).unwrap();
+    let needs = read_needs(&StorageNeeds::default()).unwrap();
+    assert!(needs.space_request_count > 0 && needs.handled_request_count == 0);
+    assert_eq!(read_needs(&needs), None);
+    let adopted_needs = read_needs(&StorageNeeds::default()).unwrap();
+    assert_eq!(adopted_needs.handled_request_count, needs.space_request_count);
+}
+
+#[test]
 fn queued_write_is_not_applied_after_a_freeze_and_a_thaw() {
     let guest = start_guest();
     let [mut applied, mut queued] = ["a", "b"]

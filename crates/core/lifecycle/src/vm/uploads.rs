@@ -129,7 +129,8 @@ impl VmMachine {
         is_parent_replaced || (may_inherit_damage && !is_irreplaceable)
     }
 
-    pub(super) fn is_rewrite_required(&self, assignment: &Assignment) -> bool {
+    /// Returns whether the next upload for `assignment` must be a rewrite.
+    pub fn is_rewrite_required(&self, assignment: &Assignment) -> bool {
         assignment.is_rewrite_required || self.damage != Damage::None || self.is_parent_untracked
     }
 

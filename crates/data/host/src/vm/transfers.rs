@@ -49,11 +49,13 @@ async fn capture_and_upload(
     plan: &UploadPlan,
 ) -> Result<ManifestDigest, UploadError> {
     let UploadPlan { id, ref assignment, is_rewrite, reuse_stored_packs, .. } = *plan;
-    let supply = match select(pin!(prepare_capture(host, slot, plan)), vm.wait_for_exit()).await {
+    let supply = match select(pin!(prepare_capture(host, slot, vm, plan)), vm.wait_for_exit()).await
+    {
         Either::Left((supply, _)) => supply,
         Either::Right(_) => return Err(UploadError::Capture(VmError::Exited)),
     };
-    let capture = vm.capture(id, assignment.saved_id(), is_rewrite);
+    let capture =
+        vm.capture(id, assignment.saved_id(), is_rewrite && supply.requires_full_capture());
     let capture = capture.await.map_err(UploadError::Capture)?;
     let (capture, rewrite) = supply.complete_capture(&host.engine, capture);
     let is_incremental = capture.info().is_incremental;
@@ -97,12 +99,27 @@ async fn wait_for_replaceable_capture(slot: &VmSlot) -> VmError {
 }
 
 /// Waits for `plan.delay`, and reads the missing pages if `plan` is a rewrite.
-async fn prepare_capture(host: &Host, slot: &VmSlot, plan: &UploadPlan) -> MissingPageSupply {
+async fn prepare_capture(
+    host: &Host,
+    slot: &VmSlot,
+    vm: &dyn Vm,
+    plan: &UploadPlan,
+) -> MissingPageSupply {
     slot.upload_handle.reset_progress(0);
     if !plan.delay.is_zero() {
         host.runtime.sleep(plan.delay).await;
     }
-    let paging = slot.paging.lock().upgrade().filter(|_| plan.is_rewrite);
-    let Some(paging) = paging else { return MissingPageSupply::default() };
-    paging.supply_missing_pages().await
+    let mut supply = MissingPageSupply::default();
+    if plan.is_rewrite {
+        let paging = slot.paging.lock().upgrade();
+        if let Some(paging) = paging {
+            supply = paging.supply_missing_pages().await;
+        }
+        if let Some(parent) = plan.assignment.parent() {
+            let pages = slot.unrepairable_pages.lock().clone();
+            // After a failure the VM is asked for these pages, and the upload fails if it lacks them.
+            supply.locate_unrepairable_pages(&host.engine, parent, vm.geometry(), pages).await.ok();
+        }
+    }
+    supply
 }

@@ -37,7 +37,7 @@ impl ObjectCache {
     }
 
     fn orphan_files(&self, prefix: &str, is_removed: impl Fn(&str) -> bool) {
-        if !self.index.lock().remove_entries(prefix, is_removed).is_empty() {
+        if !self.index.lock().remove_entries(prefix, |name, _| is_removed(name)).is_empty() {
             self.has_orphaned_files.store(true, Ordering::Relaxed);
         }
     }

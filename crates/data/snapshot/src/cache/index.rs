@@ -1,6 +1,7 @@
 //! The files that the cache keeps, by name and by last use.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
 use futures::FutureExt;
 use futures::channel::oneshot;
@@ -20,9 +21,15 @@ struct Entry {
     use_number: u64,
     /// Created on demand. Dropping the sender completes the signal.
     eviction: Option<(oneshot::Sender<()>, EvictionSignal)>,
+    /// The tokens of the [`CachePin`](super::CachePin)s that were taken on the file.
+    pins: Vec<Weak<()>>,
 }
 
 impl Entry {
+    fn is_pinned(&self) -> bool {
+        self.pins.iter().any(|pin| pin.strong_count() > 0)
+    }
+
     /// Returns whether a caller holds the entry's eviction signal.
     fn is_watched(&self) -> bool {
         self.eviction.as_ref().is_some_and(|(_, signal)| signal.strong_count() > Some(1))
@@ -75,30 +82,45 @@ impl Index {
         Some(signal.clone())
     }
 
+    /// Pins the entries whose names start with `prefix`, for as long as `token` exists.
+    pub(super) fn pin_entries(&mut self, prefix: &str, token: &Arc<()>) {
+        let entries = self.entries.range_mut(prefix.to_owned()..);
+        for (_, entry) in entries.take_while(|(name, _)| name.starts_with(prefix)) {
+            entry.pins.retain(|pin| pin.strong_count() > 0);
+            entry.pins.push(Arc::downgrade(token));
+        }
+    }
+
+    pub(super) fn is_pinned(&self, name: &str) -> bool {
+        self.entries.get(name).is_some_and(Entry::is_pinned)
+    }
+
     pub(super) fn remove_entry(&mut self, name: &str) {
         let Some(entry) = self.entries.remove(name) else { return };
         self.names_by_use.remove(&entry.use_number);
         self.total_bytes -= entry.length;
     }
 
-    /// Removes the entries whose names start with `prefix` and satisfy `is_removed`, and returns
-    /// their names.
+    /// Removes the entries whose names start with `prefix` and satisfy `is_removed(name, is_pinned)`,
+    /// and returns their names.
     pub(super) fn remove_entries(
         &mut self,
         prefix: &str,
-        is_removed: impl Fn(&str) -> bool,
+        is_removed: impl Fn(&str, bool) -> bool,
     ) -> Vec<String> {
         let names = self.entries.range(prefix.to_owned()..).map(|(name, _)| name);
         let names = names.take_while(|name| name.starts_with(prefix));
-        let names: Vec<_> = names.filter(|name| is_removed(name)).cloned().collect();
+        let names: Vec<_> =
+            names.filter(|name| is_removed(name, self.is_pinned(name))).cloned().collect();
         names.iter().for_each(|name| self.remove_entry(name));
         names
     }
 
     /// Removes the least recently used entries until `capacity_bytes` is met, watched ones last,
-    /// and returns their names.
+    /// and returns their names. Pinned entries stay.
     pub(super) fn evict_entries(&mut self, capacity_bytes: u64) -> Vec<String> {
         let entries = self.names_by_use.values().map(|name| (name, &self.entries[name]));
+        let entries = entries.filter(|(_, entry)| !entry.is_pinned());
         let unwatched_entries = entries.clone().filter(|(_, entry)| !entry.is_watched());
         let mut candidates =
             unwatched_entries.chain(entries.filter(|(_, entry)| entry.is_watched()));

@@ -7,6 +7,7 @@
 mod erasure;
 mod index;
 mod names;
+mod pins;
 mod space;
 
 use std::collections::BTreeSet;
@@ -26,6 +27,7 @@ pub(crate) use self::index::EvictionSignal;
 use self::index::Index;
 pub use self::names::format_cache_file_name;
 use self::names::{FILE_EXTENSION, PACK_FILE_EXTENSION, format_owner_prefix, parse_file_owner};
+pub use self::pins::CachePin;
 pub use self::space::SpaceClaim;
 use crate::io::{IoClass, PrioritySemaphore};
 
@@ -208,20 +210,27 @@ impl ObjectCache {
         let end = offset + data.len() as u64;
         let is_indexed = || self.index.lock().contains_file(name, end);
         let _slot = self.bulk_disk_slots.acquire(IoClass::Session, 1).await;
+        // A pinned file is not evicted to make room for its own write.
+        let is_pinned = self.index.lock().is_pinned(name);
+        if is_pinned && self.get_used_bytes() > self.get_capacity_bytes() {
+            return Ok(false);
+        }
         if is_indexed() {
             self.open_file(name).await?.write_at(offset, data).await?;
         }
         Ok(is_indexed())
     }
 
-    /// Removes the incomplete file `name`. A lack of space that the last measurement did not show,
-    /// such as a quota, also evicts half of the cache.
+    /// Removes the incomplete file `name` unless it is pinned. A lack of space that the last
+    /// measurement did not show, such as a quota, also evicts half of the cache.
     async fn handle_write_error(&self, name: String, error: &io::Error) {
         tracing::debug!(name, %error, "cannot write a cache file");
         let mut names = Vec::new();
         {
             let mut index = self.index.lock();
-            index.remove_entry(&name);
+            if !index.is_pinned(&name) {
+                index.remove_entry(&name);
+            }
             if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
                 let limit_bytes = index.get_total_bytes() / 2;
                 names = index.evict_entries(limit_bytes);
@@ -251,6 +260,7 @@ impl ObjectCache {
     }
 
     fn start_removal(self: &Arc<Self>, owner_key: &str, is_removed: impl Fn(&str) -> bool) {
+        let is_removed = |name: &str, is_pinned: bool| !is_pinned && is_removed(name);
         let names = self.index.lock().remove_entries(&format_owner_prefix(owner_key), is_removed);
         if !names.is_empty() {
             let cache = self.clone();

@@ -57,18 +57,35 @@ impl SnapshotEngine {
         device: Device,
         pages: &RoaringBitmap,
     ) -> Result<Bytes, RestoreError> {
+        let (_, data, error) = self.read_available_pages(source, geometry, device, pages).await;
+        error.map_or(Ok(data), Err)
+    }
+
+    /// Returns those of `pages` that can be read from `source`, their concatenated contents, and the
+    /// error of the others, if there are any.
+    pub async fn read_available_pages(
+        &self,
+        source: &Arc<PageSource>,
+        geometry: Geometry,
+        device: Device,
+        pages: &RoaringBitmap,
+    ) -> (RoaringBitmap, Bytes, Option<RestoreError>) {
         let collector = Arc::new(PageCollector { contents: Some(Mutex::default()) });
         let mut page_sets = PageSets::default();
         page_sets[device as usize] = pages.clone();
-        let (unreadable_pages, corruption) =
-            self.collect_pages(source, geometry, &page_sets, collector.clone()).await?;
-        if let Some(error) = corruption.filter(|_| !unreadable_pages.is_empty()) {
-            return Err(error);
-        }
+        let result = self.collect_pages(source, geometry, &page_sets, collector.clone()).await;
         let contents = collector.contents.as_ref().map(Mutex::lock).expect("it keeps contents");
+        let (pages, error) = match result {
+            Ok((addresses, corruption)) => (
+                pages - &split_page_sets(&addresses)[device as usize],
+                corruption.filter(|_| !addresses.is_empty()),
+            ),
+            Err(error) => (contents.keys().collect(), Some(error)),
+        };
         let zeros = Bytes::from(vec![0; geometry.page_bytes as usize]);
         let parts = pages.iter().map(|page| &contents.get(&page).unwrap_or(&zeros)[..]);
-        Ok(parts.collect::<Vec<_>>().concat().into())
+        let data = parts.collect::<Vec<_>>().concat().into();
+        (pages, data, error)
     }
 
     /// Reads `pages` of `source`, and returns those that are intact neither in the cache nor in the

@@ -119,7 +119,7 @@ impl Upload<'_> {
         });
         let mut backoff = engine.create_backoff();
         loop {
-            let (chunks, mut permit) = self.read_batch(&encoder.pages).await?;
+            let (chunks, mut permit) = self.read_batch(&encoder.pages, purpose).await?;
             let encoder = encoder.clone();
             let job = move || {
                 let (outcome, data) = encoder.encode(chunks);
@@ -190,6 +190,7 @@ impl Upload<'_> {
     async fn read_batch(
         &self,
         pages: &RoaringBitmap,
+        purpose: Purpose,
     ) -> Result<(Vec<Bytes>, Permit), AttemptError> {
         let engine = self.operation.engine;
         let batch_bytes = pages.len() * u64::from(self.geometry.page_bytes);
@@ -225,6 +226,9 @@ impl Upload<'_> {
                     record_coverage("snapshot_capture_read_retried");
                     failure_count += 1;
                     if failure_count >= MAX_CAPTURE_READS {
+                        if matches!(purpose, Purpose::Compact) {
+                            return Err(AttemptError::Fatal(UploadError::Capture(error)));
+                        }
                         self.queued.handle.report_unreadable_capture(error.clone());
                     }
                     let prefix = engine.keys.format_writer_prefix(&self.request.origin);

@@ -60,7 +60,9 @@ impl Upload<'_> {
         let outcomes =
             match self.store_pages(&pages, groups, Purpose::Compact, &Base::default()).await {
                 // Every changed page is stored, so a VM that has lost its clean pages is still saved.
-                Err(AttemptError::Fatal(UploadError::Capture(VmError::Exited))) => {
+                Err(AttemptError::Fatal(UploadError::Capture(
+                    VmError::Exited | VmError::Failed(_),
+                ))) => {
                     *packs = uncompacted_packs;
                     return Ok(());
                 }

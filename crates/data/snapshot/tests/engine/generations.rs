@@ -9,7 +9,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use sandplane_snapshot::{DeleteError, EngineConfig, UploadOptions, WorkingSetHint};
 use sandplane_testpoint::{Observer, set_observer};
-use sandplane_vm::Device;
+use sandplane_vm::{Device, VmError};
 
 use crate::fixture::{Fixture, PACK_BYTES, Session, create_config, run_test};
 use crate::model::{DEVICE_PAGES, ModelVm, PAGE_BYTES};
@@ -195,14 +195,14 @@ fn vm_that_exits_at_a_clean_page_is_saved_without_compaction() {
         for page in (0..128).filter(|page| page % 32 != 0) {
             session.vm.write(Device::Memory, page..page + 1, 2);
         }
-        for has_lost_clean_pages in [true, false] {
+        for error in [Some(VmError::Exited), Some(VmError::Failed("lost page".into())), None] {
             let mut capture = session.vm.capture(true);
-            Arc::get_mut(&mut capture).unwrap().has_lost_clean_pages = has_lost_clean_pages;
+            Arc::get_mut(&mut capture).unwrap().clean_page_error = error.clone();
             let mut request = session.create_request(true);
             request.capture = capture;
             let snapshot = fixture.engine.upload(request).await.unwrap();
             fixture.check_restore(&snapshot, &session.vm).await.unwrap();
-            assert_eq!(fixture.engine.stats().compacted_bytes == 0, has_lost_clean_pages);
+            assert_eq!(fixture.engine.stats().compacted_bytes == 0, error.is_some());
         }
     });
 }

@@ -67,7 +67,7 @@ impl ModelVm {
             },
             contents: self.contents.clone(),
             failures: Mutex::default(),
-            has_lost_clean_pages: false,
+            clean_page_error: None,
         })
     }
 
@@ -81,7 +81,8 @@ pub(crate) struct ModelCapture {
     contents: Contents,
     /// Results of the next reads. `None` is a read that never completes.
     pub(crate) failures: Mutex<VecDeque<Option<VmError>>>,
-    pub(crate) has_lost_clean_pages: bool,
+    /// The result of each read that includes a clean page.
+    pub(crate) clean_page_error: Option<VmError>,
 }
 
 #[async_trait]
@@ -98,10 +99,10 @@ impl Capture for ModelCapture {
         match failure {
             Some(Some(error)) => Err(error),
             Some(None) => std::future::pending().await,
-            None if self.has_lost_clean_pages
+            None if let Some(error) = &self.clean_page_error
                 && !pages.is_subset(&self.info.pages[device as usize]) =>
             {
-                Err(VmError::Exited)
+                Err(error.clone())
             }
             None => Ok(pages.iter().flat_map(read_page).collect()),
         }

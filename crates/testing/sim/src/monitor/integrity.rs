@@ -211,14 +211,15 @@ fn check_held_pages(
     (vm, capture): (&VmTruth, &CaptureTruth),
 ) -> Result<(), Finding> {
     // A manifest holds no page. That of a template is needed while the VM lacks a page of it.
-    let lacks_pages = capture.missing_pages.iter().any(|pages| !pages.is_empty());
+    let absent_pages = [0, 1].map(|it| &capture.missing_pages[it] | &capture.lost_pages[it]);
+    let lacks_pages = absent_pages.iter().any(|pages| !pages.is_empty());
     let mut damage = view.damage.clone();
     damage.retain(|key, _| !lacks_pages || key.ends_with(".pack"));
     if damage.is_empty() || vm.has_crashed {
         return Ok(());
     }
     let view = StoreView { damage: &damage, ..view };
-    let page = find_unreadable_page(view, &saved.snapshot, geometry, &capture.missing_pages);
+    let page = find_unreadable_page(view, &saved.snapshot, geometry, &absent_pages);
     require!(
         page.is_none(),
         P2,

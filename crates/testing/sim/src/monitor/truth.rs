@@ -36,6 +36,8 @@ pub(crate) struct VerifiedSnapshot {
 pub(crate) struct CaptureTruth {
     pub(crate) time: Duration,
     pub(crate) missing_pages: PageSets,
+    /// The pages that the host's disk had lost.
+    pub(crate) lost_pages: PageSets,
     /// The objects that the saved snapshot needed.
     pub(crate) parent_keys: Arc<BTreeSet<String>>,
 }

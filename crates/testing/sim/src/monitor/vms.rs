@@ -144,6 +144,7 @@ impl Monitor {
                 let capture = CaptureTruth {
                     time: self.world.now(),
                     missing_pages: process.get_missing_pages(),
+                    lost_pages: process.get_lost_pages(),
                     parent_keys: saved.map(|saved| saved.keys.clone()).unwrap_or_default(),
                 };
                 vm.captures.retain(|id, _| saved.is_none_or(|saved| *id >= saved.id));

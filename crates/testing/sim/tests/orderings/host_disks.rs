@@ -1,11 +1,12 @@
 //! A host's disk loses pages, or is full.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, select};
 use sandplane_lifecycle::{SessionState, VmEvent};
 use sandplane_protocol::guest::Device;
-use sandplane_runtime_sim::MessageAction;
+use sandplane_runtime_sim::{MessageAction, ObjectDamage};
 use sandplane_sim::ClusterConfig;
 use sandplane_vm_sim::{DiskLoss, Faults};
 
@@ -55,6 +56,24 @@ fn lost_page_is_repaired_from_a_snapshot_that_the_host_does_not_know_as_saved() 
 }
 
 #[test]
+fn lost_page_is_repaired_from_a_stored_upload_that_a_rewrite_has_replaced() {
+    run_script(&create_config(), &[], async |script| {
+        script.save_checkpoint().await;
+        script.write_page(0).await;
+        let report = script.filter_reports(|event| {
+            matches!(event, VmEvent::SnapshotStored(_)).then_some(MessageAction::Drop)
+        });
+        script.start_eviction().await;
+        report.await;
+        lose_memory_page(script, 0);
+        script.client.verify_session(&script.id).await.unwrap();
+        script.sleep(Duration::from_secs(1)).await;
+        script.clear_filter();
+        script.check_saved_contents().await;
+    });
+}
+
+#[test]
 fn lost_page_that_differs_from_the_saved_snapshot_requires_a_rollback() {
     run_script(&create_config(), &["VM 1: Exited"], async |script| {
         script.save_checkpoint().await;
@@ -88,5 +107,84 @@ fn rewrite_on_a_full_disk_stores_the_missing_pages_without_installing_them() {
         script.cluster.set_local_faults(FIRST_HOST, Faults::default());
         let data = guest.read(Device::Memory, 0, MEMORY_BYTES).await.unwrap().data;
         assert_eq!(data[5 * 4096..][..4096], [7; 4096]);
+    });
+}
+
+fn list_packs(script: &Script, directory: &str) -> Vec<String> {
+    let mut keys = script.cluster.store().list_keys();
+    keys.retain(|key| key.contains(directory) && key.ends_with(".pack"));
+    keys
+}
+
+#[test]
+fn only_intact_copy_of_a_template_stays_cached_until_its_rewrite_is_saved() {
+    const MEMORY_BYTES: u64 = 16 * 4096;
+    run_script(&create_paging_config(), &[], async |script| {
+        let (id, vm) = create_lazy_session(script, MEMORY_BYTES).await;
+        script.sleep(Duration::from_secs(10)).await;
+        for key in list_packs(script, "/templates/") {
+            script.cluster.damage_object(&key, ObjectDamage::Missing);
+        }
+        script.set_store_blocked(FIRST_HOST, true);
+        script.client.report_template_damage(&"base".parse().unwrap()).await.unwrap();
+        script.sleep(Duration::from_secs(2)).await;
+        let disk = script.cluster.get_machine(FIRST_HOST).disk();
+        disk.set_full(true);
+        script.sleep(Duration::from_secs(10)).await;
+        let count_files = || {
+            let names = disk.list_file_names();
+            names.iter().filter(|it| it.starts_with("template@") && it.contains(".pack")).count()
+        };
+        assert_eq!(count_files(), 16);
+
+        script.set_store_blocked(FIRST_HOST, false);
+        let epoch = script.client.get_session(&id).await.unwrap().epoch;
+        script.client.evict_session(&id, epoch).await.unwrap();
+        script.wait_until("the eviction", || vm.has_exited()).await;
+        script.wait_until("the template's eviction", || count_files() == 0).await;
+        disk.set_full(false);
+        script.client.open_guest(&id).read(Device::Memory, 0, MEMORY_BYTES).await.unwrap();
+        script.cluster.repair_objects();
+    });
+}
+
+/// Saves pages 0 and 1 in packs of their own, damages that of page 0, and loses both pages.
+async fn lose_pages_with_one_damaged_copy(script: &Script) {
+    script.save_checkpoint().await;
+    let key = list_packs(script, "/sessions/").pop().unwrap();
+    script.write_page(1).await;
+    script.save_checkpoint().await;
+    script.cluster.damage_object(&key, ObjectDamage::InvertedByte(2000));
+    (0..2).for_each(|page| lose_memory_page(script, page));
+}
+
+#[test]
+fn lost_page_with_a_damaged_copy_blocks_no_other_repair() {
+    run_script(&ClusterConfig { cache_bytes: 0, ..create_config() }, &[], async |script| {
+        lose_pages_with_one_damaged_copy(script).await;
+        let guest = script.client.open_guest(&script.id);
+        let blocked_read = pin!(guest.read(Device::Memory, 0, 2 * 4096));
+        select(blocked_read, pin!(script.sleep(Duration::from_millis(500)))).await;
+        // The second loss follows the page's first repair.
+        for _ in 0..2 {
+            guest.read(Device::Memory, 4096, 4096).await.unwrap();
+            lose_memory_page(script, 1);
+        }
+        script.cluster.repair_objects();
+        script.check_contents(2).await;
+    });
+}
+
+#[test]
+fn eviction_saves_the_work_of_a_vm_whose_lost_page_has_a_damaged_copy() {
+    run_script(&ClusterConfig { cache_bytes: 0, ..create_config() }, &[], async |script| {
+        lose_pages_with_one_damaged_copy(script).await;
+        script.write_page(2).await;
+        script.start_eviction().await;
+        script.wait_until("the eviction", || script.count_vms() == 0).await;
+        script.cluster.repair_objects();
+        script.client.verify_session(&script.id).await.unwrap();
+        script.sleep(Duration::from_secs(5)).await;
+        script.check_saved_contents().await;
     });
 }

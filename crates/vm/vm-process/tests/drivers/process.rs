@@ -247,6 +247,22 @@ async fn lost_page_is_repaired_only_with_the_bytes_that_were_written() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_read_of_a_capture_reports_all_of_its_lost_pages() {
+    let (machine, _driver, vm) = start_machine::<ProcessMachine>().await;
+    let (no_needs, lost_pages) = (announce_agent(&*vm).await, [0, 2, 140, 142]);
+    for page in (0..150).step_by(2) {
+        call(&*vm, "PUT", &format!("/disk?offset={}", page * PAGE), "x").await.unwrap();
+    }
+    let captured = capture(&*vm, 1, None).await;
+    for page in lost_pages {
+        replace_page(&machine.get_vm_directory(&create_key(1)).join("disk"), page as usize, 0);
+    }
+    assert!(matches!(read_captured(&*captured, Device::Disk).await, Err(VmError::Failed(_))));
+    let [_, pages] = vm.wait_for_storage_needs(&no_needs).await.lost_pages;
+    assert_eq!(pages, lost_pages.into());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn lost_preserved_page_fails_only_its_capture() {
     let (machine, _driver, vm) = start_machine::<ProcessMachine>().await;
     announce_agent(&*vm).await;

@@ -86,7 +86,8 @@ pub(crate) fn start_paging(
             let completion = pin!(paging.completion_signal.notified());
             // In its own task, the load delays no fault.
             let load = paging.host.runtime.spawn(paging.clone().load_in_background());
-            let work = pin!(future::join(paging.serve_faults(), load));
+            let work =
+                pin!(future::join3(paging.serve_faults(), load, paging.pin_rewrite_sources()));
             select(select(vm.wait_for_exit(), completion), work).await;
         });
     }

@@ -9,10 +9,11 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future;
+use sandplane_lifecycle::{SnapshotRef, VmMachine};
 use sandplane_runtime::Backoff;
 use sandplane_snapshot::{LoadScope, PageSource, RestoreError, Rewrite, SnapshotEngine};
 use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
-use sandplane_vm::{Capture, CaptureInfo, Device, PageSets, RoaringBitmap, VmError};
+use sandplane_vm::{Capture, CaptureInfo, Device, Geometry, PageSets, RoaringBitmap, VmError};
 
 use super::{INITIAL_RETRY_DELAY, MAX_RETRY_DELAY, Paging};
 
@@ -23,6 +24,8 @@ pub(crate) struct MissingPageSupply {
     readable_parts: Vec<(Arc<PageSource>, PageSets)>,
     /// The source from which the pages that cannot be read are inherited, if there are any.
     inherited_source: Option<Arc<PageSource>>,
+    /// The lost pages that are not read from the VM unless the guest has changed them, if any.
+    unrepairable_pages: Option<PageSets>,
 }
 
 fn count_pages(pages: &PageSets) -> u64 {
@@ -34,6 +37,21 @@ fn subtract_pages(first: &PageSets, second: &PageSets) -> PageSets {
 }
 
 impl Paging {
+    /// Pins the cached objects of the session and its template while a rewrite is required, because
+    /// they may be the only intact copies of missing pages. Never completes.
+    pub(super) async fn pin_rewrite_sources(&self) {
+        let select_sources = |machine: &VmMachine| {
+            let assignment = machine.assignment().filter(|it| machine.is_rewrite_required(it))?;
+            Some([assignment.saved.clone(), assignment.template.clone()])
+        };
+        let mut _pin;
+        loop {
+            let sources = select_sources(&self.slot.machine.lock());
+            _pin = self.host.engine.pin_cached_objects(sources.iter().flatten().flatten());
+            self.slot.wait_for_machine(|machine| select_sources(machine) != sources).await;
+        }
+    }
+
     /// Reads every missing page that is intact in the cache or the store, and waits for as long as
     /// the store fails.
     pub(crate) async fn supply_missing_pages(&self) -> MissingPageSupply {
@@ -107,17 +125,49 @@ impl Paging {
 }
 
 impl MissingPageSupply {
-    /// Adds the readable pages to `capture`, which was taken with `force_full` after this supply.
+    /// Treats those of the lost `pages` that are unchanged since `parent` as missing pages of the VM.
+    pub(crate) async fn locate_unrepairable_pages(
+        &mut self,
+        engine: &SnapshotEngine,
+        parent: &SnapshotRef,
+        geometry: Geometry,
+        pages: PageSets,
+    ) -> Result<(), RestoreError> {
+        if count_pages(&pages) == 0 {
+            return Ok(());
+        }
+        let source = engine.open_page_source(parent).await?;
+        let (unreadable_pages, _) = engine.find_unreadable_pages(&source, geometry, &pages).await?;
+        self.readable_parts.push((source.clone(), subtract_pages(&pages, &unreadable_pages)));
+        if count_pages(&unreadable_pages) > 0 {
+            self.inherited_source = Some(source);
+        }
+        self.unrepairable_pages = Some(pages);
+        Ok(())
+    }
+
+    /// Returns the `force_full` of the rewrite's capture. Only an incremental one tells which lost pages
+    /// are unchanged.
+    pub(crate) fn requires_full_capture(&self) -> bool {
+        self.unrepairable_pages.is_none()
+    }
+
+    /// Adds the readable pages to `capture`, which was taken after this supply.
     pub(crate) fn complete_capture(
         self,
         engine: &SnapshotEngine,
         capture: Arc<dyn Capture>,
     ) -> (Arc<dyn Capture>, Rewrite) {
-        let Self { readable_parts: mut parts, inherited_source: page_source } = self;
+        let Self { readable_parts: mut parts, inherited_source: page_source, unrepairable_pages } =
+            self;
         if parts.is_empty() || !capture.info().is_incremental {
             return (capture, Rewrite { page_source });
         }
         let mut info = capture.info().clone();
+        if let Some(lost_pages) = unrepairable_pages {
+            let held_pages = subtract_pages(&std::mem::take(&mut info.clean_pages), &lost_pages);
+            info.pages.iter_mut().zip(held_pages).for_each(|(captured, added)| *captured |= added);
+        }
         for (_, pages) in &mut parts {
             // The VM's own copy is newer if the guest has written the page meanwhile.
             *pages = subtract_pages(pages, &info.pages);

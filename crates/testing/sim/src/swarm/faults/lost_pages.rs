@@ -14,7 +14,7 @@ const LOSS_COUNT: usize = 4;
 impl Generator<'_> {
     /// Returns no faults in most runs. A loss often follows a save, when few pages are unsaved.
     ///
-    /// A page that the store has lost too keeps its VM until a client accepts a rollback, so there is
+    /// An unsaved page whose older copy is damaged keeps its VM until that is repaired, so there is
     /// no loss if one of `other_faults` leaves packs damaged.
     pub(super) fn draw_page_losses(
         &mut self,
