@@ -20,3 +20,8 @@ each rolling restart.
 
 **Tests.** `host_with_the_former_bucket_ends_no_eviction_after_a_move`, also with its planted bug; the case
 `operator/copied_bucket_stays_writable`.
+
+**The first fix was incomplete.** A host that kept running could store a snapshot in the former bucket after the copy,
+and report it after the move. Each batch of reports now names the latest marker that its host has found, and a replica
+drops the snapshots of an earlier one (`snapshot_that_a_running_host_stored_after_the_copy_is_not_recorded`,
+`operator/running_host_saves_to_former_bucket --evict`).

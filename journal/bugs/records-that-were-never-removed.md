@@ -20,3 +20,8 @@ of a deleted session.
 `record_of_a_failed_create_is_removed_and_frees_its_id` and
 `host_that_missed_a_removal_destroys_the_vm_when_it_returns`; the cases `core/restarts_keep_deleted_records`,
 `core/failed_create_keeps_record` and `core/lost_host_keeps_deleted_record`.
+
+**A regression of this fix.** The placeholder for a reported VM started above the removed epochs only if it had a
+tombstone. A returning VM of a removed failed create then raised an epoch alarm, and a new create repeated its epochs.
+Every placeholder now starts above them (`vm_of_a_removed_failed_create_raises_no_alarm_and_its_epoch_is_not_reissued`,
+`core/removed_failed_create_raises_alarm`, `core/removed_failed_create_alarms_live_session`).

@@ -14,3 +14,7 @@ upload.
 
 **Tests.** `shutdown_waits_for_a_vm_without_an_assignment`; the case
 `recovery/shutdown_during_restore_saves_nothing`.
+
+**The first fix was incomplete.** If the signal came before the restore, the coordinators fenced the waiting agent, and
+nothing restarts one during a shutdown. It now executes itself again with the shutdown pending
+(`recovery/restore_ends_shutdown_drain`, `shutdown_continues_after_a_restore_has_fenced_the_agent`).

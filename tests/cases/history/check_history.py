@@ -535,7 +535,9 @@ class SessionChecker:
             if reply["host"] and not is_explained:
                 seconds = checker.settings["lease" if reply["state"] == "unreachable" else "lost"]
                 is_explained = checker.is_silence_explained(reply["host"], since, event["end"], seconds)
-            if not is_explained:
+            # A restore saves each adopted VM, and requires a rollback meanwhile.
+            is_adopted = checker.restores and reply["state"] == "evicting" and reply["rollback_required"]
+            if not is_explained and not is_adopted:
                 self.report(
                     f"needless_{reply['state']}", event, checker.list_faults(event["end"] - 25, event["end"], host)
                 )

@@ -6,7 +6,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use sandplane_lifecycle::{ClusterState, Command, StoreId};
+use sandplane_lifecycle::{ClusterState, Command, StoreId, VmEvent, VmReport};
 use sandplane_protocol::rpc::Rpc;
 use sandplane_snapshot::SnapshotEngine;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
@@ -38,6 +38,22 @@ pub(crate) fn get_announced_store_id(node: &Node, state: &ClusterState) -> Optio
     let may_move = state.get_store_address().is_some_and(|it| it != node.config.store_address)
         && !node.is_store_move_checked.load(Ordering::Relaxed);
     state.store_id().filter(|_| !may_move)
+}
+
+/// Drops the reports of snapshots that may be in a former store. `host_store_id` is the latest id whose
+/// marker their host has found. It repeats them, and they count once it has found the current one.
+pub(crate) fn remove_foreign_snapshots(
+    node: &Node,
+    reports: &mut Vec<VmReport>,
+    host_store_id: Option<StoreId>,
+) {
+    let Some(host_store_id) = host_store_id else { return };
+    let store_id = node.read(|state| get_announced_store_id(node, state));
+    if store_id.is_none_or(|id| id > host_store_id)
+        && !is_bug_planted("r15_former_store_snapshot_is_recorded")
+    {
+        reports.retain(|report| !matches!(report.event, VmEvent::SnapshotStored(_)));
+    }
 }
 
 /// Keeps the committed address equal to that of most replicas.

@@ -77,7 +77,8 @@ pub enum HostRequest {
         silence: Duration,
     },
     /// Commits events. The assignments that reflect them precede the reply.
-    Report(Vec<VmReport>),
+    /// The id is that of the latest marker which the host has found in its store.
+    Report(Vec<VmReport>, Option<StoreId>),
     /// Asks which of the sessions in the host's cache are deleted or unknown. The reply may be
     /// stale, which only delays a removal or costs a cache miss.
     FindDeletedSessions(Vec<SessionId>),

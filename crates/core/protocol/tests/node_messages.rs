@@ -69,7 +69,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
     });
     let (sender, id, applied_index) = (identity.clone(), RequestId(9), index);
     fuzz_message(HostMessage::Open { sender, stream_number: 10, applied_index });
-    for request in [HostRequest::Heartbeat { silence }, HostRequest::Report(reports)] {
+    for request in [HostRequest::Heartbeat { silence }, HostRequest::Report(reports, None)] {
         fuzz_message(HostMessage::Request { id, applied_index, request });
     }
     fuzz_message(HostMessage::Serving(vec![(session.clone(), epoch); 2]));

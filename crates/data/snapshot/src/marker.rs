@@ -20,6 +20,8 @@ pub(crate) const MISSING_MARKER: &str = "the cluster marker is missing: this nod
 #[derive(Default)]
 pub(crate) struct StoreBinding {
     id: Mutex<Option<StoreId>>,
+    /// The latest id whose marker was found.
+    confirmed_id: Mutex<Option<StoreId>>,
     /// Set once `id` is.
     pub(crate) id_signal: Signal,
     /// Whether the marker of `id` existed when it was last read.
@@ -49,6 +51,11 @@ impl SnapshotEngine {
     /// Returns whether the marker of the set id exists. It retries no request.
     pub async fn has_cluster_marker(&self) -> Result<bool, StoreError> {
         Operation::new(&self.shared).probe_marker().await
+    }
+
+    /// Returns the latest id whose marker was found. Every completed upload is in that store.
+    pub fn get_confirmed_store_id(&self) -> Option<StoreId> {
+        *self.shared.store_binding.confirmed_id.lock()
     }
 
     /// Returns whether an id is set, and its marker was never read or was missing at the latest read.
@@ -120,6 +127,9 @@ impl Operation<'_> {
         // The answer says nothing about an id that was set meanwhile.
         let current_id = binding.id.lock();
         let is_present = is_present && *current_id == Some(id);
+        if is_present {
+            *binding.confirmed_id.lock() = Some(id);
+        }
         binding.is_marker_present.store(is_present, Ordering::Relaxed);
         Ok(is_present)
     }

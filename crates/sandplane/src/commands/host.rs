@@ -1,6 +1,8 @@
 //! `sandplane host`.
 
+use std::cell::Cell;
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,10 +12,11 @@ use clap::builder::RangedU64ValueParser;
 use rustix::process::{Signal, getpid, kill_process};
 use sandplane_client::parse_base_url;
 use sandplane_host::{
-    Agent, DEFAULT_CACHE_PURGE_INTERVAL, DEFAULT_EVICTION_GRACE_PERIOD, DEFAULT_MAX_REQUESTS,
-    HostConfig, RestoreMode,
+    Agent, AgentError, DEFAULT_CACHE_PURGE_INTERVAL, DEFAULT_EVICTION_GRACE_PERIOD,
+    DEFAULT_MAX_REQUESTS, HostConfig, RestoreMode,
 };
 use sandplane_lifecycle::{CheckpointPolicy, HostId};
+use sandplane_protocol::node::Fenced;
 use sandplane_runtime::DEFAULT_SPARE_CONNECTIONS;
 use sandplane_runtime_tokio::{DirectoryDisk, S3Config, S3Store, get_connection_limit};
 use sandplane_snapshot::EngineConfig;
@@ -26,6 +29,9 @@ use crate::credentials::HostTokenArguments;
 use crate::network_arguments::NetworkArguments;
 use crate::node::NodeProcess;
 use crate::store_access::StoreAccess;
+
+/// Set for an agent whose predecessor has received SIGUSR1.
+const SHUTDOWN_VARIABLE: &str = "_SANDPLANE_SHUTDOWN";
 
 #[derive(clap::Args)]
 pub(crate) struct HostArguments {
@@ -169,15 +175,25 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         Ok(())
     });
     let agent = Agent::start(config, process.get_runtime(), driver, store, cache_disk);
+    let is_shutting_down = Cell::new(std::env::var_os(SHUTDOWN_VARIABLE).is_some());
     let run_until_saved = async {
-        shutdown_signal.recv().await;
+        if !is_shutting_down.get() {
+            shutdown_signal.recv().await;
+            is_shutting_down.set(true);
+        }
         tracing::info!("saving all VMs before the machine shuts down");
         agent.evict_all_vms().await;
         tracing::info!("all VMs are saved");
     };
     let failure = async {
         tokio::select! {
-            error = agent.wait_for_failure() => return error.into(),
+            error = agent.wait_for_failure() => return match error {
+                AgentError::Fenced(Fenced::StateRestored | Fenced::MissedRemoval) if is_shutting_down.get() => {
+                    tracing::warn!(%error, "restarting the agent to continue the shutdown");
+                    restart_agent()
+                }
+                error => error.into(),
+            },
             () = run_until_saved => {}
         }
         // The signal closes the server as at any other stop.
@@ -188,4 +204,13 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
     };
     // After SIGINT or SIGTERM the VMs keep running, and the next agent adopts them.
     process.serve_router(store_access.add_readiness_check(agent.router()), failure, async {}).await
+}
+
+/// Replaces this process with an agent that continues the shutdown. No supervisor restarts one while the
+/// machine shuts down. Returns only the failure.
+fn restart_agent() -> anyhow::Error {
+    let mut arguments = std::env::args_os();
+    let mut command = std::process::Command::new("/proc/self/exe");
+    command.arg0(arguments.next().unwrap_or_default()).args(arguments).env(SHUTDOWN_VARIABLE, "1");
+    anyhow::Error::new(command.exec()).context("cannot restart the agent")
 }

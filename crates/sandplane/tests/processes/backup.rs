@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rustix::process::{Pid, Signal, kill_process};
 use sandplane_client::Device;
 use sandplane_lifecycle::{DeadReason, SessionState};
 use sandplane_protocol::ErrorCode;
@@ -231,4 +232,29 @@ async fn name_that_some_stores_omit_from_listings_is_refused() {
         let command = format!("template build {name} --disk-image image --memory 1MiB --disk 1MiB");
         cluster.run_cli(&command).expect_failure(1, &[name, "listings"]);
     }
+}
+
+#[tokio::test]
+async fn shutdown_continues_after_a_restore_has_fenced_the_agent() {
+    let cluster = start_cluster().await;
+    let mut sandbox = Sandbox::create(&cluster.client, "unsaved").await;
+    cluster.run_cli("fleet backup backup.bin --json").expect_json();
+    sandbox.write(Device::Disk, 0, 100).await;
+    let host = sandbox.get_host();
+    let other_host = cluster.get_other_host(&host);
+    for id in REPLICA_IDS {
+        cluster.pause_node(id).unwrap();
+    }
+    let pid = cluster.get_node(host.as_str()).unwrap().pid;
+    kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::USR1).unwrap();
+    let has_logged = async |message| cluster.read_log(host.as_str()).contains(message);
+    wait_until("the shutdown has begun", async || has_logged("saving all VMs").await).await;
+
+    restore_backup(&cluster, &[other_host.as_str()]).await;
+    let restart_agent = async || cluster.restart_node(host.as_str()).is_ok();
+    wait_until("the agent has exited", restart_agent).await;
+    assert!(has_logged("all VMs are saved").await);
+    sandbox.wait_for_state(SessionState::Idle).await;
+    sandbox.accept_rollback().await;
+    sandbox.verify().await;
 }

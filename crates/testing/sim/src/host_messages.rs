@@ -24,7 +24,7 @@ pub fn classify_message<'a>(message: &Message<'a>) -> (&'a str, bool) {
             }
             Ok(
                 HostMessage::Request {
-                    request: HostRequest::Report(_) | HostRequest::Inventory(_),
+                    request: HostRequest::Report(..) | HostRequest::Inventory(_),
                     ..
                 }
                 | HostMessage::Serving(_),
@@ -54,7 +54,7 @@ pub fn decode_host_message(message: &Message<'_>) -> Option<HostMessage> {
 /// Returns the reports that `message` carries.
 pub fn decode_reports(message: &Message<'_>) -> Option<Vec<VmReport>> {
     match decode_host_message(message)? {
-        HostMessage::Request { request: HostRequest::Report(reports), .. } => Some(reports),
+        HostMessage::Request { request: HostRequest::Report(reports, _), .. } => Some(reports),
         _ => None,
     }
 }

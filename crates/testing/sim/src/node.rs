@@ -304,9 +304,12 @@ impl Cluster {
             AgentError::Fenced(Fenced::StateRestored) => {
                 self.monitor().state.lock().backup.is_some()
             }
-            _ => {
-                matches!(error, AgentError::ListVms(_) | AgentError::Fenced(Fenced::MissedRemoval))
-            }
+            AgentError::Fenced(Fenced::MissedRemoval) => self.read_committed_state(|state| {
+                let host = state.get_host(&self.get_host_id(number));
+                state.has_removed_records()
+                    && host.is_some_and(|it| it.state() == sandplane_lifecycle::HostState::Lost)
+            }),
+            _ => matches!(error, AgentError::ListVms(_)),
         };
         Exit { is_expected, cause: error.to_string() }
     }

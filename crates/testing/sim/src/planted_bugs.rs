@@ -120,6 +120,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("r7_removal_skips_fence", "testing/sim/tests/recovery/removals.rs"),
     expect_test("r15_move_keeps_store_id", BACKUPS_TEST),
     expect_test("r14_rollback_skips_unrecorded_capture", "testing/sim/tests/recovery/lost_log.rs"),
+    expect_test("r15_former_store_snapshot_is_recorded", BACKUPS_TEST),
     expect_test("r14_late_tombstone_applies", BACKUPS_TEST),
     expect_test("r14_lost_log_is_ignored", RECOVERY_TEST),
     expect_test("r14_resume_precedes_log_check", "testing/sim/tests/recovery/lost_log.rs"),

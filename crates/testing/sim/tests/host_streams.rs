@@ -257,7 +257,8 @@ fn heartbeat_overtakes_more_reports_than_a_stream_accepts() {
             cluster.get_machine(replica).disk().stall_syncs(SECOND / 5);
         }
         let heartbeat = HostRequest::Heartbeat { silence: Duration::ZERO };
-        let requests = vec![HostRequest::Report(Vec::new()); 100].into_iter().chain([heartbeat]);
+        let requests =
+            vec![HostRequest::Report(Vec::new(), None); 100].into_iter().chain([heartbeat]);
         for (id, request) in (0..).map(RequestId).zip(requests) {
             stream.try_send(&HostMessage::Request { id, applied_index, request }).unwrap();
         }

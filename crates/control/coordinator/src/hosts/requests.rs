@@ -22,6 +22,7 @@ use super::stream::OpenStream;
 use super::{check_log_loss, find_sender, propose_host_command};
 use crate::leases::{Heartbeat, grant_lease};
 use crate::node::Node;
+use crate::store_move::remove_foreign_snapshots;
 use crate::tombstones::record_lookups;
 
 /// Replica to leader: the heartbeat of a host that does not reach the leader.
@@ -59,7 +60,8 @@ pub(super) async fn answer_request(
             let heartbeat = Heartbeat { sender: stream.identity.clone(), applied_index, silence };
             HostReply::Heartbeat(answer_heartbeat(node, heartbeat).await?)
         }
-        HostRequest::Report(reports) => {
+        HostRequest::Report(mut reports, store_id) => {
+            remove_foreign_snapshots(node, &mut reports, store_id);
             stream.push_after(node, commit_reports(node, &stream.identity, reports)).await?;
             HostReply::Committed
         }

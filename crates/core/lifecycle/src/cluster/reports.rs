@@ -64,15 +64,16 @@ impl Transaction<'_> {
                 None
             }
             VmEvent::Unassigned(VmContents::Written(size) | VmContents::Traced(size, _)) => {
-                Some(self.get_recovered_session(&report.session, *size))
-            }
-            // The VM can be that of a failed create whose record was removed.
-            VmEvent::Unassigned(VmContents::Disposable)
-                if self.state.rules_version >= RulesVersion::Version4
-                    && report.epoch <= self.state.removals.max_epoch
-                    && record.as_ref().is_some_and(|session| !session.exists()) =>
-            {
-                record.map(|session| Session { epoch: session.epoch.max(report.epoch), ..session })
+                let is_hidden = record.is_some_and(|session| !session.exists());
+                let mut session = self.get_recovered_session(&report.session, *size);
+                // A placeholder's epoch covers removed records, but no VM of a failed create has run.
+                if is_hidden
+                    && report.vm.0 > self.state.counter_floor
+                    && self.state.rules_version >= RulesVersion::Version4
+                {
+                    self.raise_epoch_alarm(&mut session, report.epoch);
+                }
+                Some(session)
             }
             // The record approves the VM's destruction, and stays invisible to clients.
             VmEvent::Unassigned(VmContents::Disposable) if record.is_none() => {

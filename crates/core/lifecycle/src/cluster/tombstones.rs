@@ -151,8 +151,11 @@ impl Transaction<'_> {
         }
         self.state.check_lookup(&id, Some(removal_index))?;
         let mut session = self.state.create_placeholder(id);
-        if has_tombstone {
+        // The record of a failed create is removed without a tombstone.
+        if has_tombstone || self.state.rules_version >= RulesVersion::Version4 {
             session.epoch = session.epoch.max(self.state.removals.max_epoch);
+        }
+        if has_tombstone {
             (session.deleted_at_epoch, session.first_epoch) =
                 (Some(session.epoch), Epoch::default());
         }

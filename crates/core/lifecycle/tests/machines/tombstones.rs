@@ -67,3 +67,18 @@ fn reported_vm_without_a_record_is_retired_only_if_it_has_a_tombstone() {
         assert_eq!(session.has_epoch_alarm(), !has_tombstone);
     }
 }
+
+#[test]
+fn vm_of_a_removed_failed_create_raises_no_alarm_and_its_epoch_is_not_reissued() {
+    for contents in [VmContents::Unresponsive, VmContents::Disposable] {
+        let mut fixture = Fixture::with_active_session();
+        let report = fixture.create_report("a", VmEvent::Unassigned(contents));
+        // Without its tombstone, a removed record is the same as that of a failed create.
+        let index = remove_session(&mut fixture);
+        fixture.commit(create_lookup(index, false));
+        fixture.commit(report);
+        assert_eq!(fixture.state.epoch_alarm_count(), 0);
+        fixture.commit(Command::CreateSession(create_request("s")));
+        fixture.assert_state(SessionState::Resuming, 3);
+    }
+}

@@ -31,6 +31,10 @@ impl LinkHandler for Host {
         self.engine.set_store_id(id);
     }
 
+    fn get_confirmed_store_id(&self) -> Option<sandplane_lifecycle::StoreId> {
+        self.engine.get_confirmed_store_id()
+    }
+
     fn record_heartbeat_failure(&self) {
         self.state.lock().is_heartbeat_failing = true;
     }

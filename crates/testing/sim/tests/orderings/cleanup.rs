@@ -153,7 +153,7 @@ async fn commit_report(cluster: &Cluster, report: VmReport) {
         RpcClient::new(cluster.client_runtime(), node_token.derive_host_token(&sender.host));
     let url = &cluster.create_client_config().coordinator_urls[0];
     let (stream, mut replies) = client.open_stream::<HostStream>(url).await.unwrap();
-    let (applied_index, request) = (LogIndex::default(), HostRequest::Report(vec![report]));
+    let (applied_index, request) = (LogIndex::default(), HostRequest::Report(vec![report], None));
     stream.try_send(&HostMessage::Open { sender, stream_number: 0, applied_index }).unwrap();
     stream.try_send(&HostMessage::Request { id: RequestId(0), applied_index, request }).unwrap();
     let committed = ReplicaMessage::Reply(RequestId(0), Ok(HostReply::Committed));

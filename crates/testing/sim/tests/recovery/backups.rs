@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use sandplane_lifecycle::{DeadReason, SessionState};
 use sandplane_runtime_sim::ObjectDamage;
-use sandplane_sim::Node;
+use sandplane_sim::{Cluster, Node};
 
 use crate::support::{Script, assert_result};
 
@@ -122,6 +122,12 @@ fn restore_repeats_no_eviction_number() {
     assert_result(None, is_number_higher, true);
 }
 
+fn copy_store(cluster: &Cluster) {
+    for key in cluster.store().list_keys() {
+        cluster.get_wrong_store().insert_object(&key, cluster.store().get_object(&key).unwrap());
+    }
+}
+
 #[test]
 fn host_with_the_former_bucket_ends_no_eviction_after_a_move() {
     let get_evicted_state = async |script: &Script| {
@@ -129,11 +135,7 @@ fn host_with_the_former_bucket_ends_no_eviction_after_a_move() {
         script.create_idle_session(1).await;
         script.resume_on_host(1).await.unwrap();
         cluster.list_servers().for_each(|node| cluster.kill_node(node));
-        for key in cluster.store().list_keys() {
-            cluster
-                .get_wrong_store()
-                .insert_object(&key, cluster.store().get_object(&key).unwrap());
-        }
+        copy_store(cluster);
         for node in cluster.list_servers() {
             cluster.set_wrong_store(node, node != Node::Host(1));
             cluster.start_node(node);
@@ -172,4 +174,29 @@ fn restore_ends_although_the_leader_cannot_reach_the_store() {
         script.read_value().await
     };
     assert_result(None, read_recovered_value, 1);
+}
+
+#[test]
+fn snapshot_that_a_running_host_stored_after_the_copy_is_not_recorded() {
+    let is_first_snapshot_kept = async |script: &Script| {
+        let (cluster, machine) = (&script.cluster, script.cluster.get_machine(Node::Host(1)));
+        script.create_idle_session(1).await;
+        let epoch = script.resume_on_host(1).await.unwrap().epoch;
+        script.write_value(2).await;
+        cluster.store().set_blocked(machine, true);
+        script.client.evict_session(&script.id, epoch).await.unwrap();
+        cluster.world().sleep(Duration::from_secs(1)).await;
+        cluster.list_replicas().for_each(|node| cluster.kill_node(node));
+        copy_store(cluster);
+        cluster.store().set_blocked(machine, false);
+        cluster.world().sleep(Duration::from_secs(40)).await;
+        for node in cluster.list_replicas() {
+            cluster.set_wrong_store(node, true);
+            cluster.start_node(node);
+        }
+        cluster.world().sleep(Duration::from_secs(30)).await;
+        script.get_session().await.saved_snapshot.unwrap().id.to_string().starts_with("1-")
+    };
+    assert_result(None, is_first_snapshot_kept, true);
+    assert_result(Some("r15_former_store_snapshot_is_recorded"), is_first_snapshot_kept, false);
 }

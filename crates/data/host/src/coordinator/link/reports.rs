@@ -70,7 +70,10 @@ async fn commit_batch(
             if reports.iter().any(|report| report.event == VmEvent::Restored) {
                 confirm_reception(link, index, timeout).await?;
             }
-            link.call_or_leave(index, HostRequest::Report(reports.clone()), timeout).await?;
+            let store_id =
+                link.handler.upgrade().and_then(|handler| handler.get_confirmed_store_id());
+            link.call_or_leave(index, HostRequest::Report(reports.clone(), store_id), timeout)
+                .await?;
             if index != first_index {
                 link.leave_replica(first_index, index);
             }
