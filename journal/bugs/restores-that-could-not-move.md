@@ -5,7 +5,7 @@ version 4 on.
 
 | Symptom | Cause | Fix | Test and case |
 |---|---|---|---|
-| While creates from a damaged template failed, no restore left a host without the store | Each failed restore marked its host, and a move needs a healthy target | A host is marked only once another has completed the same restore | `failed_restore_marks_its_host_only_once_another_host_has_completed_it`, `core/bad_template_disables_restore_moves` |
+| While creates from a damaged template failed, no restore left a host without the store | Each failed restore marked its host, and a move needs a healthy target | A host is marked only once another has completed the same restore, or [the placements run out](four-failing-hosts-block-placement.md) | `failed_restore_marks_its_host_only_once_another_host_has_completed_it`, `core/bad_template_disables_restore_moves` |
 | A session with 16 VMs on hosts that never returned waited for `suspect_timeout` | That number was the only limit on moves | The [growing grace period](restore-moves-without-end.md) limits them instead | `retired_vms_keep_a_restore_from_moving_only_before_version_4`, `core/retired_vms_disable_restore_moves` |
 | A resume without a host failed after 67 s | It joined an abandoned restore that was pinned to a host without the store | It ends the pin | `a_resume_without_a_host_moves_a_pinned_restore`, `core/resume_joins_stalled_pinned_restore` |
 

@@ -91,12 +91,14 @@ define_states! {
         StoreUnreachable = "store_unreachable",
         /// Its data directory has almost no free space.
         DiskFull = "disk_full",
-        /// It failed a restore that another host completed.
+        /// It failed a restore that another host completed, or that ran out of placements.
         RestoreFailed = "restore_failed",
         /// A write to its data directory does not complete.
         DiskStalled = "disk_stalled",
         /// The object store denies its writes.
         WriteDenied = "write_denied",
+        /// The driver or the VM of a restore has stopped completing operations.
+        DriverStalled = "driver_stalled",
     }
 }
 

@@ -210,8 +210,8 @@ pub struct Host {
     /// Whether it is marked for a drain, which `state` shows only while it sends heartbeats.
     #[serde(default)]
     pub is_draining: bool,
-    /// `healthy`, `unresponsive`, `store_unreachable`, `write_denied`, `disk_full`, `disk_stalled` or
-    /// `restore_failed`. It affects only the placement of new VMs.
+    /// `healthy`, `unresponsive`, `store_unreachable`, `write_denied`, `disk_full`, `disk_stalled`,
+    /// `driver_stalled` or `restore_failed`. It affects only the placement of new VMs.
     #[schema(value_type = String)]
     #[serde(default)]
     pub health: HostHealth,

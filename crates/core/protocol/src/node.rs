@@ -114,6 +114,8 @@ pub struct ProbeHost {
     /// A VM that the host should be restoring. If the host has read from the store since the VM was
     /// assigned or last probed, it answers at once.
     pub restoring_vm: Option<(SessionId, VmId)>,
+    /// Whether the host answers only when a write to its disk has ended or counts as stalled.
+    pub awaits_disk: bool,
 }
 
 impl Rpc for ProbeHost {

@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join, select_ok};
 use parking_lot::Mutex;
-use sandplane_lifecycle::{HostHealth, SessionId, VmId};
+use sandplane_lifecycle::HostHealth;
+use sandplane_protocol::node::ProbeHost;
 use sandplane_runtime::{Disk, Instant, Runtime};
 
 use crate::host::Host;
@@ -23,11 +24,11 @@ const MIN_AVAILABLE_BYTES: u64 = 64 << 20;
 /// The disk is stalled if a write and sync of [`DISK_PROBE_FILE`] takes longer than this.
 const DISK_TIMEOUT: Duration = Duration::from_secs(3);
 const DISK_PROBE_FILE: &str = "write-probe";
-/// A VM that is not created or has not loaded its device state within this counts as hung.
+/// A restore is stalled if it has open driver operations, and none has ended for this long.
 const DRIVER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a probe waits for the assignment of the VM that it names.
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(1);
-const ASSIGNMENT_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The latest findings about the host.
 pub(crate) struct HealthMonitor {
@@ -65,6 +66,15 @@ impl HealthMonitor {
         });
     }
 
+    /// Waits until the open disk probe has ended or counts as stalled.
+    async fn wait_for_disk_probe(&self, runtime: &Runtime) {
+        let Some(start) = *self.disk_probe_start.lock() else { return };
+        while *self.disk_probe_start.lock() == Some(start) && runtime.now() - start <= DISK_TIMEOUT
+        {
+            runtime.sleep(POLL_INTERVAL).await;
+        }
+    }
+
     fn is_disk_stalled(&self, now: Instant) -> bool {
         self.disk_probe_start.lock().is_some_and(|start| now - start > DISK_TIMEOUT)
     }
@@ -81,15 +91,18 @@ impl Host {
     }
 
     /// Answers a `ProbeHost`.
-    pub(crate) async fn answer_probe(&self, restoring_vm: Option<(SessionId, VmId)>) -> HostHealth {
+    pub(crate) async fn answer_probe(&self, probe: ProbeHost) -> HostHealth {
         self.health_monitor.start_disk_probe(&self.runtime);
-        let Some(key) = restoring_vm else { return self.check_health(true).await };
+        if probe.awaits_disk {
+            self.health_monitor.wait_for_disk_probe(&self.runtime).await;
+        }
+        let Some(key) = probe.restoring_vm else { return self.check_health(true).await };
         let find_slot = async {
             loop {
                 if let Some(slot) = self.state.lock().vms.get(&key) {
                     return slot.clone();
                 }
-                self.runtime.sleep(ASSIGNMENT_POLL_INTERVAL).await;
+                self.runtime.sleep(POLL_INTERVAL).await;
             }
         };
         let Ok(slot) = self.runtime.timeout(ASSIGNMENT_TIMEOUT, find_slot).await else {
@@ -98,9 +111,8 @@ impl Host {
         let downloaded_bytes = self.engine.stats().downloaded_bytes;
         let previous_bytes = slot.probed_download_bytes.swap(downloaded_bytes, Ordering::Relaxed);
         let health = self.check_health(downloaded_bytes == previous_bytes).await;
-        let operation_start = *slot.restore_operation_start.lock();
-        let is_hung = operation_start.is_some_and(|it| self.runtime.now() - it > DRIVER_TIMEOUT);
-        if is_hung && health == HostHealth::Healthy { HostHealth::Unresponsive } else { health }
+        let is_hung = slot.driver_progress.get_stall_time() > DRIVER_TIMEOUT;
+        if is_hung && health == HostHealth::Healthy { HostHealth::DriverStalled } else { health }
     }
 
     /// Measures the free space, and reads from the store if `is_store_in_doubt`.

@@ -26,6 +26,7 @@ use crate::health::HealthMonitor;
 use crate::metrics::restores::RestoreMetrics;
 use crate::metrics::uploads::create_pause_histogram;
 use crate::vm::access_sampler::AccessSampler;
+use crate::vm::driver_progress::DriverProgress;
 use crate::vm::paging::Paging;
 use crate::vm::records::record_agent;
 use crate::vm::task::run_vm_task;
@@ -89,8 +90,7 @@ pub(crate) struct VmSlot {
     pub(crate) upload_handle: UploadHandle,
     /// The engine's downloaded bytes when the slot was created or last probed.
     pub(crate) probed_download_bytes: AtomicU64,
-    /// The start of the open driver operation of its restore.
-    pub(crate) restore_operation_start: Mutex<Option<Instant>>,
+    pub(crate) driver_progress: DriverProgress,
     /// Keeps one VM that hangs or is flooded from taking all of the host's requests.
     pub(crate) request_limit: RequestLimit,
 }
@@ -222,7 +222,7 @@ impl Host {
             request_signal: Notify::new(),
             access_sampler: AccessSampler::default(),
             probed_download_bytes: self.engine.stats().downloaded_bytes.into(),
-            restore_operation_start: Mutex::default(),
+            driver_progress: DriverProgress::new(self.runtime.clone()),
             upload_handle: UploadHandle::default(),
             request_limit: RequestLimit::new(
                 self.config.max_requests.div_ceil(4),

@@ -64,7 +64,7 @@ async fn answer_probe(
     Message(probe): Message<ProbeHost>,
 ) -> Result<Message<HostHealth>, ApiError> {
     let host = get_recipient(&registered, &probe.recipient)?;
-    Ok(Message(host.answer_probe(probe.restoring_vm).await))
+    Ok(Message(host.answer_probe(probe).await))
 }
 
 async fn list_vms(

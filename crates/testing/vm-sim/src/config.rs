@@ -73,6 +73,8 @@ pub struct Faults {
     pub is_disk_full: bool,
     /// `create_vm` blocks.
     pub is_disk_stalled: bool,
+    /// `write_pages` and `install_pages` block.
+    pub is_install_stalled: bool,
     /// Probability that a driver or control operation fails, before or after it took effect.
     pub failure_probability: f64,
     /// Probability that a driver or control operation stalls.

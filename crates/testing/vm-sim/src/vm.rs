@@ -191,6 +191,9 @@ impl SimVm {
     /// Completes once the VM has accepted `byte_count` bytes of pages, and the disk has its part.
     pub(crate) async fn charge_install(&self, device: Device, byte_count: usize) {
         let SimPlatform { runtime, environment, .. } = self.guest.platform();
+        while environment.faults.lock().is_install_stalled {
+            runtime.sleep(std::time::Duration::from_millis(50)).await;
+        }
         let Some(costs) = environment.page_costs.get() else { return };
         let limits = LinkLimits { bandwidth: Some(costs.install_rate), transfer_bandwidth: None };
         let link = self.install_link.get_or_init(|| Link::new(runtime.clone(), limits));

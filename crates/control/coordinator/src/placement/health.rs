@@ -11,7 +11,9 @@ use sandplane_lifecycle::{ClusterState, Host, HostHealth, HostId, LeaseState};
 use sandplane_testpoint::record_coverage;
 
 use super::search::Search;
-use super::{PROBE_TIMEOUT, SLOWNESS_FACTOR, is_stream_working, probe_host, record_health};
+use super::{
+    PROBE_TIMEOUT, ProbeScope, SLOWNESS_FACTOR, is_stream_working, probe_host, record_health,
+};
 use crate::node::Node;
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
@@ -66,7 +68,7 @@ async fn run_round(node: &Node, pass_counts: &BTreeMap<HostId, u32>) -> BTreeMap
     }
     let timeout = measure_timeout(node).await;
     let examine_host = |host: Host| async move {
-        if probe_host(node, &host, None, timeout).await != HostHealth::Healthy {
+        if probe_host(node, &host, ProbeScope::default(), timeout).await != HostHealth::Healthy {
             return (host.id().clone(), 0);
         }
         let pass_count = pass_counts.get(host.id()).map_or(1, |count| count + 1);
@@ -87,7 +89,7 @@ async fn measure_timeout(node: &Node) -> Duration {
         hosts.into_iter().cloned().collect()
     });
     let mut search = Search::new(node);
-    search.add_candidates(references);
+    search.add_candidates(references, false);
     let latency = search.receive_replies().await;
     latency.map_or(PROBE_TIMEOUT, |latency| MIN_PROBE_TIMEOUT.max(latency * SLOWNESS_FACTOR))
 }

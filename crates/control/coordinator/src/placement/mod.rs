@@ -40,17 +40,24 @@ fn is_stream_working(node: &Node, host: &Host) -> bool {
     find_contact(node, host.id()).is_some_and(|it| it.applied_index >= host.assignment_index())
 }
 
+/// What a probe asks a host about, besides its store and its free space.
+#[derive(Clone, Default)]
+struct ProbeScope {
+    restoring_vm: Option<(SessionId, VmId)>,
+    awaits_disk: bool,
+}
+
 /// Sends a [`ProbeHost`]. A host that does not answer within `timeout` is unresponsive.
 async fn probe_host(
     node: &Node,
     host: &Host,
-    restoring_vm: Option<(SessionId, VmId)>,
+    ProbeScope { restoring_vm, awaits_disk }: ProbeScope,
     timeout: Duration,
 ) -> HostHealth {
     let Ok(recipient) = node.read(|state| get_identity(state, host)) else {
         return HostHealth::Unresponsive;
     };
-    let probe = ProbeHost { recipient, restoring_vm };
+    let probe = ProbeHost { recipient, restoring_vm, awaits_disk };
     let reply = node.create_host_client(host.id()).call(host.url(), &probe, timeout).await;
     reply.unwrap_or(HostHealth::Unresponsive)
 }

@@ -24,8 +24,8 @@ use tokio::sync::Semaphore;
 use super::adaptive_delay::AdaptiveDelay;
 use super::search::Search;
 use super::{
-    MIN_VERDICT_DELAY, PROBE_TIMEOUT, SLOWNESS_FACTOR, find_contact, is_stream_working, probe_host,
-    record_health,
+    MIN_VERDICT_DELAY, PROBE_TIMEOUT, ProbeScope, SLOWNESS_FACTOR, find_contact, is_stream_working,
+    probe_host, record_health,
 };
 use crate::node::Node;
 
@@ -43,6 +43,9 @@ const SEARCH_CREDITS: u32 = 2;
 const MAX_CREDITS: u32 = 256 * SEARCH_CREDITS;
 /// Each move multiplies the grace period by this.
 const GRACE_FACTOR: u32 = 4;
+/// Each move adds this to the grace period for a stalled driver. Downloads cannot cause that reply,
+/// so this period grows slowly, and a restore gets past many such hosts.
+const DRIVER_GRACE_STEP: Duration = Duration::from_secs(1);
 /// Limit on the grace period that a restore gets for its age. It covers a retransmission.
 const MAX_EARNED_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// Limit on the time for which one probe in a grace period holds its slot.
@@ -62,6 +65,25 @@ struct Restore {
     session: SessionId,
     vm: VmId,
     host: Host,
+}
+
+/// What the checks of one restore on one host share.
+struct WatchState {
+    move_count: u32,
+    grace_start: Instant,
+    grace_period: Duration,
+    /// Whether the next search includes hosts that the restore has left. It alternates while
+    /// searches find no target, because such a host may be the only one that has recovered.
+    may_return: bool,
+}
+
+impl WatchState {
+    /// Returns the time from which a reply of `health` moves the restore.
+    fn get_grace_end(&self, health: HostHealth) -> Instant {
+        let is_stalled = health == HostHealth::DriverStalled;
+        let limit = if is_stalled { DRIVER_GRACE_STEP * self.move_count } else { MAX_TIMEOUT };
+        self.grace_start + self.grace_period.min(limit)
+    }
 }
 
 /// Watches each movable restore while this replica leads.
@@ -138,50 +160,58 @@ impl Mover<'_> {
             expired_delay = &self.restore_delay;
             node.runtime.sleep_until(started_at + interval).await;
         }
-        let mut grace_end = node.runtime.now() + compute_grace_period(move_count, Duration::ZERO);
-        let mut health = self.check_restore(&session, vm, grace_end).await;
+        let mut watch = WatchState {
+            move_count,
+            grace_start: node.runtime.now(),
+            grace_period: compute_grace_period(move_count, Duration::ZERO),
+            may_return: false,
+        };
+        let mut health = self.check_restore(&session, vm, &mut watch).await;
         if health.is_none_or(|health| health == HostHealth::Healthy) {
             expired_delay.record(health.is_some());
         }
         while health.is_some() {
             let now = node.runtime.now();
             if health == Some(HostHealth::Healthy) {
-                grace_end = now + interval + compute_grace_period(move_count, now - started_at);
+                watch.grace_start = now + interval;
+                watch.grace_period = compute_grace_period(move_count, now - started_at);
             }
             node.runtime.sleep(interval).await;
             interval = (interval * 2).min(MAX_CHECK_INTERVAL);
-            health = self.check_restore(&session, vm, grace_end).await;
+            health = self.check_restore(&session, vm, &mut watch).await;
         }
     }
 
-    /// Moves the restore if its host is unhealthy after `grace_end` and another is not. Returns the
-    /// health of its host, or `None` if there is nothing to watch any more.
+    /// Moves the restore if its host is unhealthy after the grace period and another is not.
+    /// Returns the health of its host, or `None` if there is nothing to watch any more.
     async fn check_restore(
         &self,
         id: &SessionId,
         vm: VmId,
-        grace_end: Instant,
+        watch: &mut WatchState,
     ) -> Option<HostHealth> {
         let _slot = self.check_slots.acquire().await;
         self.node.replica.leader_term()?;
         let host = self.node.read(|state| find_restoring_host(state, id, vm).cloned())?;
         // Most restores end before their first check, so their futures stay small.
         let restore = Restore { session: id.clone(), vm, host };
-        Some(Box::pin(self.check_host(&restore, grace_end)).await)
+        Some(Box::pin(self.check_host(&restore, watch)).await)
     }
 
-    async fn check_host(&self, restore: &Restore, grace_end: Instant) -> HostHealth {
+    async fn check_host(&self, restore: &Restore, watch: &mut WatchState) -> HostHealth {
         let (node, runtime) = (self.node, &self.node.runtime);
         let restoring_vm = Some((restore.session.clone(), restore.vm));
+        let scope = ProbeScope { restoring_vm, awaits_disk: false };
+        let grace_end = watch.get_grace_end(HostHealth::Unresponsive);
         if runtime.now() < grace_end {
             let timeout = (grace_end - runtime.now()).min(MAX_GRACE_PROBE_TIMEOUT);
-            let health = probe_host(node, &restore.host, restoring_vm.clone(), timeout).await;
-            if health == HostHealth::Healthy || runtime.now() < grace_end {
+            let health = probe_host(node, &restore.host, scope.clone(), timeout).await;
+            if health == HostHealth::Healthy || runtime.now() < watch.get_grace_end(health) {
                 return health;
             }
         }
         let earliest_verdict_at = runtime.now() + MIN_VERDICT_DELAY;
-        let mut probe = pin!(probe_host(node, &restore.host, restoring_vm, PROBE_TIMEOUT).fuse());
+        let mut probe = pin!(probe_host(node, &restore.host, scope, PROBE_TIMEOUT).fuse());
         let mut search = Search::new(node);
         let mut health = None;
         // Before the search has a target, this widens the search. Afterwards it ends the wait.
@@ -206,10 +236,14 @@ impl Mover<'_> {
                     break health;
                 }
                 _ if is_search_due => {
-                    search.add_candidates(self.list_candidates(restore));
+                    // Disks can stall together. A first move for another cause does not wait for one.
+                    let awaits_disk =
+                        watch.move_count > 0 || health == Some(HostHealth::DiskStalled);
+                    let candidates = self.list_candidates(restore, watch.may_return);
+                    search.add_candidates(candidates, awaits_disk);
                     delay *= 2;
-                    let timeout =
-                        if health.is_some() { delay.max(MAX_CHECK_INTERVAL) } else { delay };
+                    let min_timeout = if awaits_disk { PROBE_TIMEOUT } else { MAX_CHECK_INTERVAL };
+                    let timeout = if health.is_some() { delay.max(min_timeout) } else { delay };
                     timer = runtime.sleep(timeout).fuse();
                 }
                 _ => {}
@@ -219,12 +253,14 @@ impl Mover<'_> {
             self.reply_delay.record(search.has_started());
         } else if search.has_target() {
             self.move_restore(restore, health, search).await;
+        } else {
+            watch.may_return = !watch.may_return;
         }
         health
     }
 
     /// Returns the hosts to probe, or none if the budget is spent.
-    fn list_candidates(&self, restore: &Restore) -> Vec<Host> {
+    fn list_candidates(&self, restore: &Restore, may_return: bool) -> Vec<Host> {
         let remaining_credits = self.credits.lock().checked_sub(SEARCH_CREDITS);
         let Some(remaining_credits) = remaining_credits else {
             record_coverage("move_budget_spent");
@@ -235,7 +271,8 @@ impl Mover<'_> {
         let seed = self.node.runtime.random_u64();
         self.node.read(|state| {
             let session = find_movable(state, &restore.session, restore.vm);
-            let hosts = session.into_iter().flat_map(|it| state.list_move_targets(&it, seed));
+            let hosts =
+                session.into_iter().flat_map(|it| state.list_move_targets(&it, seed, may_return));
             hosts.filter(|host| is_stream_working(self.node, host)).cloned().collect()
         })
     }

@@ -8,7 +8,9 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use sandplane_lifecycle::{Host, HostHealth, HostId};
 
-use super::{MIN_VERDICT_DELAY, PROBE_TIMEOUT, SLOWNESS_FACTOR, probe_host, record_health};
+use super::{
+    MIN_VERDICT_DELAY, PROBE_TIMEOUT, ProbeScope, SLOWNESS_FACTOR, probe_host, record_health,
+};
 use crate::node::Node;
 
 pub(super) struct Search<'a> {
@@ -28,8 +30,9 @@ impl<'a> Search<'a> {
         Self { node, has_started, probes, candidates, latency }
     }
 
-    /// Probes those of `hosts` that were not probed yet.
-    pub(super) fn add_candidates(&mut self, hosts: Vec<Host>) {
+    /// Probes those of `hosts` that were not probed yet. With `awaits_disk`, a healthy reply also
+    /// shows that a write to the host's disk has ended.
+    pub(super) fn add_candidates(&mut self, hosts: Vec<Host>, awaits_disk: bool) {
         self.has_started = true;
         let (node, sent_at) = (self.node, self.node.runtime.now());
         for host in hosts {
@@ -38,7 +41,8 @@ impl<'a> Search<'a> {
             }
             self.candidates.insert(host.id().clone(), (host.clone(), HostHealth::Unresponsive));
             let probe = async move {
-                let health = probe_host(node, &host, None, PROBE_TIMEOUT).await;
+                let scope = ProbeScope { restoring_vm: None, awaits_disk };
+                let health = probe_host(node, &host, scope, PROBE_TIMEOUT).await;
                 (host.id().clone(), health, node.runtime.now() - sent_at)
             };
             self.probes.push(probe.boxed());

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::recovered_spec::RecoveredPlatform;
 use super::session::Placement;
 use super::{CallId, Session, VmInventory};
-use crate::{ExitReason, Generation, Incarnation, LogIndex, VmId};
+use crate::{ExitReason, Generation, HostId, Incarnation, LogIndex, VmId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct SessionExtension {
@@ -48,8 +48,10 @@ pub(super) struct Version4SessionFields {
     /// The newest reported VM that cannot be adopted yet: it does not answer, or the VM of an earlier
     /// session with the same id is being saved.
     pub(super) awaited_vm: Option<Placement>,
-    /// Number of times that the restore of the latest create or resume was moved.
+    /// Number of times that the open restore was moved.
     pub(super) move_count: u32,
+    /// The hosts from which it was moved, the latest first.
+    pub(super) left_hosts: Vec<HostId>,
     /// The latest VM that its host could not save, until that host or a client returns to it.
     pub(super) unsavable_vm: Option<VmId>,
     /// Concerns the activated VM.

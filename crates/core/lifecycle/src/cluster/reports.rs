@@ -39,7 +39,7 @@ impl Transaction<'_> {
             } else {
                 self.record_template_suspicion(&session, &report.event);
                 if let Some(vm) = session.starting.as_ref().filter(|vm| vm.placement == reporter) {
-                    self.record_restore_failures(vm, &report.event);
+                    self.record_restore_failures(&session, vm, &report.event);
                 }
                 self.apply_event(&mut session, reporter, report, unix_millis);
             }
@@ -194,6 +194,7 @@ impl Transaction<'_> {
         }
         session.set_activated_vm(starting.placement, self.index(), starting.rollback_epoch);
         session.set_template_suspect(self.state.has_damaged_template(session));
+        session.clear_moves();
         session.was_activated = true;
         session.has_lost_vm = false;
         if session.extension().version4.unrecorded_capture.is_some() {

@@ -140,10 +140,11 @@ fn health_and_moves_leave_an_activated_vm_and_its_lease_alone() {
 }
 
 #[test]
-fn failed_restore_marks_its_host_from_version_3_on() {
+fn one_failed_restore_marks_its_host_only_in_version_3() {
     for (version, expected) in [
         (RulesVersion::Version2, HostHealth::Healthy),
         (RulesVersion::Version3, HostHealth::RestoreFailed),
+        (RulesVersion::Version4, HostHealth::Healthy),
     ] {
         let mut fixture = Fixture::with_rules(version);
         fixture.commit(Command::CreateSession(create_request("s")));
@@ -165,6 +166,70 @@ fn failed_restore_marks_its_host_only_once_another_host_has_completed_it() {
         let health = ["a", "b"].map(|host| fixture.get_host(host).health());
         assert_eq!(health, [expected, HostHealth::Healthy]);
     }
+}
+
+/// Creates a session from template `t0`, and fails its restore on every host that it tries.
+fn fail_create(fixture: &mut Fixture, kind: RestoreFailureKind) -> BTreeSet<String> {
+    let template = Some(parse_name("t0"));
+    fixture.commit(Command::CreateSession(NewSession { template, ..create_request("s") }));
+    let fail_restore = |_| {
+        let host = get_host_name(fixture, "s");
+        // Until its VM is destroyed, a host is avoided for its load.
+        let destruction = fixture.create_report(&host, VmEvent::Destroyed { was_found: true });
+        fixture.report(&host, create_restore_failure(kind));
+        fixture.commit(destruction);
+        host
+    };
+    (0..4).map(fail_restore).collect()
+}
+
+#[test]
+fn create_avoids_the_hosts_on_which_an_earlier_one_ran_out_of_placements() {
+    for version in [RulesVersion::Version3, RulesVersion::Version4] {
+        for kind in [RestoreFailureKind::Other, RestoreFailureKind::DamagedRead] {
+            let mut fleet = Fleet::new(version, 1);
+            fleet.add_hosts("h", 9);
+            let mut failed_hosts = fail_create(&mut fleet.fixture, kind);
+            failed_hosts.extend(fail_create(&mut fleet.fixture, kind));
+            assert_eq!(failed_hosts.len(), 8);
+            assert!(!failed_hosts.contains(&fleet.start_session(true)));
+        }
+    }
+}
+
+#[test]
+fn failed_create_marks_no_host_if_none_is_untried_or_its_template_is_damaged() {
+    for (host_count, is_damage_confirmed) in [(4, false), (9, true)] {
+        let mut fleet = Fleet::new(RulesVersion::Version4, 1);
+        fleet.add_hosts("h", host_count);
+        if is_damage_confirmed {
+            fleet.fixture.commit(Command::ReportTemplateDamage(parse_name("t0")));
+        }
+        fail_create(&mut fleet.fixture, RestoreFailureKind::DamagedRead);
+        assert!(fleet.fixture.state.hosts().all(|host| host.health() == HostHealth::Healthy));
+    }
+}
+
+#[test]
+fn hosts_that_a_restore_has_left_are_its_last_targets() {
+    let mut fleet = Fleet::new(RulesVersion::Version4, 0);
+    fleet.add_hosts("h", 3);
+    let fixture = &mut fleet.fixture;
+    let list_targets = |fixture: &Fixture, may_return| {
+        let hosts = fixture.state.list_move_targets(&fixture.get_session(), 0, may_return);
+        hosts
+            .iter()
+            .map(|host| host.id().to_string())
+            .collect::<BTreeSet<_>>()
+            .into_iter()
+            .collect::<Vec<_>>()
+    };
+    fixture.commit(Command::CreateSession(create_request("s")));
+    fixture.commit(create_move(fixture, "h1"));
+    assert_eq!(list_targets(fixture, false), ["h2"]);
+    assert_eq!(list_targets(fixture, true), ["h0", "h2"]);
+    fixture.commit(create_move(fixture, "h2"));
+    assert_eq!(list_targets(fixture, false), ["h0", "h1"]);
 }
 
 #[test]

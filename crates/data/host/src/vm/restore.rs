@@ -66,9 +66,7 @@ async fn run_driver_phase<T>(
     phase: RestorePhase,
     operation: impl Future<Output = Result<T, VmError>>,
 ) -> Result<T, RestoreError> {
-    *slot.restore_operation_start.lock() = Some(host.runtime.now());
-    let result = host.measure_phase(phase, operation).await;
-    *slot.restore_operation_start.lock() = None;
+    let result = host.measure_phase(phase, slot.driver_progress.track(operation)).await;
     result.map_err(RestoreError::Writer)
 }
 
@@ -88,7 +86,7 @@ async fn create_vm(
     slot: &VmSlot,
     assignment: &Assignment,
 ) -> Result<Arc<dyn Vm>, RestoreError> {
-    host.agent_record.clone().await;
+    slot.driver_progress.track(host.agent_record.clone()).await;
     let create = host.driver.create_vm(&slot.key, assignment.size);
     run_driver_phase(host, slot, RestorePhase::CreateVm, create).await
 }
@@ -99,9 +97,11 @@ async fn restore_eagerly(
     vm: Arc<dyn Vm>,
     assignment: &Assignment,
 ) -> Result<Arc<dyn Vm>, RestoreError> {
-    write_vm_lineage(&*vm, assignment.to_lineage()).await.map_err(RestoreError::Writer)?;
+    let write_lineage = write_vm_lineage(&*vm, assignment.to_lineage());
+    slot.driver_progress.track(write_lineage).await.map_err(RestoreError::Writer)?;
+    let writer = slot.driver_progress.wrap(vm.clone());
     let device_state = match assignment.parent() {
-        Some(snapshot) => host.engine.restore(snapshot, vm.geometry(), vm.clone()).await?,
+        Some(snapshot) => host.engine.restore(snapshot, vm.geometry(), writer).await?,
         None => Bytes::new(),
     };
     finish_restore(host, slot, &*vm, device_state, assignment).await?;
@@ -123,6 +123,7 @@ async fn restore_lazily(
     };
     let manifest_copy = open_snapshot.get_manifest_copy();
     let open_snapshot = open_snapshot.with_lineage(assignment.to_lineage());
+    let pager = slot.driver_progress.wrap(pager);
     let (loader, install) = open_snapshot.start_restore(pager, vm.geometry()).await?;
     let fault_error = pin!(start_paging(host, slot, &vm, Some(loader)).map(Err));
     let device_state = host.measure_phase(RestorePhase::WorkingSet, install).await?;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use sandplane_host::RestoreMode;
 use sandplane_lifecycle::{BASE_SETTLING_TIME, HostHealth, HostState, SessionState};
 use sandplane_protocol::api::ResumeSession;
 use sandplane_runtime_sim::{Bottleneck, TransferCost};
@@ -202,7 +203,7 @@ async fn resume_within(script: &Script, timeout: Duration) -> sandplane_protocol
 fn a_restore_that_fills_the_link_of_each_host_ends() {
     const HOST_COUNT: usize = 12;
     for queue_delay in [200, 1200].map(Duration::from_millis) {
-        let restore_mode = sandplane_host::RestoreMode::Eager;
+        let restore_mode = RestoreMode::Eager;
         let config = ClusterConfig { restore_mode, ..create_uncached_config(HOST_COUNT) };
         run_script(&config, &["MoveRestore"], async |script| {
             evict_session(script).await;
@@ -226,7 +227,7 @@ fn a_restore_that_fills_the_link_of_each_host_ends() {
 fn a_restore_leaves_a_host_whose_disk_or_driver_is_stalled() {
     // Without a stall of the syncs, only the creation of the VM hangs.
     for (sync_stall, timeout, expected_health) in
-        [(20, 10, HostHealth::DiskStalled), (0, 16, HostHealth::Unresponsive)]
+        [(20, 10, HostHealth::DiskStalled), (0, 16, HostHealth::DriverStalled)]
     {
         run_script(&create_uncached_config(2), &["MoveRestore"], async |script| {
             evict_session(script).await;
@@ -241,6 +242,68 @@ fn a_restore_leaves_a_host_whose_disk_or_driver_is_stalled() {
             script.wait_until("a healthy first host", is_healthy).await;
         });
     }
+}
+
+#[test]
+fn a_restore_leaves_a_vm_that_hangs_while_its_pages_are_installed() {
+    for restore_mode in [RestoreMode::Eager, RestoreMode::Lazy] {
+        let config = ClusterConfig { restore_mode, ..create_uncached_config(2) };
+        run_script(&config, &["MoveRestore"], async |script| {
+            evict_session(script).await;
+            let (cluster, faults) = (&script.cluster, Faults::default());
+            cluster.set_local_faults(FIRST_HOST, Faults { is_install_stalled: true, ..faults });
+            let session = resume_within(script, Duration::from_secs(16)).await;
+            assert_eq!(session.host, Some(cluster.get_host_id(2)));
+            script.check_contents(1).await;
+            cluster.set_local_faults(FIRST_HOST, faults);
+        });
+    }
+}
+
+#[test]
+fn a_restore_reaches_the_only_host_whose_disk_and_driver_work() {
+    // Each stalled driver costs about 11 s, and 1 s for each earlier move. Stalled disks cost 4 s
+    // for each sample of hosts.
+    for (host_count, sync_stall, timeout) in [(12, 0, 200), (40, 60, 40)] {
+        run_script(&create_uncached_config(host_count), &["MoveRestore"], async |script| {
+            evict_session(script).await;
+            let (cluster, faults) = (&script.cluster, Faults::default());
+            let failed_hosts = (1..host_count).map(Node::Host);
+            for host in failed_hosts.clone() {
+                cluster.get_machine(host).disk().stall_syncs(Duration::from_secs(sync_stall));
+                cluster.set_local_faults(host, Faults { is_disk_stalled: true, ..faults });
+            }
+            // The working host answers last, so no move prefers it.
+            let machine = cluster.get_machine(Node::Host(host_count));
+            cluster.world().network().set_extra_latency(machine, Duration::from_millis(10));
+            let session = resume_within(script, Duration::from_secs(timeout)).await;
+            assert_eq!(session.host, Some(cluster.get_host_id(host_count)));
+            failed_hosts.for_each(|host| cluster.set_local_faults(host, faults));
+        });
+    }
+}
+
+#[test]
+fn a_restore_returns_to_a_host_that_it_left_if_no_other_answers() {
+    run_script(&create_uncached_config(3), &["MoveRestore"], async |script| {
+        evict_session(script).await;
+        let (cluster, faults) = (&script.cluster, Faults::default());
+        let stall = Faults { is_disk_stalled: true, ..faults };
+        [1, 2].map(Node::Host).into_iter().for_each(|it| cluster.set_local_faults(it, stall));
+        // The third host stays `healthy`, but no probe gets its reply in time.
+        let (network, machine) = (cluster.world().network(), cluster.get_machine(Node::Host(3)));
+        network.set_extra_latency(machine, Duration::from_millis(1600));
+        let repair_first_host = async {
+            let has_moved = || get_first_host_status(script).1 == HostHealth::DriverStalled;
+            script.wait_until("the first move", has_moved).await;
+            cluster.set_local_faults(FIRST_HOST, faults);
+        };
+        let resume = resume_within(script, Duration::from_secs(35));
+        let (session, ()) = futures::join!(resume, repair_first_host);
+        assert_eq!(session.host, Some(cluster.get_host_id(1)));
+        cluster.set_local_faults(Node::Host(2), faults);
+        network.set_extra_latency(machine, Duration::ZERO);
+    });
 }
 
 #[test]

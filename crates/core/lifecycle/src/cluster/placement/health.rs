@@ -6,18 +6,20 @@
 use sandplane_testpoint::is_bug_planted;
 
 use super::choice::HostSearch;
-use super::create_placement;
 use super::index::{AvailableHosts, HostLoad};
+use super::{MAX_PLACEMENT_COUNT, create_placement};
 use crate::cluster::session::StartingVm;
 use crate::cluster::transaction::Transaction;
 use crate::{
     ClusterState, Host, HostHealth, HostId, Incarnation, LeaseId, LeaseState, Refusal,
-    RulesVersion, Session, SessionId, VmEvent, VmId,
+    RestoreFailureKind, RulesVersion, Session, SessionId, VmEvent, VmId,
 };
 
 /// Before version 4, a restore did not move while its session had this many VMs whose destruction
 /// was not reported.
 const MAX_RETIRED_VM_COUNT: usize = 16;
+/// Number of hosts that a restore remembers having left.
+const MAX_LEFT_HOST_COUNT: usize = 64;
 
 /// What the indexes of available hosts hold of one host.
 #[derive(Clone, Copy)]
@@ -39,14 +41,22 @@ impl Session {
         Some(vm.placement.vm)
     }
 
-    /// Returns the number of times that the restore of its latest create or resume was moved.
+    /// Returns the number of times that its open restore was moved.
     pub fn move_count(&self) -> u32 {
         self.extension().version4.move_count
     }
 
-    pub(super) fn set_move_count(&mut self, count: u32) {
-        if count != self.move_count() {
-            self.extension_mut().version4.move_count = count;
+    fn record_move(&mut self, left_host: HostId) {
+        let fields = &mut self.extension_mut().version4;
+        fields.move_count = fields.move_count.saturating_add(1);
+        fields.left_hosts.insert(0, left_host);
+        fields.left_hosts.truncate(MAX_LEFT_HOST_COUNT);
+    }
+
+    pub(in crate::cluster) fn clear_moves(&mut self) {
+        if self.move_count() > 0 {
+            let fields = &mut self.extension_mut().version4;
+            (fields.move_count, fields.left_hosts) = Default::default();
         }
     }
 
@@ -59,10 +69,23 @@ impl Session {
 
 impl ClusterState {
     /// Returns a few healthy hosts to which the restore of `session` could move. `seed` selects
-    /// them.
-    pub fn list_move_targets(&self, session: &Session, seed: u64) -> Vec<&Host> {
-        let excluded = &session.list_excluded_hosts();
-        HostSearch { state: self, session, excluded, seed }.list_alternatives()
+    /// them. Hosts that the restore has left count if `may_return`, or if there is no other.
+    pub fn list_move_targets(&self, session: &Session, seed: u64, may_return: bool) -> Vec<&Host> {
+        let mut excluded = session.list_excluded_hosts();
+        let left_hosts =
+            if may_return { &[][..] } else { &session.extension().version4.left_hosts };
+        excluded.extend_from_slice(left_hosts);
+        let hosts =
+            HostSearch { state: self, session, excluded: &excluded, seed }.list_alternatives();
+        if hosts.is_empty() && !left_hosts.is_empty() {
+            return self.list_move_targets(session, seed, true);
+        }
+        hosts
+    }
+
+    /// Returns whether a healthy host that has not failed the restore of `session` could take it.
+    fn has_untried_host(&self, session: &Session) -> bool {
+        !self.list_move_targets(session, 0, true).is_empty()
     }
 
     pub(super) fn get_available_hosts(&self, is_healthy: bool) -> &AvailableHosts {
@@ -112,11 +135,29 @@ impl Transaction<'_> {
 
     /// Marks the hosts that `event` from the host of a starting VM shows to fail restores. A failure
     /// alone does not: a damaged snapshot or template fails on every host.
-    pub(in crate::cluster) fn record_restore_failures(&mut self, vm: &StartingVm, event: &VmEvent) {
+    ///
+    /// When the placements run out before the healthy hosts do, the marks lead the next request to
+    /// the untried ones. One of those always stays healthy, as a target for moves.
+    pub(in crate::cluster) fn record_restore_failures(
+        &mut self,
+        session: &Session,
+        vm: &StartingVm,
+        event: &VmEvent,
+    ) {
         let hosts = match (event, self.has_version4_rules()) {
-            (VmEvent::Restored, true) => vm.refusing_hosts.as_slice(),
-            (VmEvent::RestoreFailed(_), false) => std::slice::from_ref(&vm.placement.host),
-            _ => &[],
+            (VmEvent::Restored, true) => vm.refusing_hosts.clone(),
+            (VmEvent::RestoreFailed(failure), true)
+                if vm.placement_count >= MAX_PLACEMENT_COUNT =>
+            {
+                let is_template_at_fault = failure.kind == RestoreFailureKind::DamagedRead
+                    && self.state.has_damaged_template(session);
+                if is_template_at_fault || !self.state.has_untried_host(session) {
+                    return;
+                }
+                session.list_excluded_hosts()
+            }
+            (VmEvent::RestoreFailed(_), false) => vec![vm.placement.host.clone()],
+            _ => return,
         };
         hosts.iter().for_each(|host| self.record_health(host, HostHealth::RestoreFailed));
     }
@@ -140,10 +181,11 @@ impl Transaction<'_> {
             let search = HostSearch { state: transaction.state, session, excluded, seed: 0 };
             let host = search.choose_among(targets).ok_or(Refusal::NoCapacity)?;
             let mut vm = session.retire_starting_vm().expect("the VM is movable");
+            let left_host = vm.placement.host.clone();
             vm.placement = create_placement(session, host);
             session.starting = Some(vm);
             if is_version4 {
-                session.set_move_count(session.move_count().saturating_add(1));
+                session.record_move(left_host);
             }
             Ok(())
         })

@@ -36,7 +36,7 @@ impl Transaction<'_> {
             .choose_host(session, pinned_host.as_ref(), &[])
             .ok_or_else(|| self.explain_missing_host(session))?;
         session.epoch = session.epoch.next();
-        session.set_move_count(0);
+        session.clear_moves();
         let placement = create_placement(session, host);
         let refusing_hosts = Vec::new();
         let vm = StartingVm {
