@@ -22,8 +22,7 @@ that this can last for ever after a restart of the agent. That snapshot is now o
 **Cost.** One more socket and task for each VM, and two appended commands. A VM of an earlier release closes that
 socket. Each repair is a read of the cache or the store.
 
-**Remains.** An eager QEMU guest's disk has no checksums, so any failed writeback of it ends the VM
-(failed-writeback-of-saved-pages-ends-eager-guest.md).
+An eager QEMU guest's disk has no checksums; see failed-writeback-of-saved-pages-ends-eager-guest.md.
 
 **Tests.** `lost_page_of_the_saved_snapshot_is_repaired_after_a_store_outage`,
 `lost_page_that_differs_from_the_saved_snapshot_requires_a_rollback`,

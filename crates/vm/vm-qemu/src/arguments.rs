@@ -26,7 +26,21 @@ pub(crate) struct MachineConfig<'a> {
     pub(crate) memory_bytes: u64,
     /// The memory file and the disk file.
     pub(crate) device_paths: &'a [PathBuf; 2],
+    /// Whether QEMU opens the disk file with `O_DIRECT`.
+    pub(crate) is_disk_direct: bool,
     pub(crate) start_mode: StartMode<'a>,
+}
+
+impl<'a> MachineConfig<'a> {
+    /// Describes a machine whose disk file uses the page cache.
+    pub(crate) fn new(
+        settings: &'a QemuSettings,
+        memory_bytes: u64,
+        device_paths: &'a [PathBuf; 2],
+        start_mode: StartMode<'a>,
+    ) -> Self {
+        Self { settings, memory_bytes, device_paths, is_disk_direct: false, start_mode }
+    }
 }
 
 pub(crate) fn create_arguments(config: &MachineConfig<'_>, sockets: [RawFd; 4]) -> Vec<OsString> {
@@ -35,6 +49,7 @@ pub(crate) fn create_arguments(config: &MachineConfig<'_>, sockets: [RawFd; 4]) 
     let memory_bytes = config.memory_bytes;
     // These are descriptor paths, which contain no space and no comma.
     let [memory, disk] = config.device_paths.each_ref().map(|path| path.display());
+    let direct = if config.is_disk_direct { "on" } else { "off" };
     let [monitor, control, data, console] = sockets;
     // Without a geometry QEMU reads the disk while it starts, before the disk has been restored.
     // An error of the host's disk stops the guest until the request is retried.
@@ -45,7 +60,7 @@ pub(crate) fn create_arguments(config: &MachineConfig<'_>, sockets: [RawFd; 4]) 
          -nodefaults -no-user-config -display none -no-reboot \
          -sandbox on,obsolete=deny,elevateprivileges=deny,spawn=deny \
          -object memory-backend-file,id=ram,size={memory_bytes},mem-path={memory},share=on \
-         -blockdev file,node-name=file,filename={disk},locking=off,drop-cache=off,cache.no-flush=on \
+         -blockdev file,node-name=file,filename={disk},locking=off,drop-cache=off,cache.no-flush=on,cache.direct={direct} \
          -blockdev raw,node-name=disk,file=file \
          -device virtio-blk-pci,drive=disk,cyls=16383,heads=16,secs=63,werror=stop,rerror=stop \
          -device virtio-serial-pci,max_ports=3 \

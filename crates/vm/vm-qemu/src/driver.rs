@@ -54,7 +54,7 @@ async fn probe_qemu(settings: &QemuSettings) -> io::Result<()> {
     let start_machine = async |start_mode| {
         let memory_bytes = PROBE_DEVICE_BYTES;
         let mut machine =
-            Machine::spawn(&MachineConfig { settings, memory_bytes, device_paths, start_mode })?;
+            Machine::spawn(&MachineConfig::new(settings, memory_bytes, device_paths, start_mode))?;
         machine.initialize().await.map(|()| machine)
     };
     let save_and_load = async {

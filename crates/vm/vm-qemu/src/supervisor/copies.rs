@@ -6,7 +6,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -26,6 +26,17 @@ pub(super) struct DeviceCopies {
     /// Indexed by `Device as usize`.
     copies: [File; 2],
     pub(super) disk_writeback: Arc<WritebackWatcher>,
+    /// Whether QEMU writes the disk's copy with `O_DIRECT`. That then has no dirty page while the
+    /// guest runs, so no writeback can lose one, and QEMU repeats a write that the device fails.
+    pub(super) is_disk_direct: bool,
+}
+
+/// Only ext4 and XFS qualify. Btrfs stores a wrong checksum if the guest changes a buffer during its write.
+fn supports_direct_writes(file: &File) -> io::Result<bool> {
+    let file_system = rustix::fs::fstatfs(file)?.f_type;
+    let mut options = File::options();
+    Ok([libc::EXT4_SUPER_MAGIC, libc::XFS_SUPER_MAGIC].contains(&file_system)
+        && options.read(true).custom_flags(libc::O_DIRECT).open(get_descriptor_path(file)).is_ok())
 }
 
 impl DeviceCopies {
@@ -35,7 +46,8 @@ impl DeviceCopies {
             copy.set_len(vm.guest.geometry().device_bytes(device))?;
         }
         let disk_writeback = WritebackWatcher::new(&copies[Device::Disk as usize])?;
-        Ok(Self { vm, copies, disk_writeback })
+        let is_disk_direct = supports_direct_writes(&copies[Device::Disk as usize])?;
+        Ok(Self { vm, copies, disk_writeback, is_disk_direct })
     }
 
     pub(super) fn get_paths(&self) -> [PathBuf; 2] {
@@ -56,7 +68,11 @@ impl DeviceCopies {
                     &guest.list_resident_pages(device),
                     |offset, data| copy.write_all_at(data, offset),
                 )
-            })
+            })?;
+            match self.is_disk_direct {
+                true => self.copies[Device::Disk as usize].sync_data(),
+                false => Ok(()),
+            }
         })
         .await?;
         vm.guest.inspect_storage(|it| it.set_disk_copy(Some(disk_copy)));

@@ -37,6 +37,11 @@ impl Devices {
         }
     }
 
+    /// Returns whether QEMU must bypass the kernel's cache of the disk file.
+    pub(super) fn is_disk_direct(&self) -> bool {
+        matches!(self, Self::Copies(copies) if copies.is_disk_direct)
+    }
+
     /// Gives the restored pages to a QEMU that has accessed none. Call it once.
     pub(super) async fn load_pages(&self, qemu_pid: u32) -> io::Result<()> {
         match self.clone() {

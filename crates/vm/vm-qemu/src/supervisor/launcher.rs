@@ -27,6 +27,7 @@ impl Launcher {
             settings: &self.settings,
             memory_bytes: self.guest.geometry().size.memory_bytes,
             device_paths: &self.devices.get_paths(),
+            is_disk_direct: self.devices.is_disk_direct(),
             start_mode,
         })
     }

@@ -105,7 +105,7 @@ pub async fn build_template(
 
     report_step(BuildStep::Boot);
     let start_mode = StartMode::Boot(boot_files);
-    let config = MachineConfig { settings, memory_bytes, device_paths: &paths, start_mode };
+    let config = MachineConfig::new(settings, memory_bytes, &paths, start_mode);
     let mut machine = Machine::spawn(&config).map_err(describe_failure("start QEMU"))?;
     let result = boot_and_save(&mut machine, &layout).await;
     let console = machine.terminate().await;

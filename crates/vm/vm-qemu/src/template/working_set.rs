@@ -56,7 +56,7 @@ pub(super) async fn record_working_set(
     let device_paths = &copies.each_ref().map(get_descriptor_path);
     let (memory_bytes, start_mode) = (files[0].metadata()?.len(), StartMode::Incoming);
     let mut machine =
-        Machine::spawn(&MachineConfig { settings, memory_bytes, device_paths, start_mode })?;
+        Machine::spawn(&MachineConfig::new(settings, memory_bytes, device_paths, start_mode))?;
     machine.initialize().await?;
     machine.hide_boot_files(layout).await?;
     machine.load_state(stream).await?;

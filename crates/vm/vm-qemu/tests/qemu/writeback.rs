@@ -65,6 +65,24 @@ async fn eager_guest_exits_after_a_failed_writeback() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU; .ci/qemu runs it"]
+async fn eager_guest_bypasses_the_page_cache_on_ext4_and_xfs() {
+    let machine = QemuMachine::<false>::default();
+    let driver = machine.open_qemu_driver().await;
+    let vm = get_template().await.start_vm(&*driver, &create_key(1)).await;
+    assert_eq!(run_shell(&*vm, "echo data > /data; sync; cat /data").await, "data");
+    let [_, qemu] = machine.find_pids().await;
+    let has_direct_flag = |info: String| {
+        let flags = info.lines().find_map(|line| line.strip_prefix("flags:")).unwrap();
+        i32::from_str_radix(flags.trim(), 8).unwrap() & libc::O_DIRECT != 0
+    };
+    let entries = std::fs::read_dir(format!("/proc/{qemu}/fdinfo")).unwrap().flatten();
+    let is_direct = entries.flat_map(|it| std::fs::read_to_string(it.path())).any(has_direct_flag);
+    let file_system = rustix::fs::statfs(std::env::temp_dir()).unwrap().f_type;
+    assert_eq!(is_direct, [libc::EXT4_SUPER_MAGIC, libc::XFS_SUPER_MAGIC].contains(&file_system));
+}
+
 /// Changes `page` in the file `name` of `supervisor`, as a lost write does.
 fn corrupt_page(supervisor: Pid, name: &str, page: u32) {
     let mut paths = std::fs::read_dir(format!("/proc/{supervisor}/fd")).unwrap().flatten();
