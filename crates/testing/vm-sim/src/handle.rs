@@ -311,7 +311,8 @@ impl Capture for SimCapture {
             let result = vm.guest.read_capture(self.number, device, pages);
             result.map_err(|error| if vm.has_exited() { VmError::Exited } else { error })
         };
-        let data = plan.apply(read_capture)?;
+        let data =
+            plan.apply(read_capture).inspect_err(|_| *vm.has_failed_capture_read.lock() = true)?;
         environment.charge_disk(device, data.len()).await;
         Ok(data)
     }

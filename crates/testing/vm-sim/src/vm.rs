@@ -22,6 +22,7 @@ pub struct SimVm {
     key: VmKey,
     pub(crate) guest: Guest<SimPlatform>,
     pub(crate) open_capture: Mutex<Option<(CaptureNumber, SnapshotId)>>,
+    pub(crate) has_failed_capture_read: Mutex<bool>,
     /// Completes when the most recently submitted control operation has been applied.
     pub(crate) last_operation: Mutex<Option<oneshot::Receiver<()>>>,
     reference: Mutex<Option<Arc<Self>>>,
@@ -75,6 +76,7 @@ impl SimVm {
                 geometry,
             ),
             open_capture: Mutex::default(),
+            has_failed_capture_read: Mutex::default(),
             last_operation: Mutex::default(),
             reference: Mutex::default(),
             install_link: OnceLock::new(),
@@ -115,6 +117,11 @@ impl SimVm {
     /// Returns the capture that has not been released.
     pub fn get_open_capture(&self) -> Option<SnapshotId> {
         self.open_capture.lock().map(|(_, id)| id)
+    }
+
+    /// Returns whether a read of any of the VM's captures has failed.
+    pub fn has_failed_capture_read(&self) -> bool {
+        *self.has_failed_capture_read.lock()
     }
 
     /// Ends the open capture, as a broken control connection does. Its reads fail from then on.

@@ -390,10 +390,12 @@ impl Change<'_> {
         } else if self.previous.is_some_and(|previous| {
             matches!(previous.state(), SessionState::Active | SessionState::Evicting)
         }) {
+            let process = truth.get_activated_vm().and_then(|vm| vm.process.as_ref());
             require!(
                 may_leases_expire
                     || truth.get_activated_vm().is_some_and(VmTruth::is_lost)
-                    || record.is_vm_unsavable(),
+                    || (record.is_vm_unsavable()
+                        && process.is_none_or(|it| it.has_failed_capture_read())),
                 P4,
                 "needless_expiry",
                 "the session became {} although no fault has ended its lease",
