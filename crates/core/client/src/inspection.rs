@@ -4,9 +4,10 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use http::Method;
 use sandplane_lifecycle::SessionId;
+use sandplane_protocol::ErrorCode;
 use sandplane_protocol::inspection::{Overview, SessionHistory, UploadList, UploadQuery};
 
-use crate::exchange::{Request, decode_json};
+use crate::exchange::{Request, create_backoff, decode_json};
 use crate::{Client, ClientConfig, ClientError};
 
 impl Client {
@@ -26,10 +27,23 @@ impl Client {
         let get_rank = |overview: &Overview| (overview.has_quorum(), !overview.is_stale);
         let request = Request::new(Method::GET, "/v1/overview");
         let mut best: Overview = self.get_json(request.path.clone(), &()).await?;
-        let ClientConfig { coordinator_urls, api_token, attempt_timeout, .. } = &*self.config;
-        let mut responses: FuturesUnordered<_> = (coordinator_urls.iter())
-            .map(|url| request.send(&self.runtime, url, api_token, *attempt_timeout))
-            .collect();
+        let ClientConfig { coordinator_urls, api_token, attempt_timeout, timeout, .. } =
+            &*self.config;
+        let deadline = self.runtime.now() + *timeout;
+        // A replica at its request limit may be the one with a quorum.
+        let ask_replica = async |url: &String| {
+            let mut backoff = create_backoff();
+            loop {
+                let result = request.send(&self.runtime, url, api_token, *attempt_timeout).await;
+                let is_refused =
+                    result.as_ref().is_err_and(|it| it.error.code() == Some(ErrorCode::Overloaded));
+                if !is_refused || self.runtime.now() >= deadline {
+                    return result;
+                }
+                backoff.wait(&self.runtime).await;
+            }
+        };
+        let mut responses: FuturesUnordered<_> = coordinator_urls.iter().map(ask_replica).collect();
         while get_rank(&best) != (true, true)
             && let Some(response) = responses.next().await
         {

@@ -138,7 +138,10 @@ fn overview_of_a_replica_that_is_cut_off_is_used_only_if_there_is_no_other() {
             Client::new(cluster.client_runtime(), config).unwrap().get_overview().await.unwrap()
         };
         for overview in join_all((0..12).map(|_| get_overview(config.clone()))).await {
-            assert!(overview.has_quorum() && overview.sessions[&SessionState::Idle] == 1);
+            assert!(
+                overview.has_quorum() && overview.sessions[&SessionState::Idle] == 1,
+                "{overview:?}"
+            );
         }
         let coordinator_urls = vec![isolated.to_url()];
         assert!(get_overview(ClientConfig { coordinator_urls, ..config }).await.is_stale);
