@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, read, retry_on_intr};
 use rustix::net::{SendFlags, send};
-use rustix::process::{Signal, pidfd_send_signal};
+use rustix::process::{Signal, pidfd_send_signal, set_parent_process_death_signal};
 use sandplane_lifecycle::Instant;
 use sandplane_runtime_tokio::read_boot_clock;
 
@@ -85,6 +85,8 @@ pub(super) fn run_watchdog_if_requested(arguments: &[OsString; 3]) -> io::Result
     if arguments[0] != WATCHDOG_ARGUMENT {
         return Ok(());
     }
+    // A stopped watchdog does not read the end of its input.
+    set_parent_process_death_signal(Some(Signal::KILL))?;
     let (socket, process) = (io::stdin(), io::stderr());
     let (mut stop_time, mut is_stopped) = (read_boot_clock() + UPDATE_TIMEOUT, false);
     loop {

@@ -2,10 +2,11 @@
 
 use std::fs;
 use std::panic::AssertUnwindSafe;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use futures::FutureExt;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use sandplane_runtime_tokio::read_boot_clock;
 
 use crate::guests::run_shell;
@@ -86,4 +87,25 @@ async fn check_stopped_supervisor<const IS_LAZY: bool>(machine: QemuMachine<IS_L
     kill_process(supervisor, Signal::CONT).unwrap();
     grant_lease(&*driver, PERIOD);
     assert_eq!(run_shell(&*vm, "cat /run/file").await, "memory");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU; .ci/qemu runs it"]
+async fn stopped_children_end_with_their_supervisor() {
+    let machine = QemuMachine::<false>::default();
+    let driver = machine.open_qemu_driver().await;
+    let vm = get_template().await.start_vm(&*driver, &create_key(1)).await;
+    run_shell(&*vm, "true").await;
+    let [supervisor, _] = machine.find_pids().await;
+    let read_status = |path: &PathBuf| fs::read_to_string(path).unwrap_or_default();
+    let paths = fs::read_dir("/proc").unwrap().flatten().map(|it| it.path().join("status"));
+    let parent_line = format!("\nPPid:\t{supervisor}\n");
+    let children = Vec::from_iter(paths.filter(|it| read_status(it).contains(&parent_line)));
+    assert_eq!(children.len(), 2);
+    kill_process_group(supervisor, Signal::STOP).unwrap();
+    let count_stopped =
+        || children.iter().filter(|it| read_status(it).contains("State:\tT")).count();
+    wait_until(async || count_stopped() == children.len()).await;
+    kill_process(supervisor, Signal::KILL).unwrap();
+    wait_until(async || count_stopped() == 0).await;
 }
