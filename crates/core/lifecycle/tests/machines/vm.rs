@@ -253,6 +253,24 @@ fn restarted_agent_neither_restores_nor_gives_up_a_vm_that_it_cannot_find() {
 }
 
 #[test]
+fn reboot_of_the_machine_is_reported_as_an_exit_only_after_the_lease() {
+    let mut cluster = Fixture::with_active_session();
+    let lease = cluster.get_lease_id("a");
+    cluster.register_host("a");
+    let mut agent = Agent::start(cluster, true);
+    agent.perform(Action::Find, Observation::MachineRebooted);
+    assert_eq!(agent.get_pending_event(), Some(VmEvent::Absent));
+    agent.send_report();
+    agent.cluster.assert_state(SessionState::Active, 1);
+    for state in [LeaseState::Suspect, LeaseState::Expired] {
+        assert_eq!(agent.get_report(), None);
+        agent.commit(Command::DegradeLease { lease: lease.clone(), term: TERM, state });
+    }
+    agent.send_report();
+    assert_eq!(agent.cluster.get_session().dead_reason(), Some(DeadReason::VmExited));
+}
+
+#[test]
 fn removing_the_files_of_a_listed_vm_is_no_evidence_that_it_has_stopped() {
     for is_exit_verified in [false, true] {
         let mut cluster = Fixture::with_active_session();
