@@ -1,13 +1,11 @@
-# `files.make_dir` on a full guest disk raises `RateLimitException`
+# A full guest disk was reported as a rate limit
 
-**Found by:** A model that wrote none of the code, testing the E2B adapter and the guest agent. **Open.**
+**Found by:** A model that wrote none of the code, testing the E2B adapter and the guest agent.
 
-**Symptom:** The message names `No space left on device`, but the exception's type and its suffix tell the client to try
-again later.
+**Symptom:** `make_dir` raised the exception that tells a client to retry later.
 
-**Cause:** The guest agent maps `ENOSPC` and `EDQUOT` to `resource_exhausted`, which the Python SDK takes for a rate limit
-in every RPC.
+**Cause:** The SDKs read the code `resource_exhausted` that way.
 
-**Possible fix, not tried:** Another code for the file system's RPCs. Uploads need their status 507.
+**Fix:** The code is `out_of_range`, for which they raise a plain error with the message. The status stays 507.
 
-**Test:** The case `e2b/full_disk_reports_rate_limit`.
+**Test:** `full_disk_has_no_code_of_a_rate_limit` and the case `e2b/full_disk_reports_rate_limit`.

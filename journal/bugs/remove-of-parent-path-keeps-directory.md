@@ -1,12 +1,11 @@
-# `files.remove` of a path that ends in `..` reports success and leaves the directory
+# Removing a path that ends in `..` kept the directory
 
-**Found by:** A model that wrote none of the code, testing the E2B adapter and the guest agent. **Open.**
+**Found by:** A model that wrote none of the code, testing the E2B adapter and the guest agent.
 
-**Symptom:** `files.remove("r/a/b/..")` empties `r/a`, leaves it, and raises nothing.
+**Symptom:** `remove("a/b/..")` emptied `a`, kept it, and succeeded.
 
-**Cause, by reading:** `remove_dir_all` removes `b` with the other entries. The path then no longer resolves, and `remove_entry` takes
-a missing path for success.
+**Cause:** Once `b` was gone, the path named nothing, which counts as removed.
 
-**Possible fix, not tried:** Refuse a last component of `.` or `..`, as `rm` does.
+**Fix:** Such a path is refused, as `rm` does.
 
-**Test:** The case `e2b/remove_of_parent_path_keeps_directory`.
+**Test:** `removal_of_a_path_that_ends_in_a_parent_is_refused` and the case `e2b/remove_of_parent_path_keeps_directory`.

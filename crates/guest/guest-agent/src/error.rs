@@ -18,8 +18,9 @@ pub(crate) enum Code {
     NotFound,
     AlreadyExists,
     DeadlineExceeded,
-    /// The guest's disk is full.
-    ResourceExhausted,
+    /// The SDKs read the code `resource_exhausted` as a rate limit, and retry.
+    #[serde(rename = "out_of_range", alias = "resource_exhausted")]
+    StorageFull,
     Unimplemented,
     Unavailable,
     Internal,
@@ -37,7 +38,7 @@ impl Code {
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::AlreadyExists => StatusCode::CONFLICT,
             Self::DeadlineExceeded => StatusCode::GATEWAY_TIMEOUT,
-            Self::ResourceExhausted => StatusCode::INSUFFICIENT_STORAGE,
+            Self::StorageFull => StatusCode::INSUFFICIENT_STORAGE,
             Self::Unimplemented => StatusCode::NOT_IMPLEMENTED,
             Self::Unavailable => StatusCode::BAD_GATEWAY,
             Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
@@ -71,7 +72,7 @@ impl<T> IoContext<T> for io::Result<T> {
                 ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => {
                     Code::PermissionDenied
                 }
-                ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Code::ResourceExhausted,
+                ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Code::StorageFull,
                 ErrorKind::IsADirectory
                 | ErrorKind::DirectoryNotEmpty
                 | ErrorKind::InvalidFilename
@@ -86,4 +87,17 @@ impl<T> IoContext<T> for io::Result<T> {
 /// Creates an `invalid_argument` error.
 pub(crate) fn reject_argument(message: impl Display) -> AgentError {
     Code::InvalidArgument.with_message(message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_disk_has_no_code_of_a_rate_limit() {
+        let result = io::Result::<()>::Err(ErrorKind::StorageFull.into());
+        let error = result.with_path("create", Path::new("a")).unwrap_err();
+        assert_eq!(serde_json::json!(error)["code"], "out_of_range");
+        assert_eq!(error.into_response().status(), StatusCode::INSUFFICIENT_STORAGE);
+    }
 }

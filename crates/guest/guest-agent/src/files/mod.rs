@@ -173,6 +173,13 @@ fn remove_entry(
         return Err(reject_argument("the path to remove is empty"));
     }
     let path = account.resolve_path(&request.path);
+    // Removing the entries of such a directory would also remove a component of its path.
+    if path.ends_with("..") {
+        return Err(reject_argument(format_args!(
+            "cannot remove {}: it ends in ..",
+            path.display()
+        )));
+    }
     let result = path.symlink_metadata().and_then(|metadata| {
         if metadata.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) }
     });

@@ -125,3 +125,11 @@ async fn download_of_several_chunks_is_complete() {
     let contents = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap();
     assert!(contents == expected, "{} of {} bytes", contents.len(), expected.len());
 }
+
+#[tokio::test]
+async fn removal_of_a_path_that_ends_in_a_parent_is_refused() {
+    let agent = TestAgent::new();
+    call_with_path(&agent, "MakeDir", "a/b").await;
+    assert_eq!(call_with_path(&agent, "Remove", "a/b/../").await["code"], "invalid_argument");
+    assert!(agent.home.join("a/b").exists());
+}
