@@ -185,7 +185,7 @@ impl Adapter {
             };
         }
         if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
-            self.runtime.spawn_detached(tunnel.relay(self.runtime.clone(), || true));
+            self.runtime.spawn_detached(tunnel.relay(self.runtime.clone(), Vec::new(), || true));
         }
         // A server on a guest's port cannot ask for a request to the agent.
         if path_prefix.is_empty() {

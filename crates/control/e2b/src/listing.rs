@@ -6,10 +6,10 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{RawQuery, State};
 use axum::response::IntoResponse;
-use futures::future::join_all;
+use futures::future::try_join_all;
 use jiff::Timestamp;
 use percent_encoding::percent_decode_str;
-use sandplane_lifecycle::{HostId, SessionId, TemplateName};
+use sandplane_lifecycle::{SessionId, TemplateName};
 use sandplane_protocol::api::{ListSessions, Session};
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::Response;
@@ -69,36 +69,15 @@ fn create_filter(
     })
 }
 
-/// Sorts sessions into those that are running or paused, and those for which a get fails.
-#[derive(Default)]
-struct Matches {
-    available: Vec<Session>,
-    /// The error of a get of the first other session.
-    first_error: Option<E2bError>,
-    /// Whether each probed host has answered.
-    host_answers: BTreeMap<Option<HostId>, bool>,
-}
-
-impl Matches {
-    async fn add_sessions(&mut self, adapter: &Adapter, sessions: &[Session]) {
-        let bound_sessions = sessions.iter().filter(|it| it.binding.is_some());
-        let unprobed = bound_sessions.filter(|it| !self.host_answers.contains_key(&it.host));
-        let unprobed = BTreeMap::from_iter(unprobed.map(|it| (it.host.clone(), it)));
-        let probes = unprobed
-            .into_iter()
-            .map(async |(host, session)| (host, adapter.require_reachable_host(session).await));
-        for (host, result) in join_all(probes).await {
-            self.host_answers.insert(host, result.is_ok());
-            self.first_error = self.first_error.take().or(result.err());
-        }
-        for session in sessions {
-            if session.rollback_required {
-                self.first_error.get_or_insert_with(|| reject_rollback(session));
-            } else if session.binding.is_none() || self.host_answers[&session.host] {
-                self.available.push(session.clone());
-            }
-        }
+/// Fails if a get of one of `sessions` would. Neither of E2B's states describes such a sandbox, and
+/// omitting it would make a caller replace one that can still return.
+async fn require_available(adapter: &Adapter, sessions: &[Session]) -> Result<(), E2bError> {
+    if let Some(session) = sessions.iter().find(|it| it.rollback_required) {
+        return Err(reject_rollback(session));
     }
+    let bound_sessions = sessions.iter().filter(|it| it.binding.is_some());
+    let probed = BTreeMap::from_iter(bound_sessions.map(|it| (&it.host, it)));
+    try_join_all(probed.into_values().map(|it| adapter.require_reachable_host(it))).await.map(drop)
 }
 
 pub(crate) async fn list_sandboxes(
@@ -117,29 +96,16 @@ pub(crate) async fn list_sandboxes(
         cursor: query.next_token.clone(),
         ..Default::default()
     };
-    let mut matches = Matches::default();
+    let mut matches = Vec::new();
     loop {
         let page = adapter.client.list_sessions(&scan).await?;
-        for sessions in
-            Vec::from_iter(page.sessions.into_iter().filter(&is_match)).chunks(limit + 1)
-        {
-            if matches.available.len() <= limit {
-                matches.add_sessions(&adapter, sessions).await;
-            }
-        }
+        matches.extend(page.sessions.into_iter().filter(&is_match));
         scan.cursor = page.next_cursor;
-        if matches.available.len() > limit || scan.cursor.is_none() {
+        if matches.len() > limit || scan.cursor.is_none() {
             break;
         }
     }
-    let Matches { available: matches, first_error, .. } = matches;
-    // An empty answer for all states would make a caller replace a sandbox that can still return.
-    if let Some(error) = first_error
-        && matches.is_empty()
-        && ALL_STATES.iter().all(|state| states.contains(state))
-    {
-        return Err(error);
-    }
+    require_available(&adapter, &matches[..limit.min(matches.len())]).await?;
     let next_token =
         (matches.len() > limit).then(|| [("x-next-token", matches[limit - 1].id.to_string())]);
     let mut sandboxes = Vec::new();

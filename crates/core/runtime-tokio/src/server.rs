@@ -16,7 +16,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::net::sockopt;
-use sandplane_runtime::{BodyPausePermit, ConnectionFailure};
+use sandplane_runtime::{BodyPausePermit, ConnectionFailure, UpgradeSocket};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
@@ -261,6 +261,11 @@ impl Connection {
                 tracing::warn!(%error, "cannot set SO_LINGER");
             }
             request.extensions_mut().insert(service_failure.clone());
+            if request.headers().contains_key(header::UPGRADE) {
+                request
+                    .extensions_mut()
+                    .insert::<Arc<dyn UpgradeSocket>>(Arc::new(service_socket.clone()));
+            }
             if let Some(reporter) = &reporter
                 && request.headers().contains_key(PROGRESS_HEADER)
             {

@@ -8,6 +8,7 @@ use std::task::{Context, Poll, ready};
 
 use hyper_util::client::legacy::connect::{Connected, Connection};
 use parking_lot::Mutex;
+use sandplane_runtime::UpgradeSocket;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
@@ -115,24 +116,25 @@ impl SocketHandle {
         Ok(rustix::net::shutdown(stream, rustix::net::Shutdown::Both)?)
     }
 
-    /// Makes any close without a preceding shutdown reset the connection, also if the process is killed.
-    pub(crate) fn require_shutdown(&self) -> io::Result<()> {
+    /// Writes all of `data` without blocking. After an error any part may have been written.
+    pub(crate) fn write_now(&self, data: &[u8]) -> io::Result<()> {
+        let socket = self.0.upgrade().ok_or(io::ErrorKind::NotConnected)?;
+        let written = socket.lock().stream.try_write(data)?;
+        if written == data.len() { Ok(()) } else { Err(io::ErrorKind::WriteZero.into()) }
+    }
+}
+
+impl UpgradeSocket for SocketHandle {
+    /// This also applies if the process is killed.
+    fn require_shutdown(&self) -> io::Result<()> {
         let Some(socket) = self.0.upgrade() else { return Ok(()) };
         let mut socket = socket.lock();
         socket.is_shutdown_required = true;
         socket.stream.set_zero_linger()
     }
 
-    /// Returns the error of a connection that was reset or has timed out.
-    pub(crate) fn take_error(&self) -> Option<io::Error> {
+    fn take_error(&self) -> Option<io::Error> {
         self.0.upgrade()?.lock().stream.take_error().ok()?
-    }
-
-    /// Writes all of `data` without blocking. After an error any part may have been written.
-    pub(crate) fn write_now(&self, data: &[u8]) -> io::Result<()> {
-        let socket = self.0.upgrade().ok_or(io::ErrorKind::NotConnected)?;
-        let written = socket.lock().stream.try_write(data)?;
-        if written == data.len() { Ok(()) } else { Err(io::ErrorKind::WriteZero.into()) }
     }
 }
 

@@ -3,6 +3,7 @@
 use std::error::Error;
 use std::net::IpAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
@@ -16,7 +17,7 @@ use hyper_util::client::legacy::{self, Builder, Client, ResponseFuture};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use rustls::{CertificateError, ClientConfig};
-use sandplane_runtime::{Body, Request, Response, Transport, TransportError};
+use sandplane_runtime::{Body, Request, Response, Transport, TransportError, UpgradeSocket};
 use tower::timeout::Timeout;
 use tower::util::BoxCloneSyncService;
 use tower::{BoxError, ServiceExt};
@@ -133,12 +134,10 @@ impl HttpTransport {
             result = await_response(self.start_request(request)?, &connection) => result,
             error = wait_until_unreachable(&connection), if !is_between_nodes => return Err(error),
         };
-        result.map(|response| response.map(Body::new)).map_err(|error| {
-            match find_tls_error(&error) {
-                _ if !error.is_connect() => TransportError::Interrupted(format_causes(&error)),
-                Some(cause) => TransportError::Insecure(describe_handshake_error(cause)),
-                None => TransportError::NotSent(format_causes(&error)),
-            }
+        result.map(convert_response).map_err(|error| match find_tls_error(&error) {
+            _ if !error.is_connect() => TransportError::Interrupted(format_causes(&error)),
+            Some(cause) => TransportError::Insecure(describe_handshake_error(cause)),
+            None => TransportError::NotSent(format_causes(&error)),
         })
     }
 
@@ -162,6 +161,15 @@ impl Transport for HttpTransport {
         }
         result
     }
+}
+
+fn convert_response(mut response: http::Response<Incoming>) -> Response {
+    if response.status() == http::StatusCode::SWITCHING_PROTOCOLS
+        && let Some(socket) = response.extensions_mut().remove::<SocketHandle>()
+    {
+        response.extensions_mut().insert::<Arc<dyn UpgradeSocket>>(Arc::new(socket));
+    }
+    response.map(Body::new)
 }
 
 /// Returns whether `uri` is `http://` with a host other than `localhost` or a loopback address.

@@ -19,5 +19,5 @@ pub use sandplane_lifecycle::Instant;
 pub use scheduler::{CpuWork, Elapsed, Runtime, Scheduler, Task};
 pub use transport::{
     Body, BodyPausePermit, CONNECT_TIMEOUT, ConnectionFailure, MAX_RESPONSE_HEADER_COUNT,
-    MESSAGE_STREAM_CONTENT_TYPE, Request, Response, Transport, TransportError,
+    MESSAGE_STREAM_CONTENT_TYPE, Request, Response, Transport, TransportError, UpgradeSocket,
 };

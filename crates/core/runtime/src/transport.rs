@@ -40,6 +40,16 @@ impl ConnectionFailure {
     }
 }
 
+/// The socket of a request with an `Upgrade` header, or of a 101 response. Both have it as the
+/// extension `Arc<dyn UpgradeSocket>`.
+pub trait UpgradeSocket: Send + Sync {
+    /// Makes any close without a preceding shutdown reset the connection.
+    fn require_shutdown(&self) -> std::io::Result<()>;
+
+    /// Returns the error of a connection that was reset or has timed out.
+    fn take_error(&self) -> Option<std::io::Error>;
+}
+
 /// Request extension with which a handler lets the request's body pause without a timeout.
 #[derive(Clone, Default)]
 pub struct BodyPausePermit(Arc<AtomicBool>);

@@ -20,6 +20,10 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::host::{Host, VmSlot};
 
+/// From this number of open requests to a VM, each new one ends a half-closed tunnel. It is below
+/// the 224 streams of a Linux guest, whose supervisor notices the end with a delay.
+const RECLAIM_THRESHOLD: usize = 192;
+
 /// An admitted request. It counts as activity until it is dropped.
 struct OpenRequest {
     host: Arc<Host>,
@@ -34,6 +38,7 @@ impl OpenRequest {
             verify_binding_token(&host.config.host_tokens, &host.identity.cluster, session, token)?;
         let slot = host.state.lock().find_session_vm(session).cloned();
         let slot = slot.ok_or_else(|| to_api_error(AdmissionError::NotServing))?;
+        slot.request_limit.reclaim_permit(RECLAIM_THRESHOLD);
         let _permits = [slot.request_limit.admit_request()?, host.request_limit.admit_request()?];
         let ticket = host
             .with_machine(&slot, |machine, view| machine.admit_request(epoch, view))
@@ -55,7 +60,9 @@ impl OpenRequest {
 
     /// Keeps the request open for as long as `tunnel` is, and closes `tunnel` on an abort.
     async fn relay(self, tunnel: Tunnel) {
-        let relay = tunnel.relay(self.host.runtime.clone(), || self.check_may_respond().is_ok());
+        let limits = vec![self.slot.request_limit.clone(), self.host.request_limit.clone()];
+        let relay =
+            tunnel.relay(self.host.runtime.clone(), limits, || self.check_may_respond().is_ok());
         future::select(pin!(relay), pin!(self.wait_for_abort())).await;
     }
 

@@ -61,7 +61,14 @@ async fn exchange_request(port: u16, request: Request) -> io::Result<Response> {
     Ok(sender.send_request(request).await.map_err(io::Error::other)?.map(Body::new))
 }
 
-async fn relay_connection(caller: OnUpgrade, server: OnUpgrade) -> io::Result<(u64, u64)> {
+/// Resets the server's connection if the caller's fails, so that cut data does not look complete.
+async fn relay_connection(caller: OnUpgrade, server: OnUpgrade) -> io::Result<()> {
     let (caller, server) = futures::try_join!(caller, server).map_err(io::Error::other)?;
-    tokio::io::copy_bidirectional(&mut TokioIo::new(caller), &mut TokioIo::new(server)).await
+    let mut server = TokioIo::new(server);
+    if tokio::io::copy_bidirectional(&mut TokioIo::new(caller), &mut server).await.is_err()
+        && let Ok(parts) = server.into_inner().downcast::<TokioIo<ServerStream>>()
+    {
+        return parts.io.into_inner().reset_unless_shut_down();
+    }
+    Ok(())
 }

@@ -14,6 +14,8 @@
 mod command_store;
 mod supervisor;
 
+mod relay;
+
 use std::io;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
@@ -22,6 +24,8 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpSocket;
 use tokio_util::compat::{Compat, TokioAsyncReadCompatExt};
+
+pub use crate::relay::relay_stream;
 
 pub use crate::command_store::{CommandStore, StoredCommand};
 pub use crate::supervisor::Supervisor;

@@ -12,12 +12,13 @@ use http::{HeaderMap, Request, StatusCode};
 use rustix::process::{Pid, Signal, kill_process};
 use sandplane_client::ClientConfig;
 use sandplane_lifecycle::{SessionId, SessionState};
-use sandplane_protocol::api::CreateSession;
+use sandplane_protocol::api::{Binding, CreateSession};
 use sandplane_protocol::json::read_body;
 use sandplane_runtime::{Body, ConnectionFailure};
-use sandplane_runtime_tokio::{ServerOptions, create_runtime, serve_with_options};
+use sandplane_runtime_tokio::{ServerOptions, create_runtime, serve, serve_with_options};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tower::ServiceExt;
 
@@ -113,7 +114,7 @@ impl Adapter {
         changes: Value,
         routes: impl FnOnce(Value) -> Router,
     ) {
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let mut session = json!(self.cluster.client.get_session(&get_id(sandbox)).await.unwrap());
         session["binding"]["url"] = json!(url);
@@ -124,6 +125,14 @@ impl Adapter {
             ClientConfig { coordinator_urls: vec![url], ..create_adapter_config(&self.cluster) };
         self.router =
             sandplane_e2b::create_router(create_runtime(), config, "test".into()).unwrap();
+    }
+
+    /// Returns a listener, and a copy of `sandbox`'s binding that names it.
+    async fn bind_mock_host(&self, sandbox: &Value) -> (TcpListener, Binding) {
+        let host = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let session = self.cluster.client.get_session(&get_id(sandbox)).await.unwrap();
+        let url = format!("http://{}", host.local_addr().unwrap());
+        (host, Binding { url, ..session.binding.unwrap() })
     }
 
     async fn create_sandbox(&self, mut options: Value) -> Value {
@@ -694,7 +703,7 @@ async fn confirmation_counts_complete_events_and_precedes_the_next_connect() {
 }
 
 #[tokio::test]
-async fn sandbox_that_requires_a_rollback_is_neither_listed_nor_denied() {
+async fn sandbox_that_requires_a_rollback_fails_the_listings_that_it_matches() {
     let adapter = Adapter::start().await;
     let client = &adapter.cluster.client;
     let crashed = adapter.create_sandbox(json!({ "metadata": { "a": "b" } })).await;
@@ -706,10 +715,76 @@ async fn sandbox_that_requires_a_rollback_is_neither_listed_nor_denied() {
 
     let list =
         async |query| adapter.call_api(&format!("GET /v2/sandboxes?{query}"), json!({})).await;
-    let listed = list("").await.expect_status(200);
-    assert_eq!(Vec::from_iter(listed.as_array().unwrap().iter().map(get_id)), [get_id(&running)]);
-    assert_eq!(list("state=paused").await.expect_status(200), json!([]));
-    list("metadata=a%3Db").await.expect_error(412, session.id.as_str());
+    let expect_running = |reply: Reply| {
+        let listed = reply.expect_status(200);
+        assert_eq!(
+            Vec::from_iter(listed.as_array().unwrap().iter().map(get_id)),
+            [get_id(&running)]
+        );
+    };
+    expect_running(list("state=running").await);
+    for query in ["", "state=paused", "metadata=a%3Db"] {
+        list(query).await.expect_error(412, session.id.as_str());
+    }
+    adapter.call_sandbox("DELETE", &crashed, "").await.expect_status(204);
+    expect_running(list("").await);
+}
+
+#[tokio::test]
+async fn running_sandbox_of_a_silent_host_is_not_omitted() {
+    let mut adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let (_host, binding) = adapter.bind_mock_host(&sandbox).await;
+    let create_routes =
+        |session| Router::new().route("/v1/sessions", get(Json(json!({ "sessions": [session] }))));
+    adapter.mock_cluster(&sandbox, json!({ "binding": binding }), create_routes).await;
+    let reply = adapter.call_api("GET /v2/sandboxes?state=running", json!({})).await;
+    reply.expect_error(502, get_id(&sandbox).as_str());
+}
+
+async fn skip_head(stream: &mut TcpStream) {
+    let mut head = Vec::new();
+    while !head.ends_with(b"\r\n\r\n") {
+        head.push(stream.read_u8().await.unwrap());
+    }
+}
+
+#[tokio::test]
+async fn tunnel_forwards_a_reset_in_either_direction() {
+    const UPGRADE: &str = "connection: upgrade\r\nupgrade: tcp\r\n\r\n";
+    let mut adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let (host, binding) = adapter.bind_mock_host(&sandbox).await;
+    adapter.mock_cluster(&sandbox, json!({ "binding": binding }), |_| Router::new()).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(serve(listener, adapter.router.clone(), std::future::pending()));
+    let token = sandbox["trafficAccessToken"].as_str().unwrap();
+    let request = format!(
+        "GET / HTTP/1.1\r\nhost: 8000-{}.test\r\ne2b-traffic-access-token: {token}\r\n{UPGRADE}",
+        get_id(&sandbox)
+    );
+    let response = format!("HTTP/1.1 101 OK\r\n{}: 1\r\n{UPGRADE}", AGENT_HEADER.0);
+
+    for sender_index in 0..2 {
+        let exchange = async {
+            let mut client = TcpStream::connect(address).await.unwrap();
+            client.write_all(request.as_bytes()).await.unwrap();
+            let mut server = host.accept().await.unwrap().0;
+            skip_head(&mut server).await;
+            server.write_all(response.as_bytes()).await.unwrap();
+            skip_head(&mut client).await;
+            let mut ends = vec![client, server];
+            let (mut sender, mut receiver) = (ends.remove(sender_index), ends.remove(0));
+            sender.write_u8(1).await.unwrap();
+            receiver.read_u8().await.unwrap();
+            sender.set_zero_linger().unwrap();
+            drop(sender);
+            receiver.read(&mut [0]).await.map_err(|error| error.kind())
+        };
+        let result = tokio::time::timeout(WAIT_TIMEOUT, exchange).await.unwrap();
+        assert_eq!(result, Err(std::io::ErrorKind::ConnectionReset));
+    }
 }
 
 #[tokio::test]
@@ -760,9 +835,9 @@ async fn input_stream_pauses_for_longer_than_the_client_timeout() {
             .route("/v1/sessions/{id}/resume", post(Json(session)))
     };
     adapter.mock_cluster(&sandbox, json!({}), routes).await;
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     // The request is in the socket before the server starts, so only the pause can time out.
-    let mut client = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let head = format!(
         "POST /process.Process/StreamInput HTTP/1.1\r\ne2b-sandbox-id: {}\r\nx-access-token: {}\r\n\
          transfer-encoding: chunked\r\n\r\n",

@@ -81,7 +81,7 @@ impl Admission {
 /// A limit on the open requests of one class. Clones share it.
 #[derive(Clone)]
 pub(super) struct RequestClass {
-    limit: RequestLimit,
+    pub(super) limit: RequestLimit,
     refusal_count: Counter,
     /// Whether a refusal counts as a failed resume.
     is_resume: bool,

@@ -99,8 +99,9 @@ async fn forward_request(
     {
         Either::Left((Ok(mut response), _)) => {
             if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
+                let limits = vec![node.admission.guest_requests.limit.clone()];
                 node.runtime.spawn_detached(
-                    tunnel.relay(node.runtime.clone(), || true).map(move |()| drop(permit)),
+                    tunnel.relay(node.runtime.clone(), limits, || true).map(move |()| drop(permit)),
                 );
                 return Ok(rewrite_response(response));
             }

@@ -18,6 +18,22 @@ async fn read_head(stream: &mut TcpStream) -> String {
 
 #[tokio::test]
 async fn upgraded_connection_is_relayed_to_a_guest_port() {
+    let (caller, mut connection) = open_tunnel().await;
+    drop(caller);
+    assert_eq!(connection.read(&mut [0]).await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn reset_of_an_upgraded_connection_reaches_the_guest_port() {
+    let (caller, mut connection) = open_tunnel().await;
+    caller.set_zero_linger().unwrap();
+    drop(caller);
+    let error = connection.read(&mut [0]).await.unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+}
+
+/// Returns the caller's and the server's end, after a byte has passed in each direction.
+async fn open_tunnel() -> (TcpStream, TcpStream) {
     let agent = TestAgent::new();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
@@ -42,8 +58,7 @@ async fn upgraded_connection_is_relayed_to_a_guest_port() {
     assert_eq!(caller.read_u8().await.unwrap(), b'A');
     caller.write_u8(b'B').await.unwrap();
     assert_eq!(connection.read_u8().await.unwrap(), b'B');
-    drop(caller);
-    assert_eq!(connection.read(&mut [0]).await.unwrap(), 0);
+    (caller, connection)
 }
 
 #[tokio::test]

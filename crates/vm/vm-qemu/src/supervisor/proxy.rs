@@ -17,7 +17,7 @@ use crate::channel::GuestStream;
 const MAX_HEAD_BYTES: usize = 1 << 20;
 const MAX_HEADER_COUNT: usize = 256;
 const BUFFER_BYTES: usize = 64 << 10;
-const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) async fn serve_connection(
     controller: &Controller,
@@ -48,7 +48,8 @@ pub(super) async fn serve_connection(
         copy_during_run(controller, run, &mut request, &mut guest_writer).await.ok();
         copy(&mut request, &mut sink()).await?;
         // The end of a tunnel's input cancels nothing: the guest may still have to read it, and reply.
-        if headers.contains_key(header::UPGRADE) {
+        // A tunnel that the agent has closed in both directions was cut, so its stream is reset.
+        if headers.contains_key(header::UPGRADE) && is_writable(agent_reader.as_ref()) {
             guest_writer.shutdown().await.ok();
             wait_for_close(agent_reader.as_ref()).await;
         }
@@ -68,9 +69,13 @@ pub(super) async fn serve_connection(
     result
 }
 
+fn is_writable(agent: &UnixStream) -> bool {
+    send(agent, &[], SendFlags::NOSIGNAL | SendFlags::DONTWAIT).is_ok()
+}
+
 /// Completes once nothing more can be written to `agent`.
 async fn wait_for_close(agent: &UnixStream) {
-    while send(agent, &[], SendFlags::NOSIGNAL | SendFlags::DONTWAIT).is_ok() {
+    while is_writable(agent) {
         tokio::time::sleep(CLOSE_POLL_INTERVAL).await;
     }
 }

@@ -10,11 +10,10 @@ use rustix::net::sockopt::set_socket_linger;
 use rustix::time::{ClockId, clock_settime};
 use sandplane_guest_init::{
     CONTROL_PORT_NAME, DATA_PORT_NAME, HostMessage, Nonce, create_agent_socket, create_connection,
-    skip_past_nonce,
+    relay_stream, skip_past_nonce,
 };
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy_bidirectional};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::task::JoinSet;
-use tokio_util::compat::FuturesAsyncReadCompatExt;
 
 use crate::kernel::reseed_random_generator;
 use crate::process_ids::move_next_pid;
@@ -84,6 +83,6 @@ async fn forward_stream(stream: yamux::Stream) -> io::Result<()> {
     // The next handshake cancels this task. The connection is then reset, which makes the agent drop
     // a request that it has not read.
     agent.set_zero_linger()?;
-    copy_bidirectional(&mut stream.compat(), &mut agent).await?;
+    relay_stream(stream, &mut agent).await?;
     Ok(set_socket_linger(&agent, None)?)
 }
