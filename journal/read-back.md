@@ -44,6 +44,43 @@ An eviction now moves about as many bytes as the resume before it, and a wave is
 bandwidth. The simulator's settling bound counts the pages that an evicting VM reads back; without that term, four
 scenarios exceeded it.
 
+## The main job with the first read-back
+
+417786c precedes the changes of the next section. Both builds ran by the method of the
+[current comparison](../docs/benchmarks.md#comparison-with-9804ebf), on a machine of the same size. A cell is the median of three runs, and their range;
+bold figures miss their goal. Each run verified 196,283 answers, with no miss and no violation. One run of 417786c had one failed attempt (`not_serving`).
+
+| Measure | 9804ebf | 417786c |
+|---|---|---|
+| Cold, stable: count | 277 (277 to 278) | 38 (36 to 63) |
+| p50, ms | **121** (120 to 123) | **125** (122 to 133) |
+| p99, ms | **202** (196 to 308) | **37,990** (28,271 to 41,029) |
+| Cold, changing: count | 18 | 2 (2 to 3) |
+| p50, ms | **744** (729 to 852) | **618** (558 to 1,104) |
+| Maximum, ms | **1,722** (1,522 to 1,929) | **1,737** (1,174 to 36,000) |
+| Cached: count | 23 (22 to 23) | 4 |
+| p50, ms | **56** (54 to 60) | **65** (60 to 69) |
+| During its upload: count | 29 (29 to 30) | 299 (277 to 302) |
+| p50, ms | 16 (14 to 18) | 31 (31 to 32) |
+| p99, ms | 31 (27 to 33) | **29,090** (21,618 to 29,941) |
+| Later requests of a period: p99, ms | 444 (406 to 464) | 30,204 (22,429 to 33,612) |
+| Periods that began late | 1 (0 to 1) | 23 (19 to 27) |
+| Evictions that reached `idle`: count | 438 (428 to 442) | 52 (50 to 84) |
+| p50, s | 1.05 (1.05 to 1.06) | 4.4 (3.2 to 12.1) |
+| p99, s | 4.8 (4.7 to 5.1) | 66.5 (52.6 to 80.8) |
+| First drain, s | 8.0 (5.9 to 9.0) | 31.8 (24.5 to 58.4) |
+| Second drain, s | 1.7 (1.1 to 3.1) | 41.5 (28.9 to 44.5) |
+| Duration of the load, s | 111 | 139 (139 to 149) |
+| Downloaded from the store, GiB | 57.4 (57.4 to 58.0) | 89.2 (88.0 to 93.3) |
+| Restores | 458 (447 to 461) | 77 (75 to 107) |
+| Downloaded for each restore | 129 MiB (126 to 130) | 1.2 GiB (0.8 to 1.2) |
+| CPU of agent and VM for each restore, s | 2.1 (2.1 to 2.2) | 8.3 (5.8 to 9.4) |
+
+The store sent 417786c about 680 MB/s on average, of its limit of 750. Most sessions returned before their eviction ended, so the
+same schedule gave far fewer cold resumes, and the two columns do not describe the same returns. The costs for each restore include
+the evictions that a return ended. A latency includes its period's late start, of up to 35 s. The slowest stable cold resumes spent
+their time before the binding; the first answer after it took at most 52 ms.
+
 ## Where the time went
 
 The main job with every size and bandwidth divided by 16 (20 MB/s per connection), drains at 20 and 40 s, for 55 s. Each column is one
