@@ -14,7 +14,7 @@ use sandplane_sim::{
 };
 
 /// Returns a seed below the bound in which `swarm` catches `bug`, if it is one that `swarm` must catch.
-fn find_catching_seed(bug: &PlantedBug) -> Option<u64> {
+fn find_catching_seed(bug: &PlantedBug) -> Option<Result<u64, String>> {
     let PlantedBug { name, detection: Detection::Swarm { invariant, check, seed_bound } } = *bug
     else {
         return None;
@@ -30,13 +30,17 @@ fn find_catching_seed(bug: &PlantedBug) -> Option<u64> {
     let run_seed = |seed| Plan::generate(seed).run(&options);
     let thread_count = thread::available_parallelism().unwrap();
     let seed = run_sweep(0..seed_bound, thread_count, run_seed, find_catch).break_value();
-    assert!(seed.is_some(), "{name} does not cause {invariant:?} {check} in seeds 0..{seed_bound}");
-    seed
+    Some(
+        seed.ok_or(format!("{name} does not cause {invariant:?} {check} in seeds 0..{seed_bound}")),
+    )
 }
 
 #[test]
 fn swarm_catches_each_bug_in_a_seed_that_passes_without_it() {
-    let last_seed = PLANTED_BUGS.iter().filter_map(find_catching_seed).max().unwrap();
+    let results: Vec<_> = PLANTED_BUGS.iter().filter_map(find_catching_seed).collect();
+    let misses: Vec<_> = results.iter().filter_map(|result| result.as_ref().err()).collect();
+    assert!(misses.is_empty(), "{misses:#?}");
+    let last_seed = results.into_iter().flatten().max().unwrap();
     let run_seed = |seed| Plan::generate(seed).run(&RunOptions::default());
     let find_failure = |report: RunReport| match report.violations.first() {
         Some(violation) => ControlFlow::Break(format!("seed {}: {violation}", report.seed)),
@@ -55,7 +59,7 @@ fn swarm_catches_each_bug_in_a_seed_that_passes_without_it() {
 fn writes_that_a_host_does_not_measure_also_miss_their_checkpoint() {
     let bug = PLANTED_BUGS.iter().find(|bug| bug.name == "r23_only_requests_are_unsaved").unwrap();
     let options = RunOptions { planted_bug: Some(bug.name.to_owned()), ..RunOptions::default() };
-    let report = Plan::generate(find_catching_seed(bug).unwrap()).run(&options);
+    let report = Plan::generate(find_catching_seed(bug).unwrap().unwrap()).run(&options);
     let rules: Vec<_> = report.violations.iter().map(|violation| violation.rule).collect();
     assert_eq!(rules, ["unsaved_age_too_low", "writes_not_checkpointed"]);
 }

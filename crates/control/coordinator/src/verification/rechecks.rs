@@ -25,7 +25,10 @@ impl Verifier<'_> {
         let mut schedule = BTreeMap::<(SessionId, SnapshotId), (Instant, Duration)>::new();
         loop {
             runtime.sleep(POLL_INTERVAL).await;
-            if !self.is_leading() || is_bug_planted("r20_corruption_is_not_rechecked") {
+            if !self.is_leading()
+                || is_bug_planted("r20_corruption_is_not_rechecked")
+                || is_bug_planted("r20_resume_skips_verification")
+            {
                 continue;
             }
             let state = node.read(Clone::clone);
