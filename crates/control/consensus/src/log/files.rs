@@ -247,6 +247,7 @@ impl SegmentFiles {
     async fn sync_frame(&self, offset: u64) -> io::Result<()> {
         let result = self.file.sync().await;
         if result.is_err()
+            && !is_bug_planted("raft_log_trusts_page_cache")
             && let Err(error) = self.file.set_length(offset).await
         {
             tracing::warn!(%error, offset, "cannot remove the frame whose sync has failed");
