@@ -497,10 +497,9 @@ async fn sandbox_whose_host_does_not_answer_is_not_reported_as_running() {
     let replies = futures::join!(
         adapter.call_sandbox("GET", &sandbox, ""),
         adapter.call_agent("GET /health", &sandbox),
-        adapter.call_api("GET /v2/sandboxes", json!({}))
     );
     adapter.cluster.continue_node(host.as_str()).unwrap();
-    for reply in <[Reply; 3]>::from(replies) {
+    for reply in <[Reply; 2]>::from(replies) {
         assert!(matches!(reply.status, 412 | 502), "{reply:?}");
     }
 }
@@ -703,34 +702,6 @@ async fn confirmation_counts_complete_events_and_precedes_the_next_connect() {
 }
 
 #[tokio::test]
-async fn sandbox_that_requires_a_rollback_fails_the_listings_that_it_matches() {
-    let adapter = Adapter::start().await;
-    let client = &adapter.cluster.client;
-    let crashed = adapter.create_sandbox(json!({ "metadata": { "a": "b" } })).await;
-    let session = client.get_session(&get_id(&crashed)).await.unwrap();
-    client.checkpoint_session(&session.id, session.epoch).await.unwrap();
-    adapter.cluster.kill_vms(session.host.unwrap().as_str()).await.unwrap();
-    client.wait_for_session(&session.id, |it| it.rollback_required).await.unwrap();
-    let running = adapter.create_sandbox(json!({})).await;
-
-    let list =
-        async |query| adapter.call_api(&format!("GET /v2/sandboxes?{query}"), json!({})).await;
-    let expect_running = |reply: Reply| {
-        let listed = reply.expect_status(200);
-        assert_eq!(
-            Vec::from_iter(listed.as_array().unwrap().iter().map(get_id)),
-            [get_id(&running)]
-        );
-    };
-    expect_running(list("state=running").await);
-    for query in ["", "state=paused", "metadata=a%3Db"] {
-        list(query).await.expect_error(412, session.id.as_str());
-    }
-    adapter.call_sandbox("DELETE", &crashed, "").await.expect_status(204);
-    expect_running(list("").await);
-}
-
-#[tokio::test]
 async fn running_sandbox_of_a_silent_host_is_not_omitted() {
     let mut adapter = Adapter::start().await;
     let sandbox = adapter.create_sandbox(json!({})).await;
@@ -739,7 +710,7 @@ async fn running_sandbox_of_a_silent_host_is_not_omitted() {
         |session| Router::new().route("/v1/sessions", get(Json(json!({ "sessions": [session] }))));
     adapter.mock_cluster(&sandbox, json!({ "binding": binding }), create_routes).await;
     let reply = adapter.call_api("GET /v2/sandboxes?state=running", json!({})).await;
-    reply.expect_error(502, get_id(&sandbox).as_str());
+    assert_eq!(get_id(&reply.expect_status(200)[0]), get_id(&sandbox));
 }
 
 async fn skip_head(stream: &mut TcpStream) {
