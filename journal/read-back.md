@@ -106,3 +106,11 @@ earlier read, so neither was done.
 
 The faster drain of `hosts-return-empty` could end before its poll at 152 s. Its hosts then served again before their erasure, which
 destroyed running VMs. The scenario now polls every 60 s, which keeps its intended timeline for any drain of 120 to 180 s.
+
+## A tail of the first minute, not traced
+
+In the detailed `fleet-roll`, `first_minute_p99_seconds` is the second slowest of about 160 returns. On seed 1 it was 10.4 s in
+9804ebf and 5.7 s before the background load paused during evictions. Since then it has been 27.3, 5.1, 31.4 and 25.7 s on successive
+commits, against a bound of 25 s, while the median fell from 1.0 to 0.4 s. Seeds 2 and 3 gave 5.5 and 12.2 s, and 8.4 and 14.9 s in
+9804ebf. A first guess, that returns to a draining host now wait during their reads, was wrong: without them it was 28.8 s. The bound
+stays as an expected failure.
