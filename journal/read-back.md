@@ -111,6 +111,6 @@ destroyed running VMs. The scenario now polls every 60 s, which keeps its intend
 
 In the detailed `fleet-roll`, `first_minute_p99_seconds` is the second slowest of about 160 returns. On seed 1 it was 10.4 s in
 9804ebf and 5.7 s before the background load paused during evictions. Since then it has been 27.3, 5.1, 31.4 and 25.7 s on successive
-commits, against a bound of 25 s, while the median fell from 1.0 to 0.4 s. Seeds 2 and 3 gave 5.5 and 12.2 s, and 8.4 and 14.9 s in
-9804ebf. A first guess, that returns to a draining host now wait during their reads, was wrong: without them it was 28.8 s. The bound
+commits, against a bound of 25 s, while the median fell from 1.0 to 0.4 s. Seeds 2 to 4 gave 5.5, 12.2 and 18.9 s, and 8.4, 14.9 and 12.2 s in
+9804ebf. The slowest return now takes 27 to 31 s in three of four seeds, which suggests a wait of 30 s. A first guess, that returns to a draining host now wait during their reads, was wrong: without them it was 28.8 s. The bound
 stays as an expected failure.

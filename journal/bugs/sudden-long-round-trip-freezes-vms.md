@@ -11,4 +11,4 @@ Found by a model that wrote none of the code, testing the fixes for slow links.
 130 s after the rise unless a later one is answered. That takes one round trip for the first reply, one for the grant, and up
 to one more in which TCP holds data behind a segment that it believes lost.
 
-**Test.** The case `core/long_round_trip_freezes_vms`, an expected failure.
+**Test.** The case `core/long_round_trip_freezes_vms`, an expected failure. It depends on a race, and has passed once.

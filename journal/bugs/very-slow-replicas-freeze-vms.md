@@ -10,4 +10,4 @@ the first append run in sequence, and most need a new connection, which takes th
 **Not tried.** Slowing the clock after one measurement would save up to 30 s, but one late reply at the end of an ordinary
 partition would then delay its election. One stream to each peer for all calls would remove the handshakes.
 
-**Test.** The case `core/slow_tls_replicas_freeze_vms`, an expected failure. It passed in one run of four.
+**Test.** The case `core/slow_tls_replicas_freeze_vms`, an expected failure. It passed in two runs of five.

@@ -708,7 +708,8 @@ async fn running_sandbox_of_a_silent_host_is_not_omitted() {
     let (_host, binding) = adapter.bind_mock_host(&sandbox).await;
     let create_routes =
         |session| Router::new().route("/v1/sessions", get(Json(json!({ "sessions": [session] }))));
-    adapter.mock_cluster(&sandbox, json!({ "binding": binding }), create_routes).await;
+    let changes = json!({ "binding": binding, "template": null });
+    adapter.mock_cluster(&sandbox, changes, create_routes).await;
     let reply = adapter.call_api("GET /v2/sandboxes?state=running", json!({})).await;
     assert_eq!(get_id(&reply.expect_status(200)[0]), get_id(&sandbox));
 }
