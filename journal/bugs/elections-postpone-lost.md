@@ -10,9 +10,8 @@ leader may have granted it. Each term begins with the grace period of an outage.
 
 **Second fix.** That count was in memory, so a dead host still never became `lost` if every leader's process ended within 8
 minutes. The leader now commits the silence of a lease that is not live once in each `suspect_timeout` (`RecordSilence`), and
-any later leader continues from it. The record names its generation, so a renewal voids it. It is a lower bound at any later
-time, so it needs no term. It costs 60 commands for each dead host. A term shorter than `suspect_timeout` changes no lease
-and may record nothing: hosts need that time to find the leader (R21).
+any later leader continues from it. The record names its generation, so a renewal voids it. It costs 60 commands for each dead
+host. Terms shorter than `suspect_timeout` needed another fix, `short-terms-prevent-host-loss.md`.
 
 **Tests.** `silence_of_a_suspect_host_adds_up_over_the_terms_of_a_replica`,
 `new_term_restarts_the_timer_of_a_live_lease_and_credits_an_expiry`, `expired_host_is_lost_although_every_leader_restarts`,

@@ -10,7 +10,7 @@
 **Fix.** While its resume is open, the handle reads the session after 1.25 s and then every 5 s. It discards a cached binding
 whose host the session has left. It uses the binding that it has read once the guest answers `GET status` under it.
 
-**Cost.** Those reads. A caller of `resume_session` alone still waits for the acknowledgement.
+**Cost.** Those reads. For a caller of `resume_session` alone, see `lost-acknowledgement-blocks-resume.md`.
 
 **Rejected.** Sending the user's request to the unconfirmed binding: on a silent host its outcome would be unknown, where
 waiting for the resume risks nothing.

@@ -5,8 +5,6 @@
 - **Cause.** The limit on waiting requests applied after the commit, where only a 503 is true.
 - **Fix.** A request that expects a transfer takes its slot before the commit, and gets 429 without one. A resume of an
   `active` or `evicting` session needs none, so it still works while a store outage fills the limit.
-- **Kept.** A restore still displaces a duplicate, or a request that waits for an upload, which gets 503. Refusing it
-  instead would let a fleet roll block every other resume for minutes.
+- **Later.** A restore still displaced other waiters with 503; see `displaced-waiter-answers-unavailable.md`.
 - **Cost.** At the limit, a return to a draining host no longer hastens its upload until it is admitted.
-- **Tests.** `resumes_beyond_the_limit_get_429_and_apply_nothing`,
-  `a_new_waiter_displaces_a_duplicate_and_then_an_upload_or_is_refused`, and the case `core/overload_answers_unavailable`.
+- **Tests.** `resumes_beyond_the_limit_get_429_and_apply_nothing`, and the case `core/overload_answers_unavailable`.

@@ -49,7 +49,7 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
     );
     registry.register(
         "refused_requests",
-        "API requests that were refused or displaced at the limit of their class",
+        "API requests that were refused at the limit of their class",
         node.admission.refusal_counts.clone(),
     );
     let list_lost_hosts = || cluster.hosts().filter(|host| host.state() == HostState::Lost);

@@ -7,7 +7,8 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::RngExt;
 use sandplane_lifecycle::{
-    ClusterState, Command, DeadReason, NewSession, Outcome, Refusal, SessionId, VmEvent, VmReport,
+    ClusterState, Command, DeadReason, HostId, NewSession, Outcome, Refusal, SessionId, VmEvent,
+    VmReport,
 };
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_snapshot::SnapshotEngine;
@@ -176,9 +177,17 @@ pub(crate) async fn look_up_reported_sessions(node: &Node) {
     }
 }
 
-/// Looks up the sessions of the VMs in `reports` that have no assignment.
-pub(crate) async fn record_lookups(node: &Node, reports: &[VmReport]) -> Result<(), ApiError> {
-    let reports = reports.iter().filter(|it| matches!(it.event, VmEvent::Unassigned(_)));
+/// Looks up the sessions of the VMs in `reports` that have no assignment, while `host` may add records.
+pub(crate) async fn record_lookups(
+    node: &Node,
+    host: &HostId,
+    reports: &[VmReport],
+) -> Result<(), ApiError> {
+    let can_add_record =
+        |id| node.read(|state| state.get_host(host).is_some_and(|it| it.can_add_record(id)));
+    let reports = reports
+        .iter()
+        .filter(|it| matches!(it.event, VmEvent::Unassigned(_)) && can_add_record(&it.session));
     let ids: Vec<_> = reports.map(|report| Ok(report.session.clone())).collect();
     let look_up = async |id: SessionId| record_lookup(node, &id).await;
     stream::iter(ids).try_for_each_concurrent(MAX_CONCURRENT_REQUESTS, look_up).await

@@ -1,7 +1,8 @@
 //! The leader's side of the hosts' leases. Heartbeats stay out of the log, so these timers exist
 //! only in the leader's memory, and each term starts those of live leases anew. They count only the
 //! time in which the leader could have granted a lease (rule R21). No term grants a lease that is
-//! not live, so its count is committed periodically, and the next leader continues from there.
+//! not live, so its count is committed periodically, and the next leader continues from there. The
+//! same holds for a live lease whose host has not reached a new leader, since that term may be short.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -47,12 +48,14 @@ struct Timer {
     generation: Generation,
     /// No grant of this lease, in any term, answers a heartbeat that was sent after this.
     started_at: Instant,
-    /// Once set, an expiry can commit at any later time, until a renewal ends this generation.
+    /// Once set, an expiry or a record of silence can commit at any later time, until a renewal ends this generation.
     is_expiry_proposed: bool,
     /// The first heartbeat since `started_at` that was answered without a grant.
     first_denied_at: Option<Instant>,
     /// Whether the lease was seen not to be live, so that no later term grants this generation.
     is_degraded: bool,
+    /// Whether this term has granted the lease, so that its host has found the leader.
+    was_heard: bool,
     /// The silence before `started_at` that the replicated state proves.
     earlier_silence: Duration,
 }
@@ -65,12 +68,30 @@ impl Timer {
             is_expiry_proposed: false,
             first_denied_at: None,
             is_degraded: false,
+            was_heard: false,
             earlier_silence: Duration::ZERO,
         }
     }
 
     fn get_silence(&self, now: Instant) -> Duration {
         self.earlier_silence + (now - self.started_at)
+    }
+
+    /// Returns when to commit the silence in a term's first grace period, which ends at `period_end`.
+    fn get_early_record_time(
+        &self,
+        recorded_silence: Duration,
+        timeouts: &Timeouts,
+        period_end: Instant,
+    ) -> Option<Instant> {
+        let interval = timeouts.heartbeat_interval();
+        if recorded_silence.is_zero() {
+            // A working host reaches a new leader within about one heartbeat interval.
+            let time = self.get_due_time(interval * 3 / 2);
+            return (!self.was_heard && time < period_end).then_some(time);
+        }
+        (self.get_due_time(recorded_silence) < period_end)
+            .then(|| self.get_due_time(recorded_silence + interval / 2).min(period_end))
     }
 
     /// Returns the time at which the counted silence reaches `silence`.
@@ -94,8 +115,11 @@ pub struct LeaseTimers {
     term: Term,
     clock: QuorumClock,
     slowdown_factor: u32,
-    /// No command is due before this, so that hosts have time to reach the leader after an outage.
+    /// Leases keep their state until this, so that hosts have time to reach the leader after an
+    /// outage. A host gets one such period in all beyond each due time.
     grace_period_end: Instant,
+    /// The end of the term's first grace period.
+    first_grace_period_end: Instant,
     /// Whether the next confirmation ends an election, which is an outage however short it was.
     is_term_starting: bool,
     hosts: BTreeMap<HostId, HostTimers>,
@@ -132,6 +156,7 @@ impl LeaseTimers {
             slowdown_factor: 1,
             is_term_starting: true,
             grace_period_end,
+            first_grace_period_end: grace_period_end,
             hosts,
             checks,
             examined_index,
@@ -166,8 +191,11 @@ impl LeaseTimers {
     pub fn record_quorum(&mut self, timeouts: &Timeouts, now: Instant) {
         let min_outage = MIN_OUTAGE_DURATION * self.slowdown_factor;
         let is_outage = self.clock.advance(now, timeouts.heartbeat_interval(), min_outage);
-        if std::mem::take(&mut self.is_term_starting) || is_outage {
+        if self.is_term_starting || is_outage {
             self.grace_period_end = self.clock.now + timeouts.silence_before(LeaseState::Suspect);
+            if std::mem::take(&mut self.is_term_starting) {
+                self.first_grace_period_end = self.grace_period_end;
+            }
             if is_bug_planted("r21_forgets_proposed_expiry") {
                 let timers = self.hosts.values_mut().flat_map(|host| host.timers.values_mut());
                 timers.for_each(|timer| timer.is_expiry_proposed = false);
@@ -190,11 +218,13 @@ impl LeaseTimers {
         let timers = self.hosts.entry(host.id().clone()).or_default();
         let timer = timers.get_timer(host.incarnation(), lease, now);
         let may_expire = timer.is_expiry_proposed && !is_bug_planted("r10_grant_during_expiry");
-        if lease.state != LeaseState::Live || may_expire {
+        let is_recorded = !host.get_recorded_silence(host.incarnation()).is_zero()
+            && !is_bug_planted("r21_recorded_silence_outlives_renewal");
+        if lease.state != LeaseState::Live || may_expire || is_recorded {
             let lease = LeaseId::new(host, host.incarnation(), lease);
             return GrantDecision::RenewFirst(Command::RenewLease(lease));
         }
-        (timer.started_at, timer.first_denied_at) = (now, None);
+        (timer.started_at, timer.first_denied_at, timer.was_heard) = (now, None, true);
         GrantDecision::Granted
     }
 
@@ -259,7 +289,7 @@ impl LeaseTimers {
             if recorded_silence > timer.get_silence(now) {
                 (timer.started_at, timer.earlier_silence) = (now, recorded_silence);
             }
-            let counted = *timer;
+            let (counted, grace_period) = (*timer, timeouts.silence_before(LeaseState::Suspect));
             let get_due_time = |state| {
                 // An upgrade explains the silence, so no rollback is offered while the agent may start.
                 let is_deferred =
@@ -269,9 +299,10 @@ impl LeaseTimers {
                     .first_denied_at
                     .filter(|_| state >= LeaseState::Expired)
                     .map(|time| time + timeouts.silence_before(LeaseState::Suspect));
+                let silence = timeouts.silence_before(state);
                 counted
-                    .get_due_time(timeouts.silence_before(state))
-                    .max(self.grace_period_end)
+                    .get_due_time(silence)
+                    .max(self.grace_period_end.min(counted.get_due_time(silence + grace_period)))
                     .max(retry_deadline.unwrap_or_default())
             };
             let mut transitions = [LeaseState::Suspect, LeaseState::Expired, LeaseState::Lost]
@@ -279,16 +310,22 @@ impl LeaseTimers {
                 .filter(|&state| state > lease.state)
                 .map(|state| (state, get_due_time(state)));
             let next_time = transitions.clone().map(|(_, time)| time).min();
-            let record_time = next_time.filter(|_| counted.is_degraded).map(|_| {
-                counted
-                    .get_due_time(recorded_silence + timeouts.silence_before(LeaseState::Suspect))
-            });
+            let early_time = counted.get_early_record_time(
+                recorded_silence,
+                &timeouts,
+                self.first_grace_period_end,
+            );
+            let periodic_time =
+                counted.is_degraded.then(|| counted.get_due_time(recorded_silence + grace_period));
+            let record_time = next_time.and(early_time.or(periodic_time));
             let id = LeaseId::new(host, incarnation, lease);
             if let Some((state, _)) = transitions.rfind(|&(_, time)| time <= now) {
                 timer.is_expiry_proposed |= state >= LeaseState::Expired;
                 commands.push(Command::DegradeLease { lease: id, term: self.term, state });
             } else if record_time.is_some_and(|time| time <= now) {
-                commands.push(Command::RecordSilence(id, counted.get_silence(now)));
+                timer.is_expiry_proposed = true;
+                let silence = counted.get_silence(now);
+                commands.push(Command::RecordSilence { lease: id, term: self.term, silence });
             }
             timers.check_at = timers.check_at.into_iter().chain(next_time).chain(record_time).min();
         }

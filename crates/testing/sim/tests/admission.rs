@@ -78,7 +78,7 @@ fn measure_unrelated_resume(waiter_count: usize, planted_bug: Option<&str>) -> D
         drop(resume.await.map(Result::unwrap));
         latency = world.now() - start_time;
 
-        // A displaced or refused request is repeated by its client, so none fails.
+        // A refused request is repeated by its client, so none fails.
         cluster.store().set_blocked(machine, false);
         for session in try_join_all(waiters).await.unwrap() {
             assert_eq!(session.host, Some(cluster.get_host_id(2)));
@@ -98,8 +98,9 @@ fn resumes_that_wait_for_a_drain_delay_no_other_resume() {
     assert!(latency > SECOND, "{latency:?} with the planted bug");
 }
 
-#[test]
-fn resumes_beyond_the_limit_get_429_and_apply_nothing() {
+/// Resumes each of `ids` in turn through one replica while the store is down. Returns each status, and
+/// the session's state at that time.
+fn send_resumes_during_outage(ids: &[String]) -> Vec<(u16, SessionState)> {
     let config = ClusterConfig {
         host_count: 2,
         max_requests: MAX_REQUESTS,
@@ -107,15 +108,14 @@ fn resumes_beyond_the_limit_get_429_and_apply_nothing() {
         ..ClusterConfig::default()
     };
     let simulation = ClusterSimulation::new(0, config, &RunOptions::default()).unwrap();
+    let mut results = Vec::new();
     let report = simulation.run(async |cluster| {
         cluster.wait_until_ready(60 * SECOND).await;
-        let active_id = create_session(cluster, "active", 1).await;
-        let mut ids = Vec::new();
+        create_session(cluster, "active", 1).await;
         for index in 0..2 * MAX_REQUESTS {
-            ids.push(create_session(cluster, &format!("s{index}"), 1).await);
-            evict_session(cluster, &ids[index]).await;
+            evict_session(cluster, &create_session(cluster, &format!("s{index}"), 1).await).await;
         }
-        ids.push(active_id);
+        let ids: Vec<SessionId> = ids.iter().map(|id| id.parse().unwrap()).collect();
         let (world, runtime) = (cluster.world(), cluster.client_runtime());
         let config = cluster.create_client_config();
         let send_resume = async |(index, id): (usize, &SessionId)| {
@@ -132,12 +132,26 @@ fn resumes_beyond_the_limit_get_429_and_apply_nothing() {
             world.sleep(SECOND).await;
             cluster.store().set_available(true);
         };
-        let (results, ()) =
+        (results, ()) =
             futures::join!(join_all(ids.iter().enumerate().map(send_resume)), end_outage);
-        let mut expected = vec![(200, SessionState::Active); MAX_REQUESTS];
-        expected.extend([(429, SessionState::Idle); MAX_REQUESTS]);
-        expected.push((200, SessionState::Active));
-        assert_eq!(results, expected);
     });
     assert!(report.violations.is_empty(), "{:?}", report.violations);
+    results
+}
+
+#[test]
+fn resumes_beyond_the_limit_get_429_and_apply_nothing() {
+    let mut ids: Vec<_> = (0..2 * MAX_REQUESTS).map(|index| format!("s{index}")).collect();
+    ids.push("active".to_owned());
+    let mut expected = vec![(200, SessionState::Active); MAX_REQUESTS];
+    expected.extend([(429, SessionState::Idle); MAX_REQUESTS]);
+    expected.push((200, SessionState::Active));
+    assert_eq!(send_resumes_during_outage(&ids), expected);
+}
+
+#[test]
+fn admitted_duplicates_are_answered_and_exclude_no_other_resume() {
+    let mut ids = vec!["s0".to_owned(); MAX_REQUESTS];
+    ids.extend((1..MAX_REQUESTS).map(|index| format!("s{index}")));
+    assert_eq!(send_resumes_during_outage(&ids), vec![(200, SessionState::Active); ids.len()]);
 }

@@ -297,11 +297,28 @@ fn resume_that_waits_for_a_drain_is_timed_with_its_wait_and_is_no_evict() {
         let max_seconds = client.get_overview().await.unwrap().resumes.unwrap().max_seconds;
         assert!(seconds >= 1.0 && max_seconds > seconds - 0.1, "{max_seconds} of {seconds} s");
 
-        // A resume sends this command once it cannot interrupt the drain any more.
         let epoch = client.wait_for_session_state(id, SessionState::Evicting).await.unwrap().epoch;
         assert_eq!(epoch, session.epoch);
-        client.evict_session(id, epoch).await.unwrap();
-        assert!(!list_causes(client, id).await.contains(&EventCause::Evict));
+        // This resume cannot interrupt the drain any more, so it makes the eviction urgent.
+        let (mut expected, request) = (list_causes(client, id).await, ResumeSession::default());
+        let runtime = cluster.client_runtime();
+        runtime.timeout(SECOND / 2, client.resume_session(id, &request)).await.unwrap_err();
+        expected.push(EventCause::Drain);
+        assert_eq!(list_causes(client, id).await, expected);
+    });
+}
+
+#[test]
+fn evict_during_a_drain_is_shown_as_an_evict() {
+    run_cluster(async |cluster, client, id| {
+        delay_store_transfers(cluster, 10 * SECOND);
+        drain_host(client).await;
+        evict_session(client, id).await;
+        let causes = list_causes(client, id).await;
+        assert!(
+            causes.windows(2).any(|it| it == [EventCause::Drain, EventCause::Evict]),
+            "{causes:?}"
+        );
     });
 }
 

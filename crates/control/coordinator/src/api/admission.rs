@@ -19,7 +19,7 @@ use sandplane_testpoint::is_bug_planted;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::access::{Role, check_role};
-use super::waiters::{Displacement, Priority, Waiter, Waiters};
+use super::waiters::{Priority, Waiter, Waiters};
 use crate::CoordinatorConfig;
 use crate::node::Node;
 
@@ -131,15 +131,15 @@ pub(super) fn reserve_wait(
 }
 
 /// Exchanges the calling request's permit for its reserved slot or a free one, if there is one.
-pub(super) fn begin_wait(node: &Node, id: &SessionId, priority: Priority) -> Option<Displacement> {
+pub(super) fn begin_wait(node: &Node, id: &SessionId, priority: Priority) {
     with_slots(|slots| {
         if slots.waiter.is_none() {
             slots.waiter = node.admission.waiters.add_waiter(id, priority);
         }
-        let displacement = slots.waiter.as_ref()?.get_displacement();
-        slots.permit.take_if(|_| !is_bug_planted("waiting_request_keeps_permit"));
-        Some(displacement)
-    })
+        if slots.waiter.is_some() && !is_bug_planted("waiting_request_keeps_permit") {
+            slots.permit = None;
+        }
+    });
 }
 
 /// Releases the calling request's permit and its slot among the waiters.

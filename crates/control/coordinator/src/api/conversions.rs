@@ -36,8 +36,8 @@ pub(super) fn to_api_error(refusal: Refusal) -> ApiError {
 }
 
 /// Returns the error for a dead session, with the damaged object or the cause of the VM's exit.
-pub(super) fn describe_death(session: &Session) -> Option<ApiError> {
-    let refusal = Refusal::Dead(session.dead_reason()?);
+pub(super) fn describe_death(state: &ClusterState, session: &Session) -> Option<ApiError> {
+    let refusal = Refusal::Dead(state.get_dead_reason(session)?);
     Some(match session.damage().or(session.exit_reason()) {
         Some(cause) => ErrorCode::SessionDead.with_message(format_args!("{refusal} ({cause})")),
         None => to_api_error(refusal),
@@ -68,7 +68,7 @@ pub(super) fn to_api_session(node: &Node, state: &ClusterState, session: &Sessio
         rollback_required: session.is_rollback_required(),
         rollback_count: session.rollback_count(),
         reboot_count: session.reboot_count(),
-        dead_reason: session.dead_reason(),
+        dead_reason: state.get_dead_reason(session),
         exit_reason: session.exit_reason().map(str::to_owned),
         host: session.host().cloned(),
         template: spec.template.as_ref().map(|template| template.name.clone()),
@@ -80,7 +80,11 @@ pub(super) fn to_api_session(node: &Node, state: &ClusterState, session: &Sessio
     }
 }
 
-fn create_binding(node: &Node, state: &ClusterState, session: &Session) -> Option<api::Binding> {
+pub(super) fn create_binding(
+    node: &Node,
+    state: &ClusterState,
+    session: &Session,
+) -> Option<api::Binding> {
     let host =
         state.get_host(session.host().filter(|_| session.state() == SessionState::Active)?)?;
     Some(api::Binding {

@@ -2,6 +2,7 @@
 
 pub(crate) mod access;
 pub(crate) mod admission;
+mod binding_probe;
 mod checkpoint;
 mod cluster;
 mod conversions;

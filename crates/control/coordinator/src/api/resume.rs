@@ -1,11 +1,13 @@
 //! Making a session active.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::IntoResponse;
+use futures::future;
 use http::{HeaderMap, HeaderValue};
 use sandplane_lifecycle::{
     Accepted, Attempt, CallId, ClusterState, Command, DeadReason, Refusal, ResumeFence,
@@ -20,6 +22,7 @@ use sandplane_runtime::Response;
 use sandplane_testpoint::{is_bug_planted, publish_event, record_coverage};
 
 use super::admission::reserve_wait;
+use super::binding_probe::probe_bindings;
 use super::conversions::{describe_death, to_api_error, to_api_session};
 use super::verification::{verify_saved_snapshot, wait_for_verification};
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
@@ -187,7 +190,7 @@ async fn make_active(
                 }
             }
             Ok(Err(refusal @ Refusal::Dead(_))) => node
-                .read(|state| describe_death(&*state.get_session(id)?))
+                .read(|state| describe_death(state, &*state.get_session(id)?))
                 .unwrap_or(to_api_error(refusal)),
             Ok(Err(refusal)) => to_api_error(refusal),
             Err(error) => error,
@@ -265,7 +268,8 @@ pub(super) async fn wait_for_binding(
             session.state() == SessionState::Active && !watch.is_applied(state, session);
         (!is_pending).then(|| Ok((to_api_session(node, state, session), session.eviction_count())))
     });
-    watch.query_peers_during(wait).await
+    let probes = async { match probe_bindings(node, id, &watch).await {} };
+    future::select(pin!(watch.query_peers_during(wait)), pin!(probes)).await.factor_first().0
 }
 
 /// Waits briefly for the verification that a failed restore requested, and returns the session's
@@ -283,7 +287,7 @@ async fn wait_for_confirmed_corruption(
         // The only 4xx after a commit: no VM was activated and no rollback took place.
         let is_refused = session.dead_reason() == Some(DeadReason::SnapshotCorrupt)
             && session.rollback_count() == accepted.rollback_count;
-        describe_death(&session).filter(|_| is_refused)
+        describe_death(state, &session).filter(|_| is_refused)
     })
 }
 
@@ -296,7 +300,7 @@ async fn hasten_drain_eviction(node: &Node, id: &SessionId) -> Option<Attempt> {
         assignments.find_map(|(_, assignment)| assignment.is_drain.then_some(assignment.epoch))
     })?;
     // The eviction ends without this too, so a failure only delays it.
-    if let Ok(Err(_refusal)) = node.propose(Command::Evict(id.clone(), epoch)).await {
+    if let Ok(Err(_refusal)) = node.propose(Command::HastenDrain(id.clone(), epoch)).await {
         return None;
     }
     let session = node.read(|state| state.get_session(id)).filter(|it| it.epoch() == epoch);

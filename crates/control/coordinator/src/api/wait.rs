@@ -1,10 +1,8 @@
 //! Waiting for hosts to carry out a committed command.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, select};
 use sandplane_lifecycle::{ClusterState, Session, SessionId};
 use sandplane_protocol::{ApiError, ErrorCode};
 
@@ -40,8 +38,8 @@ pub(super) fn describe_removal(id: &SessionId) -> ApiError {
 /// Calls `check` after each change of the session until it returns `Some`.
 ///
 /// The local state includes the caller's command and only committed entries, so whatever `check`
-/// sees held at some instant during the request. A timeout, a lost quorum or a displacement by
-/// another waiter gives `unavailable`. The request's permit is released once it has to wait.
+/// sees held at some instant during the request. A timeout or a lost quorum
+/// gives `unavailable`. The request's permit is released once it has to wait.
 pub(super) async fn wait_for_session<T>(
     node: &Node,
     id: &SessionId,
@@ -63,17 +61,11 @@ pub(super) async fn wait_for_session<T>(
             if let Some(result) = result {
                 return result;
             }
-            let displacement = begin_wait(node, id, priority);
+            begin_wait(node, id, priority);
             if !node.replica.is_ready() {
                 node.replica.read_barrier().await.map_err(|error| unavailable(&error))?;
             }
-            let Some(displacement) = displacement else {
-                change.await;
-                continue;
-            };
-            if let Either::Right(_) = select(pin!(change), displacement).await {
-                return Err(unavailable(&node.admission.waiters.describe_limit()));
-            }
+            change.await;
         }
     };
     node.runtime.timeout(timeout, wait).await.map_err(|elapsed| unavailable(&elapsed))?

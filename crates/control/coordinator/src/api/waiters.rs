@@ -1,15 +1,12 @@
 //! The limit on requests that wait for a host.
 //!
 //! A request that expects a long wait takes its slot before its commit, so that it can be refused
-//! with nothing applied. It can displace only a waiter of a lower [`Priority`]. That one's transfer
-//! continues, and its client's next attempt waits for it again.
+//! with nothing applied. It keeps that slot until it ends. Waiters of a lower [`Priority`] do not
+//! count against its limit, up to twice that limit in all.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::FutureExt;
-use futures::channel::oneshot;
-use futures::future::Shared;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use sandplane_lifecycle::SessionId;
@@ -39,30 +36,35 @@ pub(crate) struct Waiters {
 #[derive(Default)]
 struct WaiterTable {
     next_id: WaiterId,
-    /// Dropping a sender displaces its waiter.
-    entries: BTreeMap<WaiterId, (Priority, oneshot::Sender<()>)>,
-    /// The keys of `entries`, in the order of their displacement.
-    order: BTreeSet<(Priority, WaiterId)>,
+    entries: BTreeMap<WaiterId, Priority>,
+    /// The number of `entries`, indexed by `Priority as usize`.
+    counts: [usize; 3],
     /// The latest waiter of each session.
     latest_ids: BTreeMap<SessionId, WaiterId>,
 }
 
 impl WaiterTable {
-    fn insert_entry(&mut self, id: WaiterId, priority: Priority, sender: oneshot::Sender<()>) {
-        self.entries.insert(id, (priority, sender));
-        self.order.insert((priority, id));
+    fn insert_entry(&mut self, id: WaiterId, priority: Priority) {
+        self.entries.insert(id, priority);
+        self.counts[priority as usize] += 1;
     }
 
-    fn remove_entry(&mut self, id: WaiterId) -> Option<oneshot::Sender<()>> {
-        let (priority, sender) = self.entries.remove(&id)?;
-        self.order.remove(&(priority, id));
-        Some(sender)
+    fn remove_entry(&mut self, id: WaiterId) {
+        if let Some(priority) = self.entries.remove(&id) {
+            self.counts[priority as usize] -= 1;
+        }
     }
 
     fn set_priority(&mut self, id: WaiterId, priority: Priority) {
-        if let Some(sender) = self.remove_entry(id) {
-            self.insert_entry(id, priority, sender);
-        }
+        self.remove_entry(id);
+        self.insert_entry(id, priority);
+    }
+
+    /// Each priority has half of `max_count` slots that no lower one can take.
+    fn has_free_slot(&self, priority: Priority, max_count: usize) -> bool {
+        let level = priority as usize;
+        self.counts[level..].iter().sum::<usize>() < max_count
+            && self.entries.len() < max_count + level * max_count.div_ceil(2)
     }
 }
 
@@ -75,21 +77,23 @@ impl Waiters {
         self.table.lock().entries.len()
     }
 
-    /// Like [`Self::add_waiter`], but at the limit it displaces a waiter or gives `overloaded`.
+    /// Like [`Self::add_waiter`], but it also takes the slots of its `priority`, or gives `overloaded`.
     pub(super) fn admit_waiter(
         self: &Arc<Self>,
         session: &SessionId,
         priority: Priority,
     ) -> Result<Waiter, ApiError> {
         let mut table = self.table.lock();
-        if table.entries.len() >= self.max_count {
+        let is_duplicate = table.latest_ids.contains_key(session);
+        if !table.has_free_slot(
+            if is_duplicate { Priority::Duplicate } else { priority },
+            self.max_count,
+        ) {
             self.refusal_count.inc();
-            let is_duplicate =
-                table.latest_ids.get(session).is_some_and(|id| table.entries.contains_key(id));
-            match table.order.first() {
-                Some(&(lowest, id)) if lowest < priority && !is_duplicate => table.remove_entry(id),
-                _ => return Err(ErrorCode::Overloaded.with_message(self.describe_limit())),
-            };
+            return Err(ErrorCode::Overloaded.with_message(format_args!(
+                "the limit of {} waiting requests is reached",
+                self.max_count
+            )));
         }
         Ok(self.insert_waiter(&mut table, session, priority))
     }
@@ -111,18 +115,13 @@ impl Waiters {
         session: &SessionId,
         priority: Priority,
     ) -> Waiter {
-        let (sender, receiver) = oneshot::channel();
         let id = table.next_id;
         table.next_id.0 += 1;
         if let Some(previous_id) = table.latest_ids.insert(session.clone(), id) {
             table.set_priority(previous_id, Priority::Duplicate);
         }
-        table.insert_entry(id, priority, sender);
-        Waiter { waiters: self.clone(), session: session.clone(), id, receiver: receiver.shared() }
-    }
-
-    pub(super) fn describe_limit(&self) -> String {
-        format!("the limit of {} waiting requests is reached", self.max_count)
+        table.insert_entry(id, priority);
+        Waiter { waiters: self.clone(), session: session.clone(), id }
     }
 }
 
@@ -131,17 +130,9 @@ pub(super) struct Waiter {
     waiters: Arc<Waiters>,
     session: SessionId,
     id: WaiterId,
-    receiver: Displacement,
 }
 
-/// Completes once a request must stop waiting.
-pub(super) type Displacement = Shared<oneshot::Receiver<()>>;
-
 impl Waiter {
-    pub(super) fn get_displacement(&self) -> Displacement {
-        self.receiver.clone()
-    }
-
     /// Changes what the request waits for. A duplicate stays one.
     pub(super) fn set_priority(&self, priority: Priority) {
         let mut table = self.waiters.table.lock();
@@ -167,32 +158,26 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_new_waiter_displaces_a_duplicate_and_then_an_upload_or_is_refused() {
-        let table = Waiters::new(3, Counter::default());
+    fn waiters_of_a_lower_priority_do_not_exclude_a_request_up_to_twice_the_limit() {
+        let table = Waiters::new(2, Counter::default());
         let mut waiters = Vec::new();
-        for (id, priority, is_admitted, expected_displaced) in [
-            ("a", Upload, true, [].as_slice()),
-            ("b", Restore, true, &[]),
-            ("b", Restore, true, &[]),
-            ("b", Restore, false, &[]),
-            ("c", Upload, true, &[1]),
-            ("d", Upload, false, &[1]),
-            ("d", Restore, true, &[0, 1]),
-            ("e", Restore, true, &[0, 1, 3]),
-            ("f", Restore, false, &[0, 1, 3]),
+        for (id, priority, is_admitted) in [
+            ("a", Upload, true),
+            ("a", Upload, true),
+            ("a", Restore, false),
+            ("b", Upload, true),
+            ("c", Upload, false),
+            ("c", Restore, true),
+            ("d", Restore, false),
         ] {
             let result = table.admit_waiter(&id.parse().expect("the id is valid"), priority);
             assert_eq!(result.is_ok(), is_admitted, "{id}");
             waiters.extend(result);
-            let is_displaced =
-                |it: &usize| waiters[*it].get_displacement().now_or_never().is_some();
-            let displaced: Vec<_> = (0..waiters.len()).filter(is_displaced).collect();
-            assert_eq!(displaced, expected_displaced, "{id}");
         }
-        assert_eq!((table.count_waiters(), table.refusal_count.get()), (3, 6));
+        assert_eq!((table.count_waiters(), table.refusal_count.get()), (4, 3));
 
         drop(waiters);
         let table = table.table.lock();
-        assert!(table.entries.is_empty() && table.latest_ids.is_empty() && table.order.is_empty());
+        assert!(table.entries.is_empty() && table.latest_ids.is_empty() && table.counts == [0; 3]);
     }
 }

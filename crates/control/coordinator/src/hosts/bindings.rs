@@ -46,7 +46,7 @@ impl PeerQuery for Batch<GetAppliedEpoch> {
 pub(crate) struct BindingWatch<'a> {
     node: &'a Node,
     id: &'a SessionId,
-    /// The highest epoch that another replica knows to be applied.
+    /// The highest epoch that another replica or the guest has shown to be applied.
     relayed_epoch: Mutex<Option<Epoch>>,
 }
 
@@ -62,6 +62,14 @@ impl<'a> BindingWatch<'a> {
             || *self.relayed_epoch.lock() == Some(session.epoch());
         (is_applied && is_vm_with_current_agent(state, session))
             || is_bug_planted("r25_answers_before_host_applies")
+    }
+
+    /// Notes that the host has applied `epoch`, and wakes the request.
+    pub(crate) fn record_applied_epoch(&self, epoch: Epoch) {
+        let mut relayed_epoch = self.relayed_epoch.lock();
+        *relayed_epoch = relayed_epoch.max(Some(epoch));
+        drop(relayed_epoch);
+        self.node.changes.notify_sessions(std::slice::from_ref(self.id));
     }
 
     /// Asks the other replicas while `wait` is pending, and wakes it when they know more.
@@ -84,10 +92,7 @@ impl<'a> BindingWatch<'a> {
             let reply = node.host_streams.epoch_queries.call(node, url, query, QUERY_TIMEOUT).await;
             if let Ok(Some(epoch)) = reply {
                 record_coverage("applied_epoch_relayed");
-                let mut relayed_epoch = self.relayed_epoch.lock();
-                *relayed_epoch = relayed_epoch.max(Some(epoch));
-                drop(relayed_epoch);
-                node.changes.notify_sessions(std::slice::from_ref(self.id));
+                self.record_applied_epoch(epoch);
             }
         }
     }

@@ -117,7 +117,7 @@ async fn commit_reports(
             return Err(ErrorCode::Unavailable.with_message(Refusal::Recovering).into());
         }
         // The host takes the commit to mean that its VMs are decided, which ends the recovery.
-        Some(RecoveryPhase::Adopting) => record_lookups(node, &reports).await?,
+        Some(RecoveryPhase::Adopting) => record_lookups(node, &sender.host, &reports).await?,
         _ => {}
     }
     let (host, incarnation) = (sender.host.clone(), sender.incarnation);

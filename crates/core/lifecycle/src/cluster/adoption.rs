@@ -6,8 +6,8 @@ use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::session::{Contact, Eviction, Placement};
 use super::transaction::Transaction;
-use super::{ClusterState, LeaseState, Refusal, RulesVersion, Session, SessionSpec};
-use crate::{VmContents, VmOrigin, VmSize};
+use super::{ClusterState, Host, LeaseState, Refusal, RulesVersion, Session, SessionSpec};
+use crate::{DeadReason, VmContents, VmOrigin, VmSize};
 
 impl Transaction<'_> {
     /// Decides on a VM that is not in its session's record.
@@ -34,7 +34,10 @@ impl Transaction<'_> {
             // Except in a restore, a VM leaves the record only after its retirement.
             record_coverage("forgotten_vm_retired");
             session.stop_awaiting_vm(&reporter);
-            return session.retire(reporter, false);
+            if !self.has_version4_rules() || self.state.hosts[&reporter.host].can_add_retirement() {
+                session.retire(reporter, false);
+            }
+            return;
         }
         if *contents == VmContents::Unresponsive && !is_other_session {
             return session.await_vm(reporter);
@@ -112,6 +115,23 @@ impl Session {
 }
 
 impl ClusterState {
+    /// Returns the `dead_reason` that clients see. The record of a recovered session with a damaged
+    /// snapshot does not show whether a host may still report a VM that revives it.
+    pub fn get_dead_reason(&self, session: &Session) -> Option<DeadReason> {
+        let reason = session.dead_reason()?;
+        let may_have_vm = |host: &Host| {
+            // Hosts are never removed, so one that was drained for good must not count.
+            self.is_incarnation_before_restore(host.incarnation)
+                && (!host.is_draining || session.last_host.as_ref() == Some(&host.id))
+        };
+        let is_damage_only_cause = reason == DeadReason::HostLost
+            && session.saved.is_some()
+            && session.activated.is_none()
+            && self.check_vms_adopted(session).is_ok()
+            && !self.hosts().any(may_have_vm);
+        Some(if is_damage_only_cause { DeadReason::SnapshotCorrupt } else { reason })
+    }
+
     /// Refuses the rollback of a recovered session while a host that holds a lease may have a newer
     /// VM of it, which the rollback would give up.
     pub(super) fn check_vms_adopted(&self, session: &Session) -> Result<(), Refusal> {

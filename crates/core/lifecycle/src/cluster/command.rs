@@ -174,8 +174,19 @@ pub enum Command {
         /// The result of a listing of the session's objects.
         result: crate::SearchResult,
     },
-    /// Records how long a lease that is not live has been silent, so that later leaders count on.
-    RecordSilence(LeaseId, Duration),
+    /// Records how long a lease has been silent, so that later leaders count on. No leader grants
+    /// that generation afterwards.
+    RecordSilence {
+        /// The silent lease.
+        lease: LeaseId,
+        /// The term whose leader observed the silence. The command is void in any other.
+        term: Term,
+        /// The time for which no leader has granted the lease.
+        silence: Duration,
+    },
+    /// [`Self::Evict`] on behalf of a resume that waits for a drain, which the history shows as the
+    /// drain's.
+    HastenDrain(SessionId, Epoch),
 }
 
 impl Command {
@@ -185,7 +196,7 @@ impl Command {
             Self::RegisterHost(_)
             | Self::DegradeLease { .. }
             | Self::RenewLease(_)
-            | Self::RecordSilence(..)
+            | Self::RecordSilence { .. }
             | Self::ReportInventory { .. }
             | Self::RecordLostLog(_)
             | Self::RecordLookup { .. } => phase != RecoveryPhase::Restored,

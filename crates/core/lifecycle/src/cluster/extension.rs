@@ -71,8 +71,10 @@ pub(super) struct Version4HostFields {
     pub(super) upgraded_incarnation: Option<Incarnation>,
     /// Whether a VM under a lost lease takes capacity until the current incarnation reports it absent.
     pub(super) counts_unreported_vms: bool,
-    /// The silence that leaders have counted for a generation of each lease that is not live.
+    /// The silence that leaders have counted for a generation of each lease, which none grants any more.
     pub(super) silences: BTreeMap<Incarnation, (Generation, Duration)>,
+    /// The sessions that count against its limit on added records, until the next restore.
+    pub(super) reported_sessions: imbl::OrdSet<crate::SessionId>,
 }
 
 /// The fields of the cluster that format version 4 adds.

@@ -42,21 +42,14 @@ impl Command {
                 EventCause::Rollback
             }
             Self::Resume(..) | Self::FencedResume(..) => EventCause::Resume,
-            // This only makes the drain's eviction urgent, and a resume that waits for it sends it too.
-            Self::Evict(id, epoch)
-                if is_version4
-                    && state
-                        .get_session(id)
-                        .is_some_and(|it| it.epoch == *epoch && state.is_being_drained(&it)) =>
-            {
-                EventCause::Drain
-            }
             Self::Evict(..) => EventCause::Evict,
             Self::Checkpoint(..) => EventCause::Checkpoint,
             Self::Delete(..) => EventCause::Delete,
             Self::ApproveCollection { .. } => EventCause::Collection,
             Self::RegisterHost(_) => EventCause::AgentStarted,
-            Self::SetDraining { .. } | Self::ClaimDrain(..) => EventCause::Drain,
+            Self::SetDraining { .. } | Self::ClaimDrain(..) | Self::HastenDrain(..) => {
+                EventCause::Drain
+            }
             Self::ConfirmLost(..) => EventCause::HostLost,
             Self::DegradeLease { state: LeaseState::Lost, .. } => EventCause::HostLost,
             Self::DegradeLease { state: LeaseState::Expired, .. } => EventCause::LeaseExpired,
@@ -77,6 +70,7 @@ impl Command {
             Self::Resume(id, _)
             | Self::FencedResume(id, ..)
             | Self::Evict(id, _)
+            | Self::HastenDrain(id, _)
             | Self::Checkpoint(id, _)
             | Self::Delete(id, _)
             | Self::ApproveCollection { session: id, .. } => Some(id),

@@ -74,6 +74,7 @@ impl Transaction<'_> {
         host.version4.upgraded_incarnation = previous.version4.upgraded_incarnation;
         host.version4.drain_claim = previous.version4.drain_claim;
         host.version4.silences = previous.version4.silences.clone();
+        host.version4.reported_sessions = previous.version4.reported_sessions.clone();
         let Host { generation, is_draining, used, assignments, change_order, .. } =
             previous.clone();
         self.update_host(&id, |stored| {
@@ -227,9 +228,7 @@ impl Transaction<'_> {
         id: &LeaseId,
         silence: Duration,
     ) -> Result<(), Refusal> {
-        if self.require_lease_generation(id)?.state == LeaseState::Live {
-            return Err(Refusal::HostAlive(id.host.clone()));
-        }
+        self.require_lease_generation(id)?;
         self.update_host(&id.host, |host| {
             let silence = silence.max(host.get_recorded_silence(id.incarnation));
             host.version4.silences.retain(|incarnation, _| host.leases.contains_key(incarnation));

@@ -7,7 +7,7 @@ use sandplane_testpoint::is_bug_planted;
 
 use super::transaction::Transaction;
 use super::{ClusterState, Command, Host, RecoveryPhase, Refusal, Session};
-use crate::{HostId, Incarnation, LogIndex, SessionId, SnapshotId, VmId};
+use crate::{DeadReason, HostId, Incarnation, LogIndex, SessionId, SnapshotId, VmId};
 
 impl ClusterState {
     /// Returns whether a host or the store has shown that the log lacks committed commands.
@@ -83,8 +83,14 @@ impl Session {
     }
 
     /// Returns the noted capture, while it is newer than the saved snapshot and its VM is out of reach.
+    /// It never revives a session that is permanently dead: the agent that reported the exit has compared
+    /// its log position with the log.
     pub fn get_unrecorded_capture(&self) -> Option<SnapshotId> {
-        let is_vm_away = self.is_rollback_required() || self.dead_reason().is_some();
+        let is_vm_away = self.is_rollback_required()
+            || matches!(
+                self.dead_reason(),
+                Some(DeadReason::HostLost | DeadReason::SnapshotCorrupt)
+            );
         self.extension()
             .version4
             .unrecorded_capture

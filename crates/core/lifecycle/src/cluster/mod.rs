@@ -17,6 +17,7 @@ mod placement;
 mod records;
 mod recovered_spec;
 mod recovery;
+mod reported_records;
 mod reports;
 mod resume;
 mod resume_stage;
@@ -153,7 +154,9 @@ impl ClusterState {
             Command::FencedResume(id, options, fence) => {
                 transaction.resume(&id, options, Some(fence))
             }
-            Command::Evict(id, epoch) => transaction.evict(&id, epoch),
+            Command::Evict(id, epoch) | Command::HastenDrain(id, epoch) => {
+                transaction.evict(&id, epoch)
+            }
             Command::SetIdleTimeout(id, timeout) => {
                 transaction.set_idle_timeout(&id, None, timeout)
             }
@@ -187,12 +190,17 @@ impl ClusterState {
                 transaction.claim_drain(&host, generation, id)
             }
             Command::ConfirmLost(host, incarnation) => transaction.confirm_lost(&host, incarnation),
-            Command::DegradeLease { term: observed_term, .. } if observed_term != term => {
+            Command::DegradeLease { term: observed_term, .. }
+            | Command::RecordSilence { term: observed_term, .. }
+                if observed_term != term =>
+            {
                 Err(Refusal::StaleObservation)
             }
             Command::DegradeLease { lease, state, .. } => transaction.degrade_lease(&lease, state),
             Command::RenewLease(lease) => transaction.renew_lease(&lease),
-            Command::RecordSilence(lease, silence) => transaction.record_silence(&lease, silence),
+            Command::RecordSilence { lease, silence, .. } => {
+                transaction.record_silence(&lease, silence)
+            }
             Command::SetHostHealth { host, incarnation, health } => {
                 transaction.set_host_health(&host, incarnation, health)
             }

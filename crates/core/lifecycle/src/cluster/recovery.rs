@@ -213,6 +213,7 @@ impl Transaction<'_> {
                 let lease = Lease { state, ..*host.lease() };
                 (host.incarnation, host.generation) = (Incarnation(floor), Generation(floor));
                 host.start_nonce = floor;
+                host.version4.reported_sessions.clear();
                 host.leases = BTreeMap::from([(host.incarnation, lease)]);
             });
         }

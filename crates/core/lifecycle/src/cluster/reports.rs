@@ -23,6 +23,10 @@ impl Transaction<'_> {
     ) -> Result<(), Refusal> {
         self.state.require_host(host)?.check_incarnation(incarnation)?;
         for report in reports {
+            let is_unassigned = matches!(report.event, VmEvent::Unassigned(_));
+            if is_unassigned && !self.admit_reported_session(host, &report.session) {
+                continue;
+            }
             let Some(mut session) = self.find_reported_session(&report) else { continue };
             let reporter = Placement { vm: report.vm, host: host.clone(), incarnation };
             let (id, epoch, attempt) =

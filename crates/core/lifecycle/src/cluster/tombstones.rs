@@ -137,6 +137,9 @@ impl Transaction<'_> {
                 max_epoch: self.state.removals.max_epoch.max(session.epoch),
             };
         }
+        if self.state.removals.last_index == Some(self.index()) {
+            self.release_removed_sessions();
+        }
     }
 
     /// Creates the record that lets the next report of a VM of `id` be decided.

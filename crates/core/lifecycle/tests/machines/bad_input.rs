@@ -105,7 +105,11 @@ fn create_command(rng: &mut ChaCha8Rng, fixture: &Fixture) -> Command {
             is_draining: rng.random_ratio(1, 4),
         },
         Command::DegradeLease { lease: lease.clone(), term: TERM, state },
-        Command::RecordSilence(lease.clone(), std::time::Duration::from_secs(epoch.0 % 1000)),
+        Command::RecordSilence {
+            lease: lease.clone(),
+            term: TERM,
+            silence: std::time::Duration::from_secs(epoch.0 % 1000),
+        },
         Command::RenewLease(lease),
         Command::SetHostHealth {
             host: parse_name(host),

@@ -122,7 +122,8 @@ fn slow_confirmations_delay_the_timers_but_do_not_stop_them() {
         timers.set_slowdown_factor(factor);
         let confirmation_count = (0..100).find(|&index| {
             timers.record_quorum(&timeouts, at_second(index * u64::from(factor)));
-            !timers.collect_due_commands(&fixture.state, &timeouts).is_empty()
+            let commands = timers.collect_due_commands(&fixture.state, &timeouts);
+            commands.iter().any(|command| matches!(command, Command::DegradeLease { .. }))
         });
         assert_eq!(confirmation_count, Some(4));
     }
@@ -273,8 +274,39 @@ fn expired_host_is_lost_although_every_leader_restarts() {
 fn recorded_silence_ends_with_a_renewal() {
     let mut fixture = Fixture::with_saved_session();
     run_new_leader(&mut fixture, 110);
-    let late_record = Command::RecordSilence(fixture.get_lease_id("a"), Duration::from_secs(120));
+    let (lease, silence) = (fixture.get_lease_id("a"), Duration::from_secs(120));
+    let late_record = Command::RecordSilence { lease, term: TERM, silence };
     fixture.return_host("a");
     assert!(fixture.assert_no_effect(late_record).is_err());
     Leader::new(TERM).assert_states(&mut fixture, &[(0, Ready), (122, Suspect), (123, Expired)]);
+}
+
+#[test]
+fn silent_host_is_lost_although_every_term_is_shorter_than_the_suspect_timeout() {
+    let mut fixture = Fixture::with_saved_session();
+    // Each term records 4 or 5 of its 5 seconds, and each state is due one grace period late.
+    let mut term_count = 0;
+    for (count, expected) in [(3, Ready), (6, Suspect), (24, Suspect), (34, Expired), (160, Lost)] {
+        (term_count..count).for_each(|_| run_new_leader(&mut fixture, 5));
+        term_count = count;
+        assert_eq!(fixture.get_host("a").state(), expected, "after {count} terms");
+    }
+}
+
+#[test]
+fn live_lease_is_renewed_before_a_grant_once_its_silence_can_be_recorded() {
+    let (mut fixture, mut leader) = (Fixture::with_active_session(), Leader::new(TERM));
+    leader.collect_commands(&fixture, 0);
+    leader.collect_commands(&fixture, 4);
+    let renewal = Command::RenewLease(fixture.get_lease_id("a"));
+    assert_eq!(leader.request_grant(&fixture, 4), GrantDecision::RenewFirst(renewal.clone()));
+
+    let (lease, silence) = (fixture.get_lease_id("a"), Duration::from_secs(4));
+    let create_record = |term| Command::RecordSilence { lease: lease.clone(), term, silence };
+    assert_eq!(fixture.assert_no_effect(create_record(Term(0))), Err(Refusal::StaleObservation));
+    fixture.commit(create_record(TERM));
+    let mut leader = Leader::new(TERM);
+    assert_eq!(leader.request_grant(&fixture, 0), GrantDecision::RenewFirst(renewal.clone()));
+    fixture.commit(renewal);
+    assert_eq!(leader.request_grant(&fixture, 0), GrantDecision::Granted);
 }

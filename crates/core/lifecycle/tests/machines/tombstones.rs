@@ -57,6 +57,9 @@ fn reported_vm_without_a_record_is_retired_only_if_it_has_a_tombstone() {
         let index = remove_session(&mut fixture);
         let (_, effect) = fixture.state.clone().apply(Term(1), index.next(), report.clone());
         assert_eq!(effect.unknown_sessions, [get_session_id()]);
+        fixture.commit(report.clone());
+        assert_eq!(fixture.state.get_record(&get_session_id()), None);
+        assert_eq!(fixture.get_host("a").vm_count(), 0);
         fixture.assert_no_effect(report.clone()).unwrap();
         fixture.commit(create_lookup(index, has_tombstone));
         fixture.commit(report);
@@ -81,4 +84,55 @@ fn vm_of_a_removed_failed_create_raises_no_alarm_and_its_epoch_is_not_reissued()
         fixture.commit(Command::CreateSession(create_request("s")));
         fixture.assert_state(SessionState::Resuming, 3);
     }
+}
+
+/// Reports an unassigned VM on host `a`, and commits the lookups that the report asks for.
+fn report_unassigned(fixture: &mut Fixture, session: &str, vm: u64, contents: VmContents) {
+    let (session, event) = (parse_name(session), VmEvent::Unassigned(contents));
+    let report = VmReport { session, vm: VmId(vm), epoch: Epoch(vm), event };
+    let command = fixture.wrap_report("a", report);
+    fixture.index = fixture.index.next();
+    for session in fixture.state.apply(TERM, fixture.index, command.clone()).1.unknown_sessions {
+        let removal_index = fixture.state.get_required_lookup(&session).unwrap();
+        fixture.commit(Command::RecordLookup { session, removal_index, has_tombstone: false });
+        fixture.commit(command.clone());
+    }
+}
+
+#[test]
+fn host_adds_a_limited_number_of_records_until_one_is_removed() {
+    for contents in [VmContents::Disposable, VmContents::Written(VmSize::DEFAULT)] {
+        for needs_lookups in [false, true] {
+            let mut fixture = Fixture::new();
+            if needs_lookups {
+                fixture = Fixture::with_active_session();
+                remove_session(&mut fixture);
+            }
+            for index in 0..200 {
+                report_unassigned(&mut fixture, &format!("u{index}"), 9, contents.clone());
+                fixture.register_host("a");
+            }
+            assert_eq!(fixture.state.list_session_ids().count(), 64);
+        }
+    }
+    let (mut fixture, contents) = (Fixture::new(), VmContents::Written(VmSize::DEFAULT));
+    (0..65).for_each(|index| {
+        report_unassigned(&mut fixture, &format!("u{index}"), 9, contents.clone())
+    });
+    assert_eq!(fixture.state.get_record(&parse_name("u64")), None);
+    fixture.commit(Command::Delete(parse_name("u0"), None));
+    fixture.commit(Command::RemoveRecords(vec![parse_name("u0")]));
+    report_unassigned(&mut fixture, "u64", 9, contents);
+    assert!(fixture.state.get_record(&parse_name("u64")).is_some());
+}
+
+#[test]
+fn host_adds_a_limited_number_of_retired_vms() {
+    let mut fixture = Fixture::with_active_session();
+    for _ in 0..200 {
+        fixture.commit(Command::Evict(get_session_id(), fixture.get_session().epoch()));
+        fixture.resume().unwrap();
+    }
+    (2..200).for_each(|vm| report_unassigned(&mut fixture, "s", vm, VmContents::Disposable));
+    assert_eq!(fixture.get_session().assignments().count(), 128);
 }

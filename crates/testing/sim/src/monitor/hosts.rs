@@ -30,7 +30,7 @@ impl HostCommand {
             | Command::ConfirmLost(host, _) => host,
             Command::DegradeLease { lease, .. }
             | Command::RenewLease(lease)
-            | Command::RecordSilence(lease, _) => &lease.host,
+            | Command::RecordSilence { lease, .. } => &lease.host,
             Command::SetDraining { host, generation, is_draining } => {
                 drain_request = Some((*generation, *is_draining));
                 host

@@ -46,3 +46,19 @@ fn a_handle_reaches_a_vm_whose_acknowledgement_of_the_binding_is_lost() {
         script.clear_filter();
     });
 }
+
+#[test]
+fn a_resume_returns_a_served_binding_whose_acknowledgement_is_lost() {
+    run_script(&create_config(), &[], async |script| {
+        script.start_eviction().await;
+        script.wait_for_state(SessionState::Idle).await;
+        let confirmation_dropped = script
+            .filter_reports(|event| (*event == VmEvent::Serving).then_some(MessageAction::Drop));
+        let (request, runtime) = (Default::default(), script.cluster.client_runtime());
+        let resume = script.client.resume_session(&script.id, &request);
+        let resume = runtime.timeout(Duration::from_secs(3), resume);
+        let (session, ()) = future::join(resume, confirmation_dropped).await;
+        assert_eq!(session.unwrap().unwrap().state, SessionState::Active);
+        script.clear_filter();
+    });
+}

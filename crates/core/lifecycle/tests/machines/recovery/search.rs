@@ -211,3 +211,33 @@ fn late_search_waits_for_an_older_adopted_vm_and_ends_with_the_acceptance() {
     fixture.accept_rollback();
     fixture.assert_no_effect(create_command(6)).unwrap();
 }
+
+#[test]
+fn unrecorded_capture_revives_a_session_of_a_lost_host_but_not_of_an_exited_vm() {
+    for (has_exited, expected) in [(false, None), (true, Some(DeadReason::VmExited))] {
+        let mut fixture = Fixture::with_active_session();
+        fixture.commit(Command::NoteUnrecordedCapture(get_session_id(), create_snapshot_id(1)));
+        match has_exited {
+            true => fixture.report("a", VmEvent::Exited),
+            false => fixture.degrade_lease("a", LeaseState::Lost),
+        }
+        let result = SearchResult::Manifest(create_manifest(1).into());
+        fixture.commit(Command::RecordLateSearch {
+            session: get_session_id(),
+            unix_millis: 0,
+            result,
+        });
+        assert_eq!(fixture.get_session().dead_reason(), expected);
+    }
+}
+
+#[test]
+fn damaged_snapshot_is_the_dead_reason_once_no_host_can_have_a_vm() {
+    let mut fixture = Fixture::with_saved_session();
+    fixture.register_host("absent");
+    fixture.recover_with(Some(SearchResult::NoManifest));
+    let get_reason = |fixture: &Fixture| fixture.state.get_dead_reason(&fixture.get_session());
+    assert_eq!(get_reason(&fixture), Some(DeadReason::HostLost));
+    fixture.register_host("absent");
+    assert_eq!(get_reason(&fixture), Some(DeadReason::SnapshotCorrupt));
+}
