@@ -3,7 +3,7 @@
 
 Steps: create a session, and restart its host with a wrapper as --qemu-program. The wrapper has QEMU's privileges: it
 tries to read one byte of those files of this cluster, names the readable ones in its environment, and executes QEMU.
-Create a second session.
+--qemu-readable-path names QEMU's directory, because the wrapper is elsewhere. Create a second session.
 Expected: no file is readable. --control tries no file.
 """
 
@@ -48,7 +48,7 @@ def check_file_access():
     wrapper_path.chmod(0o755)
     host.stop_process()
     host.set_flag("--qemu-program", wrapper_path)
-    host.start_process()
+    host.start_process("--qemu-readable-path", QEMU_PROGRAM.parent)
     assert host.wait_until_ready(), "the host is not ready with the wrapper"
     cluster.create_session("second", template="base")
     reports = read_reports()

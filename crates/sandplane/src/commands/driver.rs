@@ -35,12 +35,26 @@ enum RestoreModeName {
     Eager,
 }
 
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum ConfinementName {
+    /// QEMU reaches only its installation and its own VM; needs Landlock
+    On,
+    /// QEMU can read this user's keys and other VMs' files
+    Off,
+}
+
 /// A template resumes only on hosts whose accelerator and machine type equal those of its build.
 #[derive(Args)]
 pub(crate) struct QemuArguments {
     /// The QEMU executable
     #[arg(long, env = "SANDPLANE_QEMU_PROGRAM", value_name = "FILE", default_value = QemuSettings::default().program.into_os_string())]
     qemu_program: PathBuf,
+    /// Whether QEMU is confined
+    #[arg(long, env = "SANDPLANE_QEMU_CONFINEMENT", value_name = "MODE", default_value = "on")]
+    qemu_confinement: ConfinementName,
+    /// Files and directories outside its installation that QEMU may read and execute
+    #[arg(long, env = "SANDPLANE_QEMU_READABLE_PATH", value_name = "PATH", value_delimiter = ',')]
+    qemu_readable_path: Vec<PathBuf>,
     /// How QEMU executes guests
     #[arg(long, env = "SANDPLANE_QEMU_ACCELERATOR", value_name = "NAME", default_value = "tcg")]
     qemu_accelerator: AcceleratorName,
@@ -60,6 +74,8 @@ impl QemuArguments {
     pub(crate) fn get_settings(&self) -> QemuSettings {
         QemuSettings {
             program: self.qemu_program.clone(),
+            is_confined: self.qemu_confinement == ConfinementName::On,
+            readable_paths: self.qemu_readable_path.clone(),
             accelerator: match self.qemu_accelerator {
                 AcceleratorName::Tcg => Accelerator::Tcg,
                 AcceleratorName::Kvm => Accelerator::Kvm,
@@ -125,11 +141,20 @@ impl DriverArguments {
             ("driver", format_value(self.driver)),
             ("qemu_restore", format_value(self.qemu_restore)),
             ("qemu_program", settings.program.display().to_string()),
+            ("qemu_confinement", format_value(self.qemu.qemu_confinement)),
             ("qemu_accelerator", format_value(self.qemu.qemu_accelerator)),
             ("qemu_machine", settings.machine_type),
             ("qemu_cpu", settings.cpu_model),
             ("qemu_cpu_count", settings.cpu_count.to_string()),
         ];
-        Ok(values.into_iter().map(|(name, value)| (name.to_owned(), value.into())).collect())
+        let mut table: toml::Table =
+            values.into_iter().map(|(name, value)| (name.to_owned(), value.into())).collect();
+        if !settings.readable_paths.is_empty() {
+            table.insert(
+                "qemu_readable_path".into(),
+                toml::Value::try_from(settings.readable_paths)?,
+            );
+        }
+        Ok(table)
     }
 }

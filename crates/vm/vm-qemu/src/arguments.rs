@@ -1,14 +1,14 @@
 //! QEMU's command line.
 
 use std::ffi::OsString;
-use std::os::fd::RawFd;
+use std::fs::File;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::path::PathBuf;
 
 use sandplane_guest_init::{CONTROL_PORT_NAME, DATA_PORT_NAME};
 
 use crate::QemuSettings;
 use crate::boot::BootFiles;
-use crate::machine::get_descriptor_path;
 
 /// Where a machine's first state comes from.
 pub(crate) enum StartMode<'a> {
@@ -21,11 +21,52 @@ pub(crate) enum StartMode<'a> {
     Empty,
 }
 
+impl<'a> StartMode<'a> {
+    /// Returns the descriptors that QEMU must inherit.
+    pub(crate) fn list_descriptors(&self) -> Vec<BorrowedFd<'a>> {
+        match self {
+            Self::Boot(files) => vec![files.kernel.as_fd(), files.initramfs.as_fd()],
+            Self::Incoming | Self::Empty => Vec::new(),
+        }
+    }
+}
+
+/// The memory file and the disk file.
+#[derive(Clone, Copy)]
+pub(crate) enum DeviceFiles<'a> {
+    Files(&'a [File; 2]),
+    /// A directory, and their names in it.
+    Directory(BorrowedFd<'a>, [&'static str; 2]),
+}
+
+impl<'a> DeviceFiles<'a> {
+    /// Returns the descriptors that QEMU must inherit.
+    pub(crate) fn list_descriptors(self) -> Vec<BorrowedFd<'a>> {
+        match self {
+            Self::Files(files) => files.iter().map(AsFd::as_fd).collect(),
+            Self::Directory(directory, _) => vec![directory],
+        }
+    }
+
+    fn get_paths(self) -> [PathBuf; 2] {
+        match self {
+            Self::Files(files) => files.each_ref().map(get_inherited_path),
+            Self::Directory(directory, names) => {
+                names.map(|name| get_inherited_path(directory).join(name))
+            }
+        }
+    }
+}
+
+/// A confined QEMU cannot open the descriptors of its parent.
+fn get_inherited_path(file: impl AsFd) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_fd().as_raw_fd()).into()
+}
+
 pub(crate) struct MachineConfig<'a> {
     pub(crate) settings: &'a QemuSettings,
     pub(crate) memory_bytes: u64,
-    /// The memory file and the disk file.
-    pub(crate) device_paths: &'a [PathBuf; 2],
+    pub(crate) devices: DeviceFiles<'a>,
     /// Whether QEMU opens the disk file with `O_DIRECT`.
     pub(crate) is_disk_direct: bool,
     pub(crate) start_mode: StartMode<'a>,
@@ -36,10 +77,11 @@ impl<'a> MachineConfig<'a> {
     pub(crate) fn new(
         settings: &'a QemuSettings,
         memory_bytes: u64,
-        device_paths: &'a [PathBuf; 2],
+        files: &'a [File; 2],
         start_mode: StartMode<'a>,
     ) -> Self {
-        Self { settings, memory_bytes, device_paths, is_disk_direct: false, start_mode }
+        let devices = DeviceFiles::Files(files);
+        Self { settings, memory_bytes, devices, is_disk_direct: false, start_mode }
     }
 }
 
@@ -48,7 +90,8 @@ pub(crate) fn create_arguments(config: &MachineConfig<'_>, sockets: [RawFd; 4]) 
     let (accelerator, cpu) = (accelerator.get_name(), config.settings.get_cpu_definition());
     let memory_bytes = config.memory_bytes;
     // These are descriptor paths, which contain no space and no comma.
-    let [memory, disk] = config.device_paths.each_ref().map(|path| path.display());
+    let device_paths = config.devices.get_paths();
+    let [memory, disk] = device_paths.each_ref().map(|path| path.display());
     let direct = if config.is_disk_direct { "on" } else { "off" };
     let [monitor, control, data, console] = sockets;
     // Without a geometry QEMU reads the disk while it starts, before the disk has been restored.
@@ -74,7 +117,7 @@ pub(crate) fn create_arguments(config: &MachineConfig<'_>, sockets: [RawFd; 4]) 
     let option_rom = ["-option-rom", "linuxboot_dma.bin"].map(Into::into);
     match config.start_mode {
         StartMode::Boot(BootFiles { kernel, initramfs, command_line }) => {
-            let [kernel, initramfs] = [kernel, initramfs].map(|it| get_descriptor_path(it).into());
+            let [kernel, initramfs] = [kernel, initramfs].map(|it| get_inherited_path(it).into());
             arguments.extend(["-kernel".into(), kernel, "-initrd".into(), initramfs]);
             arguments.extend(["-append", command_line].map(Into::into));
         }

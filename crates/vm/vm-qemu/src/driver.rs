@@ -8,9 +8,9 @@ use sandplane_vm_process::{ProcessDriver, ProcessDriverConfig};
 
 use crate::arguments::{MachineConfig, StartMode};
 use crate::error::describe_failure;
-use crate::machine::{Machine, create_memory_file, get_descriptor_path};
+use crate::machine::{Machine, create_memory_file};
 use crate::supervisor::{SupervisorConfig, probe_fuse};
-use crate::{QemuSettings, RestoreMode};
+use crate::{QemuError, QemuSettings, RestoreMode};
 
 const PROBE_DEVICE_BYTES: u64 = 16 << 20;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -27,7 +27,12 @@ pub async fn open_qemu_driver(
 ) -> Result<ProcessDriver, VmError> {
     let platform = settings.get_host_platform()?;
     let settings = settings.resolve_program()?;
-    probe_qemu(&settings).await.map_err(describe_failure("start QEMU"))?;
+    probe_qemu(&settings).await?;
+    if !settings.is_confined {
+        tracing::warn!(
+            "QEMU is not confined, so it can read this user's keys and other VMs' files"
+        );
+    }
     let restore_mode = match (restore_mode, probe_fuse()) {
         (Some(RestoreMode::Eager), _) => RestoreMode::Eager,
         (_, Ok(())) => RestoreMode::Lazy,
@@ -47,14 +52,24 @@ pub async fn open_qemu_driver(
     ProcessDriver::open(config).await
 }
 
-async fn probe_qemu(settings: &QemuSettings) -> io::Result<()> {
+/// Checks that QEMU saves and loads a machine. The error says if only the confinement prevents that.
+pub(crate) async fn probe_qemu(settings: &QemuSettings) -> Result<(), QemuError> {
+    let Err(error) = migrate_empty_machine(settings).await else { return Ok(()) };
+    let unconfined = QemuSettings { is_confined: false, ..settings.clone() };
+    let action = match settings.is_confined && migrate_empty_machine(&unconfined).await.is_ok() {
+        true => "confine QEMU (name any further file that it needs with --qemu-readable-path)",
+        false => "start QEMU",
+    };
+    Err(describe_failure(action)(error))
+}
+
+async fn migrate_empty_machine(settings: &QemuSettings) -> io::Result<()> {
     let files = [create_memory_file()?, create_memory_file()?];
     files.iter().try_for_each(|file| file.set_len(PROBE_DEVICE_BYTES))?;
-    let device_paths = &files.each_ref().map(get_descriptor_path);
     let start_machine = async |start_mode| {
         let memory_bytes = PROBE_DEVICE_BYTES;
         let mut machine =
-            Machine::spawn(&MachineConfig::new(settings, memory_bytes, device_paths, start_mode))?;
+            Machine::spawn(&MachineConfig::new(settings, memory_bytes, &files, start_mode))?;
         machine.initialize().await.map(|()| machine)
     };
     let save_and_load = async {

@@ -23,6 +23,7 @@
 mod arguments;
 mod boot;
 mod channel;
+mod confinement;
 mod console;
 mod device_state;
 mod driver;

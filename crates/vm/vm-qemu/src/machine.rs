@@ -24,6 +24,7 @@ use tokio::process::Command;
 use crate::arguments::{MachineConfig, StartMode, create_arguments};
 use crate::boot::BootLayout;
 use crate::channel::Ports;
+use crate::confinement::Confinement;
 use crate::console::Console;
 use crate::migration_stream::has_pending_output;
 use crate::qmp::QmpClient;
@@ -64,7 +65,7 @@ pub(crate) struct Machine {
     error_log: File,
 }
 
-/// Returns a path by which the children of this process can open `file`.
+/// Returns a path by which this process and its unconfined children can open `file`.
 pub(crate) fn get_descriptor_path(file: impl AsFd) -> PathBuf {
     format!("/proc/{}/fd/{}", std::process::id(), file.as_fd().as_raw_fd()).into()
 }
@@ -91,16 +92,22 @@ impl Machine {
         let mut command = Command::new(&config.settings.program);
         command.args(create_arguments(config, sockets)).env_clear().kill_on_drop(true);
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(error_log.try_clone()?);
+        let files = [config.devices.list_descriptors(), config.start_mode.list_descriptors()];
+        let descriptors: Vec<_> =
+            files.iter().flatten().map(AsRawFd::as_raw_fd).chain(sockets).collect();
+        let mut confinement =
+            config.settings.is_confined.then(|| Confinement::create(config)).transpose()?;
         let parent = getpid();
-        // SAFETY: the closure only makes system calls, and `sockets` are open until `spawn` returns.
+        // SAFETY: the closure only makes system calls, and `descriptors` are open until `spawn` returns.
         unsafe {
             command.pre_exec(move || {
+                confinement.as_mut().map_or(Ok(()), Confinement::restrict_current_process)?;
                 set_parent_process_death_signal(Some(Signal::KILL))?;
                 if getppid() != Some(parent) {
                     return Err(io::ErrorKind::Interrupted.into());
                 }
-                sockets.into_iter().try_for_each(|socket| {
-                    Ok(fcntl_setfd(BorrowedFd::borrow_raw(socket), FdFlags::empty())?)
+                descriptors.iter().try_for_each(|&descriptor| {
+                    Ok(fcntl_setfd(BorrowedFd::borrow_raw(descriptor), FdFlags::empty())?)
                 })
             })
         };

@@ -7,6 +7,7 @@ use sandplane_lifecycle::VmPlatform;
 use serde::{Deserialize, Serialize};
 
 use crate::QemuError;
+use crate::error::describe_failure;
 
 /// Rises with each change of the devices or the channel after which saved guests cannot resume.
 const DRIVER_VERSION: u32 = 1;
@@ -49,6 +50,10 @@ pub enum RestoreMode {
 pub struct QemuSettings {
     /// Path of `qemu-system-x86_64`, or a name to search for in `PATH`.
     pub program: PathBuf,
+    /// Whether QEMU is denied the files, sockets and processes that its VM does not need.
+    pub is_confined: bool,
+    /// Files and directories outside its installation that a confined QEMU may read and execute.
+    pub readable_paths: Vec<PathBuf>,
     /// The accelerator.
     pub accelerator: Accelerator,
     /// A versioned machine type, whose device state later QEMU releases also load.
@@ -65,6 +70,8 @@ impl Default for QemuSettings {
     fn default() -> Self {
         Self {
             program: "qemu-system-x86_64".into(),
+            is_confined: true,
+            readable_paths: Vec::new(),
             accelerator: Accelerator::Tcg,
             machine_type: "pc-q35-7.2".into(),
             cpu_model: DEFAULT_CPU_MODEL.into(),
@@ -126,7 +133,8 @@ impl QemuSettings {
         }
     }
 
-    /// Makes `program` absolute, because a supervisor has neither this directory nor this `PATH`.
+    /// Makes `program` and `readable_paths` absolute, because a supervisor has neither this directory
+    /// nor this `PATH`.
     pub fn resolve_program(mut self) -> Result<Self, QemuError> {
         let search_path = std::env::var_os("PATH").unwrap_or_default();
         let directories = match self.program.components().count() {
@@ -140,6 +148,11 @@ impl QemuSettings {
                 self.program.display()
             ))
         })?;
+        for path in &mut self.readable_paths {
+            let action = format!("find --qemu-readable-path {}", path.display());
+            let absolute_path = path.metadata().and_then(|_| std::path::absolute(&path));
+            *path = absolute_path.map_err(describe_failure(action))?;
+        }
         Ok(self)
     }
 }

@@ -7,7 +7,6 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use sandplane_runtime_tokio::run_blocking;
@@ -16,6 +15,7 @@ use sandplane_vm_process::MonitoredVm;
 use tokio::runtime::Handle;
 
 use super::writeback::WritebackWatcher;
+use crate::arguments::DeviceFiles;
 use crate::machine::{create_memory_file, get_descriptor_path};
 use crate::sparse::{list_allocated_pages, visit_chunks};
 
@@ -50,8 +50,8 @@ impl DeviceCopies {
         Ok(Self { vm, copies, disk_writeback, is_disk_direct })
     }
 
-    pub(super) fn get_paths(&self) -> [PathBuf; 2] {
-        self.copies.each_ref().map(get_descriptor_path)
+    pub(super) fn get_files(&self) -> DeviceFiles<'_> {
+        DeviceFiles::Files(&self.copies)
     }
 
     /// Fills the copies, which are all zeros.

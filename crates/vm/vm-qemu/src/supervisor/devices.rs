@@ -1,7 +1,6 @@
 //! The files through which QEMU reaches a VM's pages, in either restore mode.
 
 use std::io;
-use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +10,7 @@ use sandplane_vm_process::MonitoredVm;
 use super::copies::DeviceCopies;
 use super::fuse::FuseDevices;
 use crate::RestoreMode;
+use crate::arguments::DeviceFiles;
 use crate::machine::Machine;
 
 /// How long a command to QEMU waits for a lazy guest's disk requests.
@@ -30,10 +30,10 @@ impl Devices {
         })
     }
 
-    pub(super) fn get_paths(&self) -> [PathBuf; 2] {
+    pub(super) fn get_files(&self) -> DeviceFiles<'_> {
         match self {
-            Self::Fuse(devices) => devices.get_paths(),
-            Self::Copies(copies) => copies.get_paths(),
+            Self::Fuse(devices) => devices.get_files(),
+            Self::Copies(copies) => copies.get_files(),
         }
     }
 

@@ -7,8 +7,7 @@
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
-use std::path::PathBuf;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -34,6 +33,7 @@ use tokio_util::task::TaskTracker;
 
 use super::flush::flush_file;
 use super::preload::{preload_pages, record_mapped_pages};
+use crate::arguments::DeviceFiles;
 use crate::machine::get_descriptor_path;
 
 /// Indexed by `Device as usize`.
@@ -142,8 +142,8 @@ impl FuseDevices {
         run_blocking(record).await.ok();
     }
 
-    pub(super) fn get_paths(&self) -> [PathBuf; 2] {
-        FILE_NAMES.map(|name| get_descriptor_path(&self.mount).join(name))
+    pub(super) fn get_files(&self) -> DeviceFiles<'_> {
+        DeviceFiles::Directory(self.mount.as_fd(), FILE_NAMES)
     }
 
     /// Makes the kernel write back the memory that the guest has changed. Disk writes are direct.

@@ -26,7 +26,7 @@ impl Launcher {
         Machine::spawn(&MachineConfig {
             settings: &self.settings,
             memory_bytes: self.guest.geometry().size.memory_bytes,
-            device_paths: &self.devices.get_paths(),
+            devices: self.devices.get_files(),
             is_disk_direct: self.devices.is_disk_direct(),
             start_mode,
         })

@@ -20,6 +20,7 @@ use crate::arguments::{MachineConfig, StartMode};
 use crate::boot::{BootFiles, BootLayout};
 use crate::channel::Channel;
 use crate::device_state::DeviceState;
+use crate::driver::probe_qemu;
 use crate::error::describe_failure;
 use crate::machine::{Machine, create_memory_file, get_descriptor_path};
 use crate::{QemuError, QemuSettings};
@@ -97,6 +98,7 @@ pub async fn build_template(
     let layout = BootLayout::write_files(&files[1], boot_files)
         .map_err(describe_failure("store the kernel and the initramfs"))?;
     let settings = &settings.resolve_program()?;
+    probe_qemu(settings).await?;
 
     report_step(BuildStep::CreateDisk);
     disk::create_file_system(&inputs.rootfs, directory.path(), &paths[1], layout.offset)
@@ -105,7 +107,7 @@ pub async fn build_template(
 
     report_step(BuildStep::Boot);
     let start_mode = StartMode::Boot(boot_files);
-    let config = MachineConfig::new(settings, memory_bytes, &paths, start_mode);
+    let config = MachineConfig::new(settings, memory_bytes, &files, start_mode);
     let mut machine = Machine::spawn(&config).map_err(describe_failure("start QEMU"))?;
     let result = boot_and_save(&mut machine, &layout).await;
     let console = machine.terminate().await;

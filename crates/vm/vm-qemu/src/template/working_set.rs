@@ -53,10 +53,9 @@ pub(super) async fn record_working_set(
         copy_file(&files[0], create_memory_file()?)?,
         copy_file(&files[1], tempfile::tempfile()?)?,
     ];
-    let device_paths = &copies.each_ref().map(get_descriptor_path);
     let (memory_bytes, start_mode) = (files[0].metadata()?.len(), StartMode::Incoming);
     let mut machine =
-        Machine::spawn(&MachineConfig::new(settings, memory_bytes, device_paths, start_mode))?;
+        Machine::spawn(&MachineConfig::new(settings, memory_bytes, &copies, start_mode))?;
     machine.initialize().await?;
     machine.hide_boot_files(layout).await?;
     machine.load_state(stream).await?;
@@ -66,7 +65,7 @@ pub(super) async fn record_working_set(
         result = tokio::time::timeout(BOOT_TIMEOUT, run_empty_command(&channel)) => result??,
         () = machine.wait_for_exit() => return Err(io::Error::other("QEMU has exited")),
     }
-    let memory_path = fs::read_link(&device_paths[0])?;
+    let memory_path = fs::read_link(get_descriptor_path(&copies[0]))?;
     select_mapped_pages(
         machine.pid,
         &memory_path.to_string_lossy(),

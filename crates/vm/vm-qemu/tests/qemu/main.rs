@@ -32,6 +32,7 @@ macro_rules! test_both_modes {
 }
 
 mod captures;
+mod confinement;
 mod contract;
 mod guests;
 mod leases;

@@ -32,7 +32,7 @@ pub(crate) fn get_settings() -> QemuSettings {
 }
 
 /// Returns inputs whose agent is `agent.py`, and the directory that holds the guest's programs.
-fn create_inputs() -> (TemplateInputs, TempDir) {
+pub(crate) fn create_inputs() -> (TemplateInputs, TempDir) {
     let programs = TempDir::new().unwrap();
     let init = "sandplane-guest-init";
     fs::copy(get_input_path("guest").join(init), programs.path().join(init)).unwrap();
