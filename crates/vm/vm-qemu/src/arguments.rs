@@ -103,8 +103,8 @@ pub(crate) fn create_arguments(config: &MachineConfig<'_>, sockets: [RawFd; 4]) 
          -nodefaults -no-user-config -display none -no-reboot \
          -sandbox on,obsolete=deny,elevateprivileges=deny,spawn=deny \
          -object memory-backend-file,id=ram,size={memory_bytes},mem-path={memory},share=on \
-         -blockdev file,node-name=file,filename={disk},locking=off,drop-cache=off,cache.no-flush=on,cache.direct={direct} \
-         -blockdev raw,node-name=disk,file=file \
+         -blockdev file,node-name=file,filename={disk},locking=off,discard=unmap,drop-cache=off,cache.no-flush=on,cache.direct={direct} \
+         -blockdev raw,node-name=disk,file=file,discard=unmap \
          -device virtio-blk-pci,drive=disk,cyls=16383,heads=16,secs=63,werror=stop,rerror=stop \
          -device virtio-serial-pci,max_ports=3 \
          -chardev socket,id=monitor,fd={monitor} -mon chardev=monitor,mode=control \

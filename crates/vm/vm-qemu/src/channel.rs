@@ -29,13 +29,15 @@ pub(crate) struct Ports {
     pub(crate) control: SerialPort,
     pub(crate) data: SerialPort,
     has_guest_answered: AtomicBool,
+    is_handshake_pending: AtomicBool,
 }
 
 impl Ports {
     /// Creates paused ports.
     pub(crate) fn create() -> io::Result<Self> {
         let (control, data) = (SerialPort::create()?, SerialPort::create()?);
-        let ports = Self { control, data, has_guest_answered: AtomicBool::new(false) };
+        let (has_guest_answered, is_handshake_pending) = Default::default();
+        let ports = Self { control, data, has_guest_answered, is_handshake_pending };
         ports.iter().for_each(SerialPort::pause);
         Ok(ports)
     }
@@ -43,6 +45,11 @@ impl Ports {
     /// Returns whether the guest has answered a handshake. Until then it receives no request.
     pub(crate) fn has_guest_answered(&self) -> bool {
         self.has_guest_answered.load(Ordering::SeqCst)
+    }
+
+    /// Returns whether the guest has yet to answer the latest handshake.
+    pub(crate) fn is_handshake_pending(&self) -> bool {
+        self.is_handshake_pending.load(Ordering::SeqCst)
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &SerialPort> {
@@ -82,6 +89,7 @@ impl Channel {
         let mut handshake = Handshake { nonce: Default::default(), entropy: Default::default() };
         getrandom::fill(&mut handshake.nonce).map_err(io::Error::other)?;
         getrandom::fill(&mut handshake.entropy).map_err(io::Error::other)?;
+        ports.is_handshake_pending.store(true, Ordering::SeqCst);
         ports.send_message(Some(handshake));
         let (sender, requests) = mpsc::channel(1);
         let task = tokio::spawn(run_connection(ports, handshake, requests));
@@ -128,6 +136,7 @@ async fn run_connection(
         let mut stream = BufReader::new(stream);
         skip_past_nonce(&mut stream, handshake.nonce).await?;
         ports.has_guest_answered.store(true, Ordering::SeqCst);
+        ports.is_handshake_pending.store(false, Ordering::SeqCst);
         // Page faults may have delayed the first message.
         ports.send_message(None);
         stream.write_all(&handshake.nonce).await?;

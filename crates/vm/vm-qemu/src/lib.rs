@@ -36,6 +36,7 @@ mod registers;
 mod serial_port;
 mod settings;
 mod sparse;
+mod starvation;
 mod supervisor;
 mod template;
 

@@ -30,6 +30,7 @@ use crate::migration_stream::has_pending_output;
 use crate::qmp::QmpClient;
 use crate::registers::{CpuState, is_apic_disabled, may_have_halted, parse_cpu_states};
 use crate::serial_port::{SerialPort, create_socket_pair};
+use crate::starvation::{StarvationDetector, read_cpu_time};
 
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// QEMU continues blocked output within two iterations of its main loop after a socket has been
@@ -60,6 +61,7 @@ pub(crate) struct Machine {
     is_started_by_boot: bool,
     is_powered_off: bool,
     halt_sample_count: u32,
+    starvation: StarvationDetector,
     handled_port_reset_count: u64,
     console: Console,
     error_log: File,
@@ -131,6 +133,7 @@ impl Machine {
             .shared(),
             is_powered_off: false,
             halt_sample_count: 0,
+            starvation: StarvationDetector::new(config.settings.cpu_count),
             handled_port_reset_count: 0,
             is_started_by_boot: matches!(config.start_mode, StartMode::Boot(_)),
             console,
@@ -150,8 +153,11 @@ impl Machine {
 
     /// Ends the guest's disk before its boot files. Call it before the guest runs.
     pub(crate) async fn hide_boot_files(&mut self, layout: &BootLayout) -> io::Result<()> {
-        let node =
-            json!({ "driver": "raw", "node-name": "disk", "file": "file", "size": layout.offset });
+        // An omitted option would return to its default.
+        let node = json!({
+            "driver": "raw", "node-name": "disk", "file": "file", "discard": "unmap",
+            "size": layout.offset,
+        });
         self.execute("blockdev-reopen", json!({ "options": [node] })).await.map(drop)
     }
 
@@ -200,6 +206,7 @@ impl Machine {
             Some("suspended") => self.wake_guest().await,
             _ => {}
         }
+        self.end_starvation().await?;
         // `info registers` writes MXCSR, so it must not be used while the guest executes.
         let is_suspect = may_have_halted(&self.execute_text("print /x $eflags", 0).await?)
             || self.has_disabled_apic(0).await?;
@@ -209,6 +216,18 @@ impl Machine {
         }
         self.halt_sample_count = 0;
         Ok(GuestCondition::PossiblyHalted)
+    }
+
+    /// If the guest executes but does not answer its handshake, gives its real-time tasks the default
+    /// policy. Linux does that in the keyboard's interrupt, and keeps all processes and memory.
+    async fn end_starvation(&mut self) -> io::Result<()> {
+        let is_awaited = self.ports.is_handshake_pending() && !self.is_booting();
+        let cpu_time = is_awaited.then(|| read_cpu_time(self.pid).ok()).flatten();
+        if self.starvation.record_poll(cpu_time) {
+            let keys = ["alt", "sysrq", "n"].map(|key| json!({ "type": "qcode", "data": key }));
+            self.execute("send-key", json!({ "keys": keys })).await?;
+        }
+        Ok(())
     }
 
     /// Returns whether the ports can have lost bytes since the previous call.

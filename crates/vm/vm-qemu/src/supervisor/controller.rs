@@ -194,6 +194,30 @@ impl Controller {
         self.launcher.guest.get_run().is_some_and(|(allowed, _)| allowed == number)
     }
 
+    pub(super) fn has_boot_files(&self) -> bool {
+        self.boot_layout.is_some()
+    }
+
+    /// Powers a booted guest off, so that it boots from its disk. Returns `false`, and does nothing,
+    /// if run `number` has ended.
+    pub(super) async fn reboot_guest(&self, number: u64) -> bool {
+        let state = &mut *self.state.lock().await;
+        if !self.is_run_allowed(number) {
+            return false;
+        }
+        if let Some(machine) = state.machine.as_mut().filter(|it| !it.is_booting()) {
+            self.has_unflushed_changes.store(true, SeqCst);
+            let result = self.launcher.devices.stop_machine(machine).await;
+            if result.is_ok() {
+                machine.power_off().await;
+            }
+            if !self.handle_shutdown(state).await {
+                result.unwrap_or_else(exit_with_error);
+            }
+        }
+        true
+    }
+
     /// Returns the run that `machine` should be in.
     fn select_run(&self, machine: &Machine) -> Option<u64> {
         let is_boot_awaited = machine.is_booting() && self.boot_waiter_count.load(SeqCst) > 0;

@@ -12,9 +12,9 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use fuser::{
-    Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo,
-    KernelConfig, LockOwner, Notifier, OpenFlags, ReplyAttr, ReplyData, ReplyEntry, ReplyOpen,
-    ReplyWrite, Request, Session, SessionACL, WriteFlags,
+    Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation,
+    INodeNo, KernelConfig, LockOwner, Notifier, OpenFlags, ReplyAttr, ReplyData, ReplyEmpty,
+    ReplyEntry, ReplyOpen, ReplyWrite, Request, Session, SessionACL, WriteFlags,
 };
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -31,6 +31,7 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use super::discard::zero_disk_range;
 use super::flush::flush_file;
 use super::preload::{preload_pages, record_mapped_pages};
 use crate::arguments::DeviceFiles;
@@ -295,6 +296,32 @@ impl Filesystem for DeviceServer {
                 tokio::time::sleep(STORAGE_RETRY_DELAY).await;
             }
             reply.written(data.len() as u32);
+        });
+    }
+
+    /// QEMU punches a hole for a discard and for a write of zeros.
+    fn fallocate(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
+        let is_punch =
+            mode == FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_KEEP_SIZE;
+        let range = self.clamp_range(inode, offset, length as usize).filter(|_| is_punch);
+        let Some((Device::Disk, length)) = range else {
+            return reply.error(Errno::EOPNOTSUPP);
+        };
+        let (guest, mut remaining_range) = (self.guest.clone(), offset..offset + length as u64);
+        self.start_operation(Device::Disk, async move {
+            while zero_disk_range(&guest, &mut remaining_range).await.is_err() {
+                tokio::time::sleep(STORAGE_RETRY_DELAY).await;
+            }
+            reply.ok();
         });
     }
 }

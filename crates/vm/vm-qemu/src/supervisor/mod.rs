@@ -3,6 +3,7 @@
 mod controller;
 mod copies;
 mod devices;
+mod discard;
 mod flush;
 mod fuse;
 mod helper;

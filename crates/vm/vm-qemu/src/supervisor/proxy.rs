@@ -14,6 +14,8 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::controller::Controller;
 use crate::channel::GuestStream;
 
+/// The supervisor answers this request itself, because a hung guest cannot.
+const REBOOT_REQUEST_LINE: &[u8] = b"POST /reboot HTTP/";
 const MAX_HEAD_BYTES: usize = 1 << 20;
 const MAX_HEADER_COUNT: usize = 256;
 const BUFFER_BYTES: usize = 64 << 10;
@@ -30,6 +32,9 @@ pub(super) async fn serve_connection(
         .borrow()
         .filter(|&run| get_run_number(&headers).is_none_or(|it| it == run));
     let Some(run) = run else { return refuse_frozen(agent).await };
+    if received.starts_with(REBOOT_REQUEST_LINE) {
+        return serve_reboot(controller, run, agent).await;
+    }
     let guest = tokio::select! {
         stream = open_stream(controller, run) => stream,
         () = wait_for_end(controller, run) => return refuse_frozen(agent).await,
@@ -140,14 +145,35 @@ async fn copy_during_run(
     Ok(())
 }
 
+async fn serve_reboot(controller: &Controller, run: u64, agent: UnixStream) -> io::Result<()> {
+    if !controller.has_boot_files() {
+        let message = "the session's template has no boot files, so its guest cannot boot again";
+        return answer_request(agent, "412 Precondition Failed", message).await;
+    }
+    match controller.reboot_guest(run).await {
+        true => answer_request(agent, "200 OK", "").await,
+        false => refuse_frozen(agent).await,
+    }
+}
+
 async fn refuse_frozen(agent: UnixStream) -> io::Result<()> {
     refuse_request(agent, &format!("409 Conflict\r\n{FROZEN_HEADER}: 1")).await
 }
 
-/// Answers a request of which the guest has seen nothing. The body is drained, or the agent could
+async fn refuse_request(agent: UnixStream, status_and_header: &str) -> io::Result<()> {
+    answer_request(agent, status_and_header, "").await
+}
+
+/// Answers a request of which the guest has seen nothing. Its body is drained, or the agent could
 /// get a write error instead of the answer.
-async fn refuse_request(mut agent: UnixStream, status_and_header: &str) -> io::Result<()> {
-    let response = format!("HTTP/1.1 {status_and_header}\r\ncontent-length: 0\r\n\r\n");
+async fn answer_request(
+    mut agent: UnixStream,
+    status_and_header: &str,
+    body: &str,
+) -> io::Result<()> {
+    let length = body.len();
+    let response =
+        format!("HTTP/1.1 {status_and_header}\r\ncontent-length: {length}\r\n\r\n{body}");
     agent.write_all(response.as_bytes()).await?;
     copy(&mut agent, &mut sink()).await.map(drop)
 }

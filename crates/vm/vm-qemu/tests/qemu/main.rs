@@ -34,7 +34,9 @@ macro_rules! test_both_modes {
 mod captures;
 mod confinement;
 mod contract;
+mod discards;
 mod guests;
+mod hangs;
 mod leases;
 mod machines;
 mod reboots;

@@ -37,8 +37,8 @@ const SUSPEND: &str = "chmod 644 /sys/power/state; echo mem > /sys/power/state";
 const ERASE_SUPERBLOCK: &str =
     "fsfreeze -f /; dd if=/dev/zero of=/dev/vda bs=4096 count=1 conv=fsync";
 /// Only the journal holds the new file's metadata.
-const WRITE_FILES: &str = "echo memory > /run/file; echo disk | dd of=/file conv=fsync";
-const READ_FILES: &str = "cat /file /run/file; true";
+pub(crate) const WRITE_FILES: &str = "echo memory > /run/file; echo disk | dd of=/file conv=fsync";
+pub(crate) const READ_FILES: &str = "cat /file /run/file; true";
 
 async fn shut_down_guest(vm: &dyn Vm, command: &str) {
     let request = call(vm, "POST", "/shell", format!("{WRITE_FILES}; {command}"));
@@ -47,7 +47,7 @@ async fn shut_down_guest(vm: &dyn Vm, command: &str) {
     assert!(matches!(result, Err(VmError::Failed(_) | VmError::Exited)), "{result:?}");
 }
 
-async fn wait_for_reboot(vm: &dyn Vm, known_count: u64) -> u64 {
+pub(crate) async fn wait_for_reboot(vm: &dyn Vm, known_count: u64) -> u64 {
     tokio::select! {
         reboot_count = wait_for_guest(vm.wait_for_reboot(known_count)) => reboot_count,
         () = vm.wait_for_exit() => panic!("the VM has exited"),
@@ -137,7 +137,7 @@ async fn check_capture_during_boot<const IS_LAZY: bool>(mut machine: QemuMachine
 }
 
 /// The first release's device state has no boot layout.
-fn remove_boot_files(template: &Snapshot) -> Snapshot {
+pub(crate) fn remove_boot_files(template: &Snapshot) -> Snapshot {
     let [platform, _, stream] = template.split_device_state();
     Snapshot { device_state: [platform, stream].join(&b'\n').into(), ..template.clone() }
 }
