@@ -13,7 +13,5 @@ accepts no rollback returns to the VM, and the host tries again with a growing d
 **Rejected.** Ending the VM, which destroys unsaved work when the disk is only away. Refusing a plain resume: the client could no longer
 copy its files out, and one that accepts each offered rollback would lose them to a short disk outage.
 
-**Remains.** A session without an intact snapshot has no rollback to offer, and stays `evicting` until a return or a delete.
-
 **Tests.** `unsavable_vm_is_kept_until_a_rollback_is_active`, `resume_without_a_rollback_returns_to_an_unsavable_vm`,
 `unsavable_vm_is_saved_once_its_pages_are_readable_again`, and the case `disk/bad_sector_blocks_eviction`.

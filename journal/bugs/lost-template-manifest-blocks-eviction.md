@@ -7,6 +7,11 @@ s after a drain the session was `evicting` and the host `draining`. Once the man
 
 **Cause.** The host keeps a copy of the manifest of a VM's own snapshot, but not of its template's.
 
-**Open.** No fix was tried. The VM is kept.
+**Fix.** The copy holds both manifests, one after the other. Each is checked against its recorded hash. The eviction then finds the
+stored one damaged, and rewrites the session without it.
 
-**Test.** The case `data/lost_template_manifest_blocks_eviction`, an expected failure.
+**Cost.** Each lazy restore from a template writes that manifest to the VM's directory, unsynced. The agent keeps its bytes in memory.
+
+**Remains.** If that copy is lost too, the VM is kept and its eviction waits for the manifest.
+
+**Tests.** `new_engine_continues_from_its_copy_of_a_lost_template_manifest`, and the case `data/lost_template_manifest_blocks_eviction`.

@@ -21,8 +21,7 @@ cache is over its limit. The pin ends with the requirement, with the last missin
 
 **Cost.** A guest's write can fail on a full disk while pinned files hold space, until that session's next save.
 
-**Remains.** The pin is in the agent's memory, and starts when the host learns of the damage. A new agent on a disk
-below its reserve evicts files before it knows its VMs.
+**Remains.** The pin starts when the host learns of the damage.
 
 **Tests.** `only_intact_copy_of_a_template_stays_cached_until_its_rewrite_is_saved`, and the case
 `data/rewrite_loses_only_cached_copy`, also with `--small-disk`.

@@ -15,8 +15,5 @@ repair also asks the cache for space. The simulator's monitor no longer counts a
 
 Offering the rollback instead would have destroyed the unsaved work in exchange for a corrupt snapshot.
 
-**Remains.** If the guest has written the lost page since the save, and its older copy is damaged too, the VM is kept until
-that object is put back or the session is deleted.
-
 **Tests.** `eviction_saves_the_work_of_a_vm_whose_lost_page_has_a_damaged_copy`, and the cases
 `disk/lost_page_with_damaged_copy_blocks_eviction` and `disk/unwritable_lost_pages_block_eviction --rewrite`.

@@ -72,9 +72,10 @@ pub(crate) fn has_auto_resume(session: &Session) -> bool {
     !session.metadata.contains_key(MANUAL_RESUME_KEY)
 }
 
-/// Returns whether `session` is dead, but a resume succeeds once a stored object is put back.
+/// Returns whether `session` is dead, but a resume returns to its VM, or succeeds once a stored object
+/// is put back.
 pub(crate) fn is_revivable(session: &Session) -> bool {
-    session.dead_reason == Some(DeadReason::SnapshotCorrupt)
+    matches!(session.dead_reason, Some(DeadReason::SnapshotCorrupt | DeadReason::VmUnsavable))
 }
 
 /// Returns the error for a session whose latest writes are not saved and not reachable.

@@ -49,6 +49,6 @@ pub use timeouts::{
     Timeouts, parse_duration,
 };
 pub use vm::{
-    Action, AdmissionError, CheckpointPolicy, DestroyPermit, DirtySizes, HostView, Observation,
-    ReadBackPlan, RequestTicket, UploadPlan, UploadPriority, VmMachine,
+    Action, AdmissionError, CheckpointPolicy, DestroyPermit, DirtySizes, HostView, KeptSnapshot,
+    Observation, ReadBackPlan, RequestTicket, UploadPlan, UploadPriority, VmMachine,
 };

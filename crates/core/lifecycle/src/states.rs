@@ -60,6 +60,9 @@ define_states! {
         VmExited = "vm_exited",
         /// Its host was lost before the first save. The session revives if the host returns.
         HostLost = "host_lost",
+        /// Its host cannot read all unsaved pages of its VM, and it has no snapshot to roll back to. A
+        /// resume returns to that VM, and the session also revives if a later attempt saves it.
+        VmUnsavable = "vm_unsavable",
     }
 
     /// State of a host.

@@ -35,7 +35,7 @@ pub struct Session {
     /// Number of times that the guest lost its memory and booted again from its disk.
     #[serde(default)]
     pub reboot_count: u64,
-    /// `deleted`, `snapshot_corrupt`, `vm_exited` or `host_lost`. Set while `dead`.
+    /// `deleted`, `snapshot_corrupt`, `vm_exited`, `host_lost` or `vm_unsavable`. Set while `dead`.
     #[schema(value_type = Option<String>)]
     pub dead_reason: Option<DeadReason>,
     /// Why the latest VM exited, if its driver reported a cause.

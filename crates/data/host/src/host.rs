@@ -26,6 +26,7 @@ use crate::health::HealthMonitor;
 use crate::metrics::restores::RestoreMetrics;
 use crate::metrics::uploads::create_pause_histogram;
 use crate::vm::access_sampler::AccessSampler;
+use crate::vm::cache_pins::pin_until_adopted;
 use crate::vm::driver_progress::DriverProgress;
 use crate::vm::paging::Paging;
 use crate::vm::records::record_agent;
@@ -140,6 +141,9 @@ impl Host {
             state.vms.insert((key.session.clone(), key.vm), self.start_vm_task(key, true));
         }
         self.apply_update(&mut state, update);
+        for slot in state.vms.values() {
+            pin_until_adopted(self, slot);
+        }
     }
 
     /// Applies `update` unless it is outdated.

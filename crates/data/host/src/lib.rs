@@ -163,8 +163,8 @@ async fn run_agent(
 ) -> AgentError {
     let store = Arc::new(write_access::WriteAccess::new(store, runtime.clone()));
     let health_monitor = health::HealthMonitor::new(cache_disk.clone(), store.clone());
-    let cache = ObjectCache::open(runtime.clone(), cache_disk.clone(), config.cache_bytes).await;
-    let _space_task = runtime.spawn(cache.clone().watch_free_space());
+    let cache = ObjectCache::open_pinned(runtime.clone(), cache_disk.clone(), config.cache_bytes);
+    let (cache, cache_pin) = cache.await;
     let read_position = log_position::read_log_position(&*cache_disk);
     let position = runtime.timeout(log_position::READ_TIMEOUT, read_position).await.ok().flatten();
     let registration = registration::register_host(
@@ -172,7 +172,7 @@ async fn run_agent(
         runtime,
         driver,
         store,
-        cache.clone(),
+        (cache.clone(), cache_pin),
         health_monitor,
         position,
     );
@@ -180,6 +180,7 @@ async fn run_agent(
         Ok(host) => registered.get_or_init(|| host),
         Err(error) => return error,
     };
+    let _space_task = host.runtime.spawn(cache.clone().watch_free_space());
     let _report_task = host.runtime.spawn(reporter::examine_vms(host.clone()));
     let _lease_task = host.runtime.spawn(handler::watch_lease(host.clone()));
     let _health_task = host.runtime.spawn(health::watch_health(host.clone()));

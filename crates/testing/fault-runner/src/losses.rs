@@ -30,7 +30,10 @@ pub(crate) struct LossMonitor {
 /// Returns whether the session is reported without its VM, and was not deleted.
 pub(crate) fn is_lost(session: &Session) -> bool {
     session.rollback_required
-        || matches!(session.dead_reason, Some(DeadReason::VmExited | DeadReason::HostLost))
+        || matches!(
+            session.dead_reason,
+            Some(DeadReason::VmExited | DeadReason::HostLost | DeadReason::VmUnsavable)
+        )
 }
 
 pub(crate) fn describe_session(session: &Session) -> String {

@@ -323,6 +323,9 @@ impl SimStore {
     ) -> Result<(Bytes, Range<usize>), StoreError> {
         let object = self.get_object(key).and_then(|object| apply_damage(object, damage));
         let object = object.ok_or(StoreError::NotFound)?;
+        if damage == Some(ObjectDamage::Unreadable) {
+            return Err(StoreError::Failed("the response was cut".to_owned()));
+        }
         let length = object.len();
         let Some(Range { start, end }) = range else { return Ok((object, 0..length)) };
         let end = end.min(length as u64);

@@ -11,6 +11,8 @@ pub enum ObjectDamage {
     Truncated(usize),
     /// The byte at this offset, modulo the object's length, is inverted.
     InvertedByte(usize),
+    /// The object is listed, and each read of it fails.
+    Unreadable,
 }
 
 impl ObjectDamage {
@@ -18,6 +20,7 @@ impl ObjectDamage {
     pub fn apply(self, object: Bytes) -> Option<Bytes> {
         match self {
             Self::Missing => None,
+            Self::Unreadable => Some(object),
             _ if object.is_empty() => Some(object),
             Self::Truncated(offset) => Some(object.slice(..offset % object.len())),
             Self::InvertedByte(offset) => {

@@ -171,8 +171,8 @@ impl Cluster {
             "the session is deleted, but its record has the metadata {:?}",
             record.spec().metadata
         );
-        let is_given_up =
-            record.is_rollback_required() || record.dead_reason() == Some(DeadReason::HostLost);
+        let is_given_up = record.is_rollback_required()
+            || matches!(record.dead_reason(), Some(DeadReason::HostLost | DeadReason::VmUnsavable));
         require!(
             !is_given_up || vm.is_some_and(|vm| vm.is_lost() || self.has_endless_fault(vm.host)),
             P4,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use sandplane_lifecycle::{DestroyPermit, Instant, LeasePeriod, StoredSnapshot, VmKey, VmSize};
+use sandplane_lifecycle::{DestroyPermit, Instant, KeptSnapshot, LeasePeriod, VmKey, VmSize};
 use sandplane_runtime::Runtime;
 use sandplane_vm::{AgentKey, Vm, VmDriver, VmError, VmLookup};
 use sandplane_vm_stand_in::{DriverInstance, Lease};
@@ -159,7 +159,7 @@ impl VmDriver for SimDriver {
     async fn write_stored_snapshot(
         &self,
         key: &VmKey,
-        snapshot: StoredSnapshot,
+        snapshot: KeptSnapshot,
     ) -> Result<(), VmError> {
         self.require_space()?;
         let mut state = self.machine.state.lock();
@@ -169,7 +169,7 @@ impl VmDriver for SimDriver {
         Ok(())
     }
 
-    async fn read_stored_snapshot(&self, key: &VmKey) -> Option<StoredSnapshot> {
+    async fn read_stored_snapshot(&self, key: &VmKey) -> Option<KeptSnapshot> {
         self.machine.state.lock().records.stored_snapshots.get(key).cloned()
     }
 

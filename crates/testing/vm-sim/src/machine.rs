@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::RngExt;
-use sandplane_lifecycle::{StoredSnapshot, VmKey};
+use sandplane_lifecycle::{KeptSnapshot, VmKey};
 use sandplane_runtime::Runtime;
 use sandplane_testpoint::record_coverage;
 use sandplane_vm::{AgentKey, Device, VmDriver, VmError};
@@ -48,7 +48,7 @@ pub(crate) struct MachineState {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Records {
     pub(crate) agents: BTreeSet<AgentKey>,
-    pub(crate) stored_snapshots: BTreeMap<VmKey, StoredSnapshot>,
+    pub(crate) stored_snapshots: BTreeMap<VmKey, KeptSnapshot>,
 }
 
 /// A copy of a machine's disk. The default is an empty disk.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::process::Pid;
-use sandplane_lifecycle::{StoredSnapshot, VmKey};
+use sandplane_lifecycle::{KeptSnapshot, VmKey};
 use sandplane_vm::Device;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -99,12 +99,12 @@ impl VmDirectory {
         ignore_missing(fs::write(self.path.join(BASE_MANIFEST_FILE), data)).map(drop)
     }
 
-    pub(crate) fn read_stored_snapshot(&self) -> io::Result<Option<StoredSnapshot>> {
+    pub(crate) fn read_stored_snapshot(&self) -> io::Result<Option<KeptSnapshot>> {
         read_json(&self.path.join(STORED_SNAPSHOT_FILE))
     }
 
     /// Does nothing if the VM has been destroyed.
-    pub(crate) fn write_stored_snapshot(&self, snapshot: &StoredSnapshot) -> io::Result<()> {
+    pub(crate) fn write_stored_snapshot(&self, snapshot: &KeptSnapshot) -> io::Result<()> {
         ignore_missing(write_json(&self.path.join(STORED_SNAPSHOT_FILE), snapshot)).map(drop)
     }
 }

@@ -16,7 +16,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
-use sandplane_lifecycle::{DestroyPermit, Instant, LeasePeriod, StoredSnapshot, VmKey, VmSize};
+use sandplane_lifecycle::{DestroyPermit, Instant, KeptSnapshot, LeasePeriod, VmKey, VmSize};
 use sandplane_runtime_tokio::{read_boot_clock, run_blocking};
 use sandplane_vm::{AgentKey, Vm, VmDriver, VmError, VmLookup};
 use sandplane_vm_stand_in::{DriverInstance, validate_geometry};
@@ -372,14 +372,14 @@ impl VmDriver for ProcessDriver {
     async fn write_stored_snapshot(
         &self,
         key: &VmKey,
-        snapshot: StoredSnapshot,
+        snapshot: KeptSnapshot,
     ) -> Result<(), VmError> {
         let guard = self.host.locks.lock(key).await;
         let write = move |host: &Host| host.get_directory(&guard).write_stored_snapshot(&snapshot);
         self.run_job(write).await.map_err(describe_failure(format!("keep a snapshot of VM {key}")))
     }
 
-    async fn read_stored_snapshot(&self, key: &VmKey) -> Option<StoredSnapshot> {
+    async fn read_stored_snapshot(&self, key: &VmKey) -> Option<KeptSnapshot> {
         let directory = VmDirectory::new(&self.host.config.data_dir, key);
         run_blocking(move || directory.read_stored_snapshot()).await.ok()?
     }

@@ -111,7 +111,7 @@ impl<P: Platform> Control<'_, P> {
         data: &[u8],
     ) -> Result<Option<u32>, VmError> {
         let result = self.state.pages.repair(device, pages, data);
-        let result = result.inspect_err(|error| self.guest.needs.record_write_error(error));
+        let result = result.inspect_err(|error| self.guest.needs.record_refused_repair(error));
         result.map_err(describe_failure("repair pages"))
     }
 

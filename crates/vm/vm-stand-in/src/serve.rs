@@ -36,6 +36,9 @@ use crate::run_number::get_run_number;
 use crate::storage_needs::is_out_of_space;
 use crate::{AppliedWrite, Guest, LOST_PAGE, Platform};
 
+/// A request that waits for a lost page fails once the storage has refused this many repairs. The
+/// agent frees space between them.
+const MAX_REFUSED_REPAIRS: u64 = 3;
 /// Maximum number of requests in one guest. Further requests get `overloaded`.
 pub const MAX_OPEN_REQUESTS: usize = 1024;
 /// Total size of the request and response bodies that are larger than [`SMALL_BODY_BYTES`].
@@ -304,10 +307,14 @@ impl<P: Platform> Guest<P> {
         mut operation: Operation,
         mut run_ended: impl Future<Output = ()> + Unpin,
     ) -> Result<Response, Refusal> {
-        let mut has_requested_space = false;
+        let (mut has_requested_space, mut first_refusal_count) = (false, None);
         loop {
             let wait = match self.execute(run_number, &mut operation).await {
                 Err(Refusal::Storage(error)) if error.kind() == LOST_PAGE => {
+                    let count = self.needs.get_refused_repair_count();
+                    if count - *first_refusal_count.get_or_insert(count) >= MAX_REFUSED_REPAIRS {
+                        return Err(Refusal::Storage(error));
+                    }
                     Either::Left(self.needs.wait_for_repair())
                 }
                 Err(Refusal::Storage(error)) if is_out_of_space(&error) && !has_requested_space => {

@@ -15,6 +15,7 @@ pub(crate) struct NeedTracker {
     state: Mutex<State>,
     /// Notified at each change of `state`.
     changed: Notify,
+    /// Notified at each repair, and at each that the storage refuses.
     repaired: Notify,
 }
 
@@ -23,6 +24,7 @@ struct State {
     needs: StorageNeeds,
     /// Whether an agent has asked for the needs.
     has_agent: bool,
+    refused_repair_count: u64,
 }
 
 pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
@@ -75,7 +77,18 @@ impl NeedTracker {
         self.repaired.notify_waiters();
     }
 
-    /// Waits for the next repair, if any page is lost.
+    /// Records that the storage has refused a repair with `error`.
+    pub(crate) fn record_refused_repair(&self, error: &io::Error) {
+        self.record_write_error(error);
+        self.state.lock().refused_repair_count += 1;
+        self.repaired.notify_waiters();
+    }
+
+    pub(crate) fn get_refused_repair_count(&self) -> u64 {
+        self.state.lock().refused_repair_count
+    }
+
+    /// Waits for the next repair or its refusal, if any page is lost.
     pub(crate) async fn wait_for_repair(&self) {
         let repaired = self.repaired.notified();
         if !self.state.lock().needs.lost_pages.iter().all(RoaringBitmap::is_empty) {

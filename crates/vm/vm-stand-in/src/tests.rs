@@ -6,8 +6,8 @@ mod paging;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::Poll;
 
 use bytes::Bytes;
@@ -18,7 +18,7 @@ use sandplane_lifecycle::{Incarnation, Instant, LeasePeriod, SnapshotId, VmId, V
 use sandplane_runtime::{Body, Request, Response};
 use sandplane_vm::{Device, Geometry, StorageNeeds, VmError};
 
-use crate::{Area, DriverInstance, Guest, Lease, MAX_OPEN_REQUESTS, Platform, Storage};
+use crate::{Area, DriverInstance, Guest, LOST_PAGE, Lease, MAX_OPEN_REQUESTS, Platform, Storage};
 
 const DEVICE_BYTES: u64 = 64 << 20;
 const INSTANCE: DriverInstance = DriverInstance(1);
@@ -29,6 +29,8 @@ struct TestMachine {
     now_nanos: Arc<AtomicU64>,
     /// Number of further bytes that storage accepts.
     writable_bytes: Arc<AtomicU64>,
+    /// Whether reads fail until the next repair.
+    is_page_lost: Arc<AtomicBool>,
 }
 
 struct TestStorage {
@@ -38,6 +40,9 @@ struct TestStorage {
 
 impl Storage for TestStorage {
     fn read_at(&self, area: Area, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if self.machine.is_page_lost.load(SeqCst) {
+            return Err(LOST_PAGE.into());
+        }
         buffer.copy_from_slice(&self.areas[area.index()][offset as usize..][..buffer.len()]);
         Ok(())
     }
@@ -55,6 +60,11 @@ impl Storage for TestStorage {
     fn clear(&mut self, area: Area) -> io::Result<()> {
         self.areas[area.index()].fill(0);
         Ok(())
+    }
+
+    fn repair_page(&mut self, device: Device, offset: u64, page: &[u8]) -> io::Result<bool> {
+        self.write_at(Area::Live(device), offset, page)?;
+        Ok(self.machine.is_page_lost.swap(false, SeqCst))
     }
 }
 
@@ -163,6 +173,29 @@ fn refused_write_is_repeated_once_after_the_agent_has_freed_space() {
         assert_eq!(futures::executor::block_on(write).unwrap().status(), expected);
     }
     assert_eq!(guest.get_write_sequence(), 1);
+}
+
+#[test]
+fn read_of_a_lost_page_fails_once_the_storage_has_refused_three_repairs() {
+    for (third_repair_bytes, expected) in
+        [(16, StatusCode::OK), (0, StatusCode::SERVICE_UNAVAILABLE)]
+    {
+        let guest = start_guest();
+        let write = guest.serve_request(create_request("PUT", "/disk?offset=0", "data"));
+        futures::executor::block_on(write).unwrap();
+        guest.platform().is_page_lost.store(true, SeqCst);
+        let mut read =
+            guest.serve_request(create_request("GET", "/disk?offset=0&length=4", ())).boxed();
+        let mut poll_read = || (0..10).find_map(|_| (&mut read).now_or_never());
+        for writable_bytes in [0, 0, third_repair_bytes] {
+            assert!(poll_read().is_none());
+            guest.platform().writable_bytes.store(writable_bytes, SeqCst);
+            let control = guest.lock_control(INSTANCE).unwrap();
+            let result = control.repair_pages(Device::Disk, &[0].into(), &[1; 16]);
+            assert_eq!(result.is_ok(), writable_bytes > 0);
+        }
+        assert_eq!(poll_read().expect("the read is blocked").unwrap().status(), expected);
+    }
 }
 
 #[test]

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use roaring::RoaringBitmap;
 use sandplane_lifecycle::{
-    ClusterId, DestroyPermit, HostId, Incarnation, Instant, LeasePeriod, SnapshotId,
-    StoredSnapshot, VmKey, VmSize,
+    ClusterId, DestroyPermit, HostId, Incarnation, Instant, KeptSnapshot, LeasePeriod, SnapshotId,
+    VmKey, VmSize,
 };
 use sandplane_runtime::{Request, Response};
 use serde::{Deserialize, Serialize};
@@ -91,10 +91,10 @@ pub trait VmDriver: Send + Sync {
     async fn write_stored_snapshot(
         &self,
         key: &VmKey,
-        snapshot: StoredSnapshot,
+        snapshot: KeptSnapshot,
     ) -> Result<(), VmError>;
     /// Returns a snapshot that `write_stored_snapshot` has kept. It need not be the latest.
-    async fn read_stored_snapshot(&self, key: &VmKey) -> Option<StoredSnapshot>;
+    async fn read_stored_snapshot(&self, key: &VmKey) -> Option<KeptSnapshot>;
     /// Keeps the manifest of the snapshot from which the VM was restored with its files, if it can.
     async fn write_base_manifest(&self, _key: &VmKey, _data: Bytes) -> Result<(), VmError> {
         Ok(())

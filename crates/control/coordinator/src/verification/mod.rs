@@ -13,7 +13,7 @@ use futures::StreamExt;
 use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
 use sandplane_lifecycle::{
-    ClusterId, Command, LogIndex, SessionId, SnapshotRef, Template, truncate_message,
+    ClusterId, Command, Integrity, LogIndex, SessionId, SnapshotRef, Template, truncate_message,
 };
 use sandplane_protocol::ApiError;
 use sandplane_runtime::ObjectStore;
@@ -83,8 +83,7 @@ impl<'a> Verifier<'a> {
     pub(crate) async fn verify_pending_snapshots(&self) {
         let (node, runtime) = (self.node, &self.node.runtime);
         let verify = async |(id, is_retry): (SessionId, bool)| {
-            let engine = if is_retry { &self.retry_engine } else { &self.engine };
-            let result = self.verify_session(engine, &id).await;
+            let result = self.verify_session(&id, is_retry).await;
             if let Err(error) = &result {
                 tracing::warn!(session = %id, %error, "cannot verify the saved snapshot");
             }
@@ -140,9 +139,10 @@ impl<'a> Verifier<'a> {
 
     async fn verify_session(
         &self,
-        engine: &SnapshotEngine,
         id: &SessionId,
+        is_retry: bool,
     ) -> Result<(), VerificationError> {
+        let engine = if is_retry { &self.retry_engine } else { &self.engine };
         let request = self.node.read(|state| {
             let session = state.get_session(id)?;
             let template = session.spec().template.clone();
@@ -159,6 +159,10 @@ impl<'a> Verifier<'a> {
                 }
                 Err(error) => Err(error),
             }
+        } else if is_retry && matches!(saved.integrity, Integrity::Incomplete | Integrity::Corrupt)
+        {
+            // Another node has found damage already. Failed reads alone give no verdict.
+            self.confirm_read(&saved.snapshot, engine.verify_readable(&saved.snapshot)).await
         } else {
             self.read_snapshot(engine, &saved.snapshot, template, examined_index).await
         };
@@ -198,8 +202,16 @@ impl<'a> Verifier<'a> {
             return result;
         }
         // The damage may be confined to pages that the snapshot does not use, or to this node's reads.
-        let (own_read, peer_read) =
-            (pin!(engine.verify(snapshot)), pin!(is_intact_on_peer(self.node, snapshot)));
+        self.confirm_read(snapshot, engine.verify(snapshot)).await
+    }
+
+    /// Returns the result of `own_read`, unless a peer reads `snapshot` intact.
+    async fn confirm_read(
+        &self,
+        snapshot: &SnapshotRef,
+        own_read: impl Future<Output = Result<(), RestoreError>>,
+    ) -> Result<(), RestoreError> {
+        let (own_read, peer_read) = (pin!(own_read), pin!(is_intact_on_peer(self.node, snapshot)));
         match select(own_read, peer_read).await {
             Either::Left((result, peer_read)) if is_restorable(&result) == Some(false) => {
                 if peer_read.await {

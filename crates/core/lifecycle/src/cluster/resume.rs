@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::session::Contact;
 use super::transaction::Transaction;
 use super::{Refusal, ResumeOptions, Session};
-use crate::{Attempt, Epoch, SessionId, SessionState};
+use crate::{Attempt, DeadReason, Epoch, SessionId, SessionState};
 
 /// A random number that all attempts of one call share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -99,7 +99,9 @@ impl Transaction<'_> {
         let request_id = fence.and_then(|fence| fence.request_id);
         let mut is_repeat = false;
         self.update_session(id, |transaction, session| {
-            session.check_not_dead()?;
+            if session.dead_reason() != Some(DeadReason::VmUnsavable) {
+                session.check_not_dead()?;
+            }
             is_repeat = transaction.has_version4_rules()
                 && session.is_repeated_resume(&options, request_id);
             if options.host.is_none() && transaction.has_version4_rules() {
@@ -133,6 +135,7 @@ impl Transaction<'_> {
         if self.return_to_unsavable_vm(session, &options, fence)? {
             return Ok(());
         }
+        session.check_not_dead()?;
         if session.is_rollback_required() {
             let is_current =
                 options.epoch == Some(session.epoch) || is_bug_planted("r7_rollback_ignores_epoch");

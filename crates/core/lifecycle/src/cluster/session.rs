@@ -308,6 +308,7 @@ impl Session {
         }
         match self.activated.as_ref().map(|vm| vm.contact) {
             Some(Contact::Leased | Contact::Expired) => None,
+            Some(Contact::Lost) if self.is_vm_unsavable() => Some(DeadReason::VmUnsavable),
             Some(Contact::Lost) => Some(DeadReason::HostLost),
             None if self.is_unverified => Some(DeadReason::HostLost),
             None if self.saved.is_some() => Some(DeadReason::SnapshotCorrupt),

@@ -2,6 +2,7 @@
 //!
 //! The VM is kept like that of a lost host, until a client accepts the rollback. A resume that does
 //! not accept it returns to the VM, and its host reports it as present for each new attempt to save it.
+//! A session without a snapshot to roll back to is dead meanwhile, and any resume returns to its VM.
 
 use sandplane_testpoint::record_coverage;
 
@@ -10,16 +11,18 @@ use super::transaction::Transaction;
 use super::{LeaseState, Refusal, ResumeFence, ResumeOptions, Session};
 
 impl Session {
-    /// Returns whether it is idle although its host holds its VM, because that VM cannot be saved.
+    /// Returns whether it is idle or dead although its host holds its VM, because that VM cannot be saved.
     pub fn is_vm_unsavable(&self) -> bool {
         let unsavable_vm = self.extension().version4.unsavable_vm;
         self.activated.as_ref().is_some_and(|vm| Some(vm.placement.vm) == unsavable_vm)
     }
 
-    /// Gives up the eviction of the leased VM, which is frozen for it, if there is a rollback to offer.
+    /// Gives up the eviction of the leased VM, which is frozen for it. It waits while a rollback
+    /// could replace that VM with a damaged snapshot.
     pub(super) fn mark_vm_unsavable(&mut self) {
-        let can_roll_back = !self.is_unverified && self.saved().is_some_and(|it| !it.is_corrupt());
-        let Some(vm) = self.activated.as_mut().filter(|_| can_roll_back) else { return };
+        let is_rollback_unsafe = self.is_unverified
+            || (self.saved().is_some_and(|it| !it.is_corrupt()) && self.has_suspect_parent());
+        let Some(vm) = self.activated.as_mut().filter(|_| !is_rollback_unsafe) else { return };
         if vm.eviction.is_some_and(|eviction| eviction != Eviction::Exit) {
             record_coverage("unsavable_vm_kept");
             vm.contact = Contact::Lost;
@@ -36,8 +39,8 @@ impl Session {
 }
 
 impl Transaction<'_> {
-    /// Makes `session` active on its unsavable VM, unless `options` accept a rollback or that VM's agent
-    /// has no lease. Returns whether it did.
+    /// Makes `session` active on its unsavable VM, unless `options` accept a possible rollback or that
+    /// VM's agent has no lease. Returns whether it did.
     pub(super) fn return_to_unsavable_vm(
         &self,
         session: &mut Session,
@@ -45,7 +48,7 @@ impl Transaction<'_> {
         fence: Option<ResumeFence>,
     ) -> Result<bool, Refusal> {
         let is_return = session.is_vm_unsavable()
-            && !options.allow_rollback
+            && !(options.allow_rollback && session.is_rollback_required())
             && !session.is_unverified
             && session.starting.is_none();
         let Some(vm) = session.activated.as_ref().filter(|_| is_return) else { return Ok(false) };

@@ -39,6 +39,9 @@ impl VmMachine {
     /// Returns the next operation. The agent finishes it before it asks again, except for the
     /// background parts of `Restore` and `Upload`.
     pub fn next_action(&mut self, host: &HostView) -> Action {
+        if self.is_recorded_upload_running {
+            return Action::StopWork;
+        }
         if self.intent() == Some(Intent::Retire) {
             return self.next_retirement_action();
         }

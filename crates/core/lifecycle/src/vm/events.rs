@@ -100,7 +100,7 @@ impl VmMachine {
             _ if self.get_drain_ready_time().is_some_and(|time| time <= host.now) => {
                 Some(VmEvent::DrainReady)
             }
-            _ if self.is_unsavable(assignment, host) => {
+            _ if self.is_unsavable(host) => {
                 self.get_leased_assignment(host).map(|_| VmEvent::Unsavable)
             }
             _ if self.get_leased_assignment(host).is_some() => {

@@ -34,6 +34,7 @@ use self::drain::DeferredDrain;
 pub use self::permit::DestroyPermit;
 use self::read_back::EndedReadBacks;
 pub use self::read_back::ReadBackPlan;
+pub use self::stored::KeptSnapshot;
 use self::unsavable::UnreadableCaptures;
 use self::uploads::{Damage, Upload};
 pub use self::uploads::{UploadPlan, UploadPriority};
@@ -41,7 +42,7 @@ use sandplane_testpoint::is_bug_planted;
 
 use crate::{
     Assignment, Attempt, ExitReason, HostLease, Incarnation, Instant, Intent, LeasePeriod,
-    ManifestDigest, RestoreFailure, StoredSnapshot, VmContents, VmKey,
+    ManifestDigest, RestoreFailure, VmContents, VmKey,
 };
 
 /// The state of the host that a VM's decisions depend on.
@@ -113,7 +114,7 @@ pub enum Observation {
     /// `Find` learned that the machine has rebooted, or is a clone of the one that runs the VM.
     MachineRebooted,
     /// `Find` learned that an earlier agent has stored this snapshot, and continues.
-    EarlierUpload(StoredSnapshot),
+    EarlierUpload(KeptSnapshot),
     /// `Destroy` succeeded.
     Destroyed {
         /// Whether the driver verified that the VM's process has ended.
@@ -170,6 +171,8 @@ pub struct VmMachine {
     found_contents: VmContents,
     eviction: Option<Eviction>,
     upload: Option<Upload>,
+    /// Whether the agent still runs an upload that is recorded. A search can find its manifest early.
+    is_recorded_upload_running: bool,
     /// The newest upload that was completely stored, whether it has been recorded or stopped since.
     last_stored: Option<Upload>,
     upload_count: u64,
@@ -208,6 +211,7 @@ impl VmMachine {
             found_contents: VmContents::Unknown,
             eviction: None,
             upload: None,
+            is_recorded_upload_running: false,
             last_stored: None,
             upload_count: 0,
             checkpoints: Checkpoints::new(now),
@@ -267,6 +271,11 @@ impl VmMachine {
     /// Returns whether the VM's process has verifiably ended, and its files are still kept.
     pub fn has_exited(&self) -> bool {
         self.process == Process::Exited
+    }
+
+    /// Returns whether the VM is not retired, and its process is neither found nor known as absent.
+    pub fn is_awaiting_find(&self) -> bool {
+        self.process == Process::Unchecked && self.intent() != Some(Intent::Retire)
     }
 
     /// Returns whether the VM is gone from the host.
@@ -374,6 +383,7 @@ impl VmMachine {
             Observation::Rebooted(count) => self.reboot_count = self.reboot_count.max(count),
             Observation::ExitReason(reason) => self.exit_reason = Some(reason),
             Observation::WorkStopped => {
+                self.is_recorded_upload_running = false;
                 self.end_upload();
                 if self.process == Process::Restoring {
                     self.process = Process::Absent;

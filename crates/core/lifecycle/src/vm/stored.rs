@@ -4,12 +4,29 @@
 //! latest writes, unless an upload in flight can replace it.
 
 use sandplane_testpoint::record_coverage;
+use serde::{Deserialize, Serialize};
 
 use super::{Process, Upload, VmMachine};
-use crate::{Instant, Intent, SnapshotPurpose, StoredSnapshot};
+use crate::{Incarnation, Instant, Intent, SnapshotPurpose, StoredSnapshot};
+
+/// What a later agent needs to report a VM's newest stored snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptSnapshot {
+    /// The snapshot.
+    pub stored: StoredSnapshot,
+    /// The incarnation of the assignment under which `stored.purpose` holds. It is later than that of
+    /// `stored.id` once another agent has adopted the VM.
+    pub incarnation: Incarnation,
+}
 
 impl VmMachine {
-    /// Returns what a later agent needs to report the newest stored snapshot.
+    /// Returns the record of the newest stored snapshot for a later agent.
+    pub fn get_kept_snapshot(&self) -> Option<KeptSnapshot> {
+        let incarnation = self.assignment()?.incarnation;
+        Some(KeptSnapshot { stored: self.get_stored_snapshot()?, incarnation })
+    }
+
+    /// Returns the newest stored snapshot.
     pub fn get_stored_snapshot(&self) -> Option<StoredSnapshot> {
         let upload =
             self.upload.iter().chain(&self.last_stored).find(|it| it.manifest.is_some())?;
@@ -24,13 +41,13 @@ impl VmMachine {
         })
     }
 
-    /// Keeps `stored`, which an earlier agent uploaded. This agent has not reported the VM yet.
+    /// Keeps `kept`, which an earlier agent uploaded. This agent has not reported the VM yet.
     ///
-    /// `stored` can come from an old disk. It is the VM's last state only if the VM had exited, or if
+    /// `kept` can come from an old disk. It is the VM's last state only if the VM had exited, or if
     /// its eviction is still in progress, since only the end of that lets the VM run again. Attempts
     /// can repeat after a restore from a backup, and incarnations cannot.
-    pub(super) fn adopt_stored_snapshot(&mut self, stored: StoredSnapshot, now: Instant) {
-        let StoredSnapshot { id, manifest, parent, basis, checkpoint, purpose } = stored;
+    pub(super) fn adopt_stored_snapshot(&mut self, kept: KeptSnapshot, now: Instant) {
+        let StoredSnapshot { id, manifest, parent, basis, checkpoint, purpose } = kept.stored;
         let Some(assignment) = self.assignment().filter(|it| it.vm == id.vm) else { return };
         let current_attempt = match assignment.intent {
             Intent::Evict { attempt, .. } => Some(attempt),
@@ -39,7 +56,7 @@ impl VmMachine {
         let is_latest_state = match purpose {
             SnapshotPurpose::Exit => true,
             SnapshotPurpose::Eviction(attempt) => {
-                Some(attempt) == current_attempt && id.incarnation == assignment.incarnation
+                Some(attempt) == current_attempt && kept.incarnation == assignment.incarnation
             }
             SnapshotPurpose::Checkpoint => false,
         };

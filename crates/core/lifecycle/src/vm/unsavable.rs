@@ -1,9 +1,9 @@
-//! Deciding that a VM cannot be saved for now, so that a client can choose a rollback.
+//! Deciding that a VM cannot be saved for now, so that a client can return to it or choose a rollback.
 
 use std::time::Duration;
 
 use super::{HostView, Process, VmMachine};
-use crate::{Assignment, Instant};
+use crate::Instant;
 
 /// A VM is unsavable once this many captures in a row were unreadable.
 const MAX_UNREADABLE_CAPTURES: u32 = 3;
@@ -29,12 +29,10 @@ impl UnreadableCaptures {
 }
 
 impl VmMachine {
-    /// Returns whether the VM's eviction cannot end, and the session has a snapshot to roll back to.
-    pub(super) fn is_unsavable(&self, assignment: &Assignment, host: &HostView) -> bool {
+    /// Returns whether the VM's eviction cannot end.
+    pub(super) fn is_unsavable(&self, host: &HostView) -> bool {
         self.unreadable_captures.retry_time.is_some_and(|time| host.now < time)
             && self.is_eviction_accepted()
             && self.process == Process::Alive(super::RunState::Frozen)
-            && assignment.saved.is_some()
-            && !assignment.is_rewrite_required
     }
 }

@@ -202,7 +202,9 @@ impl VmMachine {
         if upload.basis == SnapshotBasis::Full {
             self.damage = Damage::None;
         }
-        self.upload = self.can_become_final(&upload, assignment).then_some(upload);
+        let can_become_final = self.can_become_final(&upload, assignment);
+        self.is_recorded_upload_running |= !can_become_final && upload.manifest.is_none();
+        self.upload = can_become_final.then_some(upload);
     }
 
     /// Returns whether `upload`, which `assignment` shows as saved, is to be reported again as final.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use sandplane_lifecycle::Incarnation;
 use sandplane_protocol::node::{LogPosition, Register};
 use sandplane_runtime::{ObjectStore, Runtime};
-use sandplane_snapshot::{ObjectCache, SnapshotEngine};
+use sandplane_snapshot::{CachePin, ObjectCache, SnapshotEngine};
 use sandplane_testpoint::is_bug_planted;
 use sandplane_vm::VmDriver;
 
@@ -14,12 +14,14 @@ use crate::health::HealthMonitor;
 use crate::host::Host;
 use crate::{AgentError, HostConfig};
 
+/// `cache_pin` lasts until each listed VM has its own pin, because only the assignments show which
+/// cached files may be the only intact copies.
 pub(crate) async fn register_host(
     config: HostConfig,
     runtime: Runtime,
     driver: Arc<dyn VmDriver>,
     store: Arc<dyn ObjectStore>,
-    cache: Arc<ObjectCache>,
+    (cache, cache_pin): (Arc<ObjectCache>, CachePin),
     health_monitor: HealthMonitor,
     log_position: Option<LogPosition>,
 ) -> Result<Arc<Host>, AgentError> {
@@ -54,5 +56,6 @@ pub(crate) async fn register_host(
     );
     let host = Host::new(config, runtime, driver, engine, &registration, health_monitor);
     host.load_vms(own_vms, registration.update);
+    drop(cache_pin);
     Ok(host)
 }

@@ -1,6 +1,7 @@
 //! The tasks that restore, page and save one VM.
 
 pub(crate) mod access_sampler;
+pub(crate) mod cache_pins;
 pub(crate) mod driver_progress;
 pub(crate) mod paging;
 mod read_back;

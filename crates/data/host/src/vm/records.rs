@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sandplane_lifecycle::{DestroyPermit, Incarnation, StoredSnapshot};
+use sandplane_lifecycle::{DestroyPermit, Incarnation, KeptSnapshot};
 use sandplane_protocol::node::HostIdentity;
 use sandplane_vm::{AgentKey, VmDriver, VmError};
 
@@ -52,7 +52,7 @@ pub(crate) async fn destroy_vm(
 }
 
 /// Writes the VM's stored snapshot in the background, so that its report does not wait for the disk.
-pub(crate) fn keep_stored_snapshot(host: &Host, slot: &VmSlot, snapshot: StoredSnapshot) {
+pub(crate) fn keep_stored_snapshot(host: &Host, slot: &VmSlot, snapshot: KeptSnapshot) {
     let (driver, vm) = (host.driver.clone(), slot.key.clone());
     host.runtime.spawn_detached(async move {
         if let Err(error) = driver.write_stored_snapshot(&vm, snapshot).await {

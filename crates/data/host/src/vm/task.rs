@@ -8,7 +8,8 @@ use futures::future::{self, BoxFuture, Fuse};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, select_biased};
 use sandplane_lifecycle::{
-    Action, DirtySizes, ExitReason, Instant, Observation, SnapshotId, SnapshotPurpose, VmContents,
+    Action, DirtySizes, ExitReason, Incarnation, Instant, Observation, SnapshotId, SnapshotPurpose,
+    VmContents,
 };
 use sandplane_runtime::Backoff;
 use sandplane_snapshot::{VmStart, read_vm_origin};
@@ -41,8 +42,8 @@ struct VmTask {
     backoff: Option<Backoff>,
     /// The saved snapshot at the restore. `None` if an earlier agent restored the VM.
     restored_base: Option<Option<SnapshotId>>,
-    /// The purpose with which the stored snapshot was last kept for the next agent.
-    kept_purpose: SnapshotPurpose,
+    /// The purpose and the incarnation with which the stored snapshot was last kept for the next agent.
+    kept_purpose: Option<(SnapshotPurpose, Incarnation)>,
 }
 
 /// Drives a VM until it is destroyed.
@@ -55,7 +56,7 @@ pub(crate) async fn run_vm_task(host: Arc<Host>, slot: Arc<VmSlot>) {
         events: None,
         backoff: None,
         restored_base: None,
-        kept_purpose: SnapshotPurpose::Checkpoint,
+        kept_purpose: None,
     };
     let mut read_backs = ReadBackRunner::default();
     let mut storage_task = None;
@@ -218,9 +219,10 @@ impl VmTask {
 
     /// Keeps the stored snapshot for the next agent if it `is_new`, or is final for a new reason.
     fn update_stored_snapshot(&mut self, is_new: bool) {
-        let Some(snapshot) = self.slot.machine.lock().get_stored_snapshot() else { return };
-        let purpose = snapshot.purpose;
-        if is_new || ![SnapshotPurpose::Checkpoint, self.kept_purpose].contains(&purpose) {
+        let Some(snapshot) = self.slot.machine.lock().get_kept_snapshot() else { return };
+        let is_final = snapshot.stored.purpose != SnapshotPurpose::Checkpoint;
+        let purpose = Some((snapshot.stored.purpose, snapshot.incarnation));
+        if is_new || (is_final && purpose != self.kept_purpose) {
             self.kept_purpose = purpose;
             keep_stored_snapshot(&self.host, &self.slot, snapshot);
         }

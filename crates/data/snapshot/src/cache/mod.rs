@@ -63,6 +63,18 @@ impl ObjectCache {
     /// files whose names identify no owner. Other files are left alone. A directory that cannot be
     /// read gives an empty cache.
     pub async fn open(runtime: Runtime, disk: Arc<dyn Disk>, capacity_bytes: u64) -> Arc<Self> {
+        let (cache, pin) = Self::open_pinned(runtime, disk, capacity_bytes).await;
+        drop(pin);
+        cache.reserve_space(0).await;
+        cache
+    }
+
+    /// Like [`Self::open`], but evicts none of the present files while the returned pin exists.
+    pub async fn open_pinned(
+        runtime: Runtime,
+        disk: Arc<dyn Disk>,
+        capacity_bytes: u64,
+    ) -> (Arc<Self>, CachePin) {
         let cache = Self {
             runtime,
             disk,
@@ -80,8 +92,8 @@ impl ObjectCache {
             tracing::warn!(%error, "cannot list the cache directory");
             cache.has_orphaned_files.store(true, Ordering::Relaxed);
         }
-        cache.reserve_space(0).await;
-        Arc::new(cache)
+        let pin = cache.pin_all_files();
+        (Arc::new(cache), pin)
     }
 
     /// Indexes the files to keep, and removes the other cache files.
@@ -101,7 +113,6 @@ impl ObjectCache {
                 self.index.lock().record_use(&name, length);
             }
         }
-        self.index.lock().evict_entries(self.capacity_bytes);
         self.remove_files(names).await;
         Ok(())
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use sandplane_lifecycle::SnapshotRef;
 
+use super::ObjectCache;
 use super::names::format_owner_prefix;
 use crate::SnapshotEngine;
 
@@ -12,6 +13,14 @@ use crate::SnapshotEngine;
 pub struct CachePin {
     /// Each pinned entry of the index has a weak reference to this.
     token: Arc<()>,
+}
+
+impl ObjectCache {
+    pub(super) fn pin_all_files(&self) -> CachePin {
+        let pin = CachePin { token: Arc::default() };
+        self.index.lock().pin_entries("", &pin.token);
+        pin
+    }
 }
 
 impl SnapshotEngine {

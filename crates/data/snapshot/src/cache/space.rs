@@ -58,8 +58,8 @@ impl SnapshotEngine {
 }
 
 impl ObjectCache {
-    /// Evicts files whenever other writers reduce the free space below the reserve. Never
-    /// completes.
+    /// Evicts files whenever other writers reduce the free space below the reserve, or files that were
+    /// pinned exceed the capacity. Never completes.
     pub async fn watch_free_space(self: Arc<Self>) {
         loop {
             let available_bytes = self.reserve_space(0).await.unwrap_or(u64::MAX);
@@ -69,7 +69,7 @@ impl ObjectCache {
     }
 
     /// Adds `write_bytes` to `started_write_bytes`, and evicts files until those writes leave the
-    /// reserve free or the cache is empty. Returns the available bytes, if they are known.
+    /// reserve free and the capacity is met, or the cache is empty. Returns the available bytes, if they are known.
     pub(super) async fn reserve_space(&self, write_bytes: u64) -> Option<u64> {
         let _guard = self.space_check.lock().await;
         self.started_write_bytes.fetch_add(write_bytes, Ordering::Relaxed);
@@ -85,7 +85,7 @@ impl ObjectCache {
                 let usable_bytes = index.get_total_bytes().saturating_add(space.available_bytes);
                 let limit_bytes = usable_bytes.saturating_sub(required_bytes);
                 self.space_limit_bytes.store(limit_bytes, Ordering::Relaxed);
-                index.evict_entries(limit_bytes)
+                index.evict_entries(limit_bytes.min(self.capacity_bytes))
             };
             if evicted_names.is_empty() {
                 return Some(space.available_bytes);

@@ -37,13 +37,23 @@ impl SnapshotEngine {
 
     /// Reads and checks everything that a restore of `snapshot` needs, template data included.
     pub async fn verify(&self, snapshot: &SnapshotRef) -> Result<(), RestoreError> {
-        let operation = Operation::new(&self.shared);
-        let manifest = operation.read_manifest(snapshot, None).await?;
-        operation.copy_snapshot(snapshot, &manifest, None).await
+        Operation::new(&self.shared).verify_snapshot(snapshot).await
+    }
+
+    /// Like [`Self::verify`], but waits during a store outage, and reports an object that stays
+    /// unreadable while the store answers as corrupt.
+    pub async fn verify_readable(&self, snapshot: &SnapshotRef) -> Result<(), RestoreError> {
+        let operation = Operation::new(&self.shared).with_unreadable_objects_rejected();
+        operation.verify_snapshot(snapshot).await
     }
 }
 
 impl Operation<'_> {
+    async fn verify_snapshot(&self, snapshot: &SnapshotRef) -> Result<(), RestoreError> {
+        let manifest = self.read_manifest(snapshot, None).await?;
+        self.copy_snapshot(snapshot, &manifest, None).await
+    }
+
     async fn copy_snapshot(
         &self,
         snapshot: &SnapshotRef,

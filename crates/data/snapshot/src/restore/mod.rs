@@ -71,7 +71,7 @@ impl SnapshotEngine {
         let fetch = WorkingSetFetch::start(&self.shared, snapshot);
         let operation = Operation::for_class(&self.shared, IoClass::WorkingSet);
         let manifest = std::pin::pin!(operation.read_source_manifest(snapshot, None));
-        let template = std::pin::pin!(operation.read_template(expected_template));
+        let template = std::pin::pin!(operation.read_template(expected_template, None));
         let (manifest, manifest_copy) = match future::select(manifest, template).await {
             Either::Left((manifest, template)) => {
                 let (manifest, copy) = manifest?;
@@ -82,7 +82,7 @@ impl SnapshotEngine {
             }
             Either::Right((_, manifest)) => manifest.await?,
         };
-        let source = operation.create_page_source(snapshot, &manifest).await?;
+        let source = operation.create_page_source(snapshot, &manifest, None).await?;
         source.get_template().inspect(|it| self.shared.templates.lock().record_restore(it));
         Ok(OpenSnapshot {
             engine: self.clone(),
@@ -153,15 +153,23 @@ impl SnapshotEngine {
         manifest_copy: Option<Bytes>,
     ) -> Result<Arc<PageSource>, RestoreError> {
         let operation = Operation::for_class(&self.shared, IoClass::WorkingSet);
-        let (manifest, _) = operation.read_source_manifest(snapshot, manifest_copy).await?;
-        operation.create_page_source(snapshot, &manifest).await.map(Arc::new)
+        let mut template_copy = manifest_copy.unwrap_or_default();
+        let own_copy =
+            template_copy.split_to(template_copy.len().min(snapshot.manifest.length as usize));
+        let (manifest, _) = operation.read_source_manifest(snapshot, Some(own_copy)).await?;
+        operation.create_page_source(snapshot, &manifest, Some(template_copy)).await.map(Arc::new)
     }
 }
 
 impl OpenSnapshot {
-    /// Returns the bytes of a session's manifest, with which a later agent can continue the restore.
+    /// Returns the bytes of a session's manifest followed by those of the template's, with which a
+    /// later agent can continue the restore.
     pub fn get_manifest_copy(&self) -> Option<Bytes> {
-        self.manifest_copy.clone()
+        let template = self.source.template.as_ref().map(|it| it.encoded_manifest.clone());
+        match (self.manifest_copy.clone(), template) {
+            (Some(own), Some(template)) => Some([own, template].concat().into()),
+            (own, template) => own.or(template),
+        }
     }
 
     /// Makes the new VM keep `lineage`.

@@ -20,6 +20,7 @@ use crate::store::requests::Operation;
 pub(crate) struct Template {
     pub(super) snapshot: SnapshotRef,
     manifest: Manifest,
+    pub(super) encoded_manifest: Bytes,
     pages: RoaringBitmap,
     pub(super) packs: Vec<PackPages>,
     /// Total length of `packs`.
@@ -93,13 +94,14 @@ impl PageSource {
 
 impl Operation<'_> {
     /// Returns the manifest of `snapshot`, and its bytes if it is a session's. A template is described
-    /// as an empty snapshot over it. `copy` is an earlier result.
+    /// as an empty snapshot over it. `copy` may hold the manifest's bytes.
     pub(super) async fn read_source_manifest(
         &self,
         snapshot: &SnapshotRef,
         copy: Option<Bytes>,
     ) -> Result<(Manifest, Option<Bytes>), RestoreError> {
-        match self.read_template(snapshot.snapshot_id().is_none().then_some(snapshot)).await? {
+        let template = snapshot.snapshot_id().is_none().then_some(snapshot);
+        match self.read_template(template, copy.clone()).await? {
             Some(template) => Ok((
                 Manifest { template: Some(snapshot.clone()), ..template.manifest.clone() },
                 None,
@@ -111,21 +113,25 @@ impl Operation<'_> {
         }
     }
 
+    /// `copy` may hold the bytes of the template's manifest.
     pub(super) async fn read_template(
         &self,
         snapshot: Option<&SnapshotRef>,
+        copy: Option<Bytes>,
     ) -> Result<Option<Arc<Template>>, RestoreError> {
         let Some(snapshot) = snapshot else { return Ok(None) };
         if let Some(template) = self.engine.templates.lock().find_template(snapshot) {
             return Ok(Some(template));
         }
-        let mut manifest = self.read_template_manifest(snapshot, None).await?;
+        let (mut manifest, encoded_manifest) =
+            self.read_template_manifest(snapshot, None, copy).await?;
         let pages = manifest.compute_stored_pages();
         let packs = PackPages::from_manifest(&manifest, &snapshot.origin);
         manifest.packs.clear();
         let stored_bytes = packs.iter().map(|pack| pack.pack.length()).sum();
         let (snapshot, copy) = (snapshot.clone(), TemplateCopy::default());
-        let template = Template { snapshot, manifest, pages, packs, stored_bytes, copy };
+        let template =
+            Template { snapshot, manifest, encoded_manifest, pages, packs, stored_bytes, copy };
         Ok(Some(self.engine.templates.lock().add_template(template)))
     }
 
@@ -133,8 +139,9 @@ impl Operation<'_> {
         &self,
         snapshot: &SnapshotRef,
         manifest: &Manifest,
+        template_copy: Option<Bytes>,
     ) -> Result<PageSource, RestoreError> {
-        let template = self.read_template(manifest.template.as_ref()).await?;
+        let template = self.read_template(manifest.template.as_ref(), template_copy).await?;
         let own_pages = manifest.compute_stored_pages();
         let mut template_pages = RoaringBitmap::new();
         if let Some(template) = &template {

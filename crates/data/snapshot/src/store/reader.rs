@@ -139,21 +139,23 @@ impl Operation<'_> {
         geometry: Geometry,
     ) -> Result<Vec<PackPages>, RestoreError> {
         let Some(template) = template else { return Ok(Vec::new()) };
-        let manifest = self.read_template_manifest(template, Some(geometry)).await?;
+        let (manifest, _) = self.read_template_manifest(template, Some(geometry), None).await?;
         Ok(PackPages::from_manifest(&manifest, &template.origin))
     }
 
+    /// Like [`Self::read_encoded_manifest`], for a template.
     pub(crate) async fn read_template_manifest(
         &self,
         template: &SnapshotRef,
         geometry: Option<Geometry>,
-    ) -> Result<Manifest, RestoreError> {
-        let manifest = self.read_manifest(template, geometry).await?;
+        copy: Option<Bytes>,
+    ) -> Result<(Manifest, Bytes), RestoreError> {
+        let (manifest, data) = self.read_encoded_manifest(template, geometry, copy).await?;
         if manifest.template.is_some() {
             let key = self.engine.keys.format_manifest_key(template);
             return Err(RestoreError::Incompatible(format!("template {key} has a template")));
         }
-        Ok(manifest)
+        Ok((manifest, data))
     }
 
     /// Plans, one pack at a time, the range reads that fetch the pages of `sources`.

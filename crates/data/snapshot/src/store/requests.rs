@@ -48,7 +48,7 @@ pub(crate) struct Operation<'a> {
     /// The cache through which it reads.
     pub(crate) cache: Option<&'a Arc<ObjectCache>>,
     /// Whether an object that stays unreadable while the store answers counts as damaged. It is set
-    /// only where the result is that a VM stores its pages again.
+    /// only where the result is that a VM stores its pages again, or where a VM has failed to.
     pub(crate) rejects_unreadable_objects: bool,
     /// Whether its objects can be collected meanwhile. A missing one then fails its read at once, and
     /// is not counted as invalid.

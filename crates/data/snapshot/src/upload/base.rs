@@ -266,7 +266,7 @@ impl Upload<'_> {
     pub(super) async fn verify_template_manifest(&self, base: &Base) -> Result<(), AttemptError> {
         let may_be_cached = self.cached_operation.cache.is_some() && self.rewrite.is_none();
         if let Some(template) = base.template.as_ref().filter(|_| may_be_cached) {
-            self.operation.read_template_manifest(template, Some(self.geometry)).await?;
+            self.operation.read_template_manifest(template, Some(self.geometry), None).await?;
         }
         Ok(())
     }

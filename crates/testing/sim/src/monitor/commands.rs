@@ -374,7 +374,10 @@ impl Change<'_> {
         let record = self.record;
         // `check_verdict` examines the cause of `snapshot_corrupt`.
         let is_given_up = record.is_rollback_required()
-            || matches!(record.dead_reason(), Some(DeadReason::VmExited | DeadReason::HostLost));
+            || matches!(
+                record.dead_reason(),
+                Some(DeadReason::VmExited | DeadReason::HostLost | DeadReason::VmUnsavable)
+            );
         if !is_given_up || !record.exists() {
             return Ok(());
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use sandplane_lifecycle::{ClusterId, Integrity, LogIndex, SavedSnapshot, Session, SessionState};
 use sandplane_runtime_sim::ObjectDamage;
 use sandplane_testpoint::record_coverage;
-use sandplane_vm::Geometry;
+use sandplane_vm::{Geometry, PageFault, PageSets};
 
 use super::restore::{StoreView, find_unreadable_page};
 use super::truth::{CaptureTruth, SessionTruth, VmTruth};
@@ -210,16 +210,25 @@ fn check_held_pages(
     geometry: Geometry,
     (vm, capture): (&VmTruth, &CaptureTruth),
 ) -> Result<(), Finding> {
-    // A manifest holds no page. That of a template is needed while the VM lacks a page of it.
-    let absent_pages = [0, 1].map(|it| &capture.missing_pages[it] | &capture.lost_pages[it]);
-    let lacks_pages = absent_pages.iter().any(|pages| !pages.is_empty());
-    let mut damage = view.damage.clone();
-    damage.retain(|key, _| !lacks_pages || key.ends_with(".pack"));
-    if damage.is_empty() || vm.has_crashed {
+    if view.damage.is_empty() || vm.has_crashed {
         return Ok(());
     }
-    let view = StoreView { damage: &damage, ..view };
-    let page = find_unreadable_page(view, &saved.snapshot, geometry, &absent_pages);
+    let contains = |pages: &PageSets, it: PageFault| pages[it.device as usize].contains(it.page);
+    let is_lost = |page| contains(&capture.lost_pages, page);
+    let mut pack_damage = view.damage.clone();
+    pack_damage.retain(|key, _| key.ends_with(".pack"));
+    let pack_view = StoreView { damage: &pack_damage, ..view };
+    // A manifest holds no page. That of a template is needed while the VM lacks a page of it. A lost
+    // page counts as lacking only if no pack can repair it.
+    let lacks_pages = capture.missing_pages.iter().any(|pages| !pages.is_empty())
+        || find_unreadable_page(pack_view, &saved.snapshot, geometry, is_lost).is_some();
+    let view = if lacks_pages { pack_view } else { view };
+    let damage = view.damage;
+    if damage.is_empty() {
+        return Ok(());
+    }
+    let is_held = |page| !contains(&capture.missing_pages, page) && !is_lost(page);
+    let page = find_unreadable_page(view, &saved.snapshot, geometry, is_held);
     require!(
         page.is_none(),
         P2,

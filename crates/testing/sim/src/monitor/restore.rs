@@ -18,7 +18,7 @@ use sandplane_runtime::{
 };
 use sandplane_runtime_sim::{ObjectDamage, SimStore};
 use sandplane_snapshot::{EngineConfig, RestoreError, SnapshotEngine};
-use sandplane_vm::{Device, Geometry, MissingPages, PageFault, PageSets, Vm};
+use sandplane_vm::{Device, Geometry, MissingPages, PageFault, Vm};
 use sandplane_vm_sim::{MachineConfig, SimVm, VmMachine};
 
 use super::truth::Contents;
@@ -93,12 +93,12 @@ impl StoreView<'_> {
     }
 }
 
-/// Returns a page of `snapshot` that is not in `skipped_pages` and cannot be loaded from `view`.
+/// Returns a page of `snapshot` that satisfies `is_selected` and cannot be loaded from `view`.
 pub(super) fn find_unreadable_page(
     view: StoreView<'_>,
     snapshot: &SnapshotRef,
     geometry: Geometry,
-    skipped_pages: &PageSets,
+    is_selected: impl Fn(PageFault) -> bool,
 ) -> Option<PageFault> {
     let is_unreadable = |&fault: &PageFault| {
         let result = view.run_on_empty_host(geometry, async |engine, vm| {
@@ -117,10 +117,10 @@ pub(super) fn find_unreadable_page(
     let sizes = [geometry.size.memory_bytes, geometry.size.disk_bytes];
     let list_pages = |(device, byte_count): (Device, u64)| {
         let pages = 0..byte_count.div_ceil(geometry.page_bytes.into()) as u32;
-        let held_pages = pages.filter(move |&page| !skipped_pages[device as usize].contains(page));
-        held_pages.map(move |page| PageFault { device, page })
+        pages.map(move |page| PageFault { device, page })
     };
-    Device::ALL.into_iter().zip(sizes).flat_map(list_pages).find(is_unreadable)
+    let pages = Device::ALL.into_iter().zip(sizes).flat_map(list_pages);
+    pages.filter(|&page| is_selected(page)).find(is_unreadable)
 }
 
 /// Returns a runtime outside the simulated world, whose futures `block_on` completes at once.

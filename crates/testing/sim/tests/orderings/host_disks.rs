@@ -4,10 +4,10 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{join, select};
-use sandplane_lifecycle::{SessionState, VmEvent};
+use sandplane_lifecycle::{DeadReason, SessionState, VmEvent};
 use sandplane_protocol::guest::Device;
 use sandplane_runtime_sim::{MessageAction, ObjectDamage};
-use sandplane_sim::ClusterConfig;
+use sandplane_sim::{ClusterConfig, Node};
 use sandplane_vm_sim::{DiskLoss, Faults};
 
 use crate::damage::create_lazy_session;
@@ -118,6 +118,15 @@ fn list_packs(script: &Script, directory: &str) -> Vec<String> {
 
 #[test]
 fn only_intact_copy_of_a_template_stays_cached_until_its_rewrite_is_saved() {
+    check_only_intact_copy_stays_cached(false);
+}
+
+#[test]
+fn only_intact_copy_of_a_template_stays_cached_across_an_agent_restart() {
+    check_only_intact_copy_stays_cached(true);
+}
+
+fn check_only_intact_copy_stays_cached(restarts_agent: bool) {
     const MEMORY_BYTES: u64 = 16 * 4096;
     run_script(&create_paging_config(), &[], async |script| {
         let (id, vm) = create_lazy_session(script, MEMORY_BYTES).await;
@@ -130,6 +139,14 @@ fn only_intact_copy_of_a_template_stays_cached_until_its_rewrite_is_saved() {
         script.sleep(Duration::from_secs(2)).await;
         let disk = script.cluster.get_machine(FIRST_HOST).disk();
         disk.set_full(true);
+        if restarts_agent {
+            // The new agent gets no answer from its VMs at first.
+            script.cluster.kill_node(FIRST_HOST);
+            script.cluster.set_paused(FIRST_HOST, false, true);
+            script.cluster.start_node(FIRST_HOST);
+            script.sleep(Duration::from_secs(2)).await;
+            script.cluster.set_paused(FIRST_HOST, false, false);
+        }
         script.sleep(Duration::from_secs(10)).await;
         let count_files = || {
             let names = disk.list_file_names();
@@ -186,5 +203,58 @@ fn eviction_saves_the_work_of_a_vm_whose_lost_page_has_a_damaged_copy() {
         script.client.verify_session(&script.id).await.unwrap();
         script.sleep(Duration::from_secs(5)).await;
         script.check_saved_contents().await;
+    });
+}
+
+/// Makes no recorded call, because the history's checker expects no damage.
+async fn wait_for_death(script: &Script, expected: DeadReason) {
+    let get_reason =
+        || script.cluster.read_committed_state(|it| it.get_session(&script.id)?.dead_reason());
+    script.wait_until(expected.as_str(), || get_reason() == Some(expected)).await;
+}
+
+#[test]
+fn eviction_gives_up_and_keeps_a_vm_whose_lost_unsaved_page_has_a_damaged_copy() {
+    run_script(&ClusterConfig { cache_bytes: 0, ..create_config() }, &[], async |script| {
+        script.save_checkpoint().await;
+        let key = list_packs(script, "/sessions/").pop().unwrap();
+        for page in 0..2 {
+            script.write_page(page).await;
+        }
+        let guest = script.client.open_guest(&script.id);
+        let expected = guest.read(Device::Memory, 4096, 4096).await.unwrap().data;
+        script.cluster.damage_object(&key, ObjectDamage::InvertedByte(2000));
+        lose_memory_page(script, 0);
+        script.client.verify_session(&script.id).await.unwrap();
+        script.start_eviction().await;
+        wait_for_death(script, DeadReason::VmUnsavable).await;
+        script.resume_session(None).await;
+        assert_eq!(guest.read(Device::Memory, 4096, 4096).await.unwrap().data, expected);
+        script.client.delete_session(&script.id, None).await.unwrap();
+    });
+}
+
+#[test]
+fn incomplete_snapshot_is_corrupt_while_the_store_cannot_return_its_inherited_pack() {
+    run_script(&ClusterConfig { cache_bytes: 0, ..create_config() }, &[], async |script| {
+        script.save_checkpoint().await;
+        let key = list_packs(script, "/sessions/").pop().unwrap();
+        script.cluster.damage_object(&key, ObjectDamage::InvertedByte(2000));
+        lose_memory_page(script, 0);
+        script.write_page(1).await;
+        // No coordinator reads the pack before it is unreadable.
+        (1..=3).for_each(|number| script.set_store_blocked(Node::Replica(number), true));
+        script.start_eviction().await;
+        script.wait_until("the eviction", || script.count_vms() == 0).await;
+        script.cluster.damage_object(&key, ObjectDamage::Unreadable);
+        script.sleep(Duration::from_secs(200)).await;
+        assert_eq!(script.get_session().await.state, SessionState::Idle, "an outage is no damage");
+        (1..=3).for_each(|number| script.set_store_blocked(Node::Replica(number), false));
+        wait_for_death(script, DeadReason::SnapshotCorrupt).await;
+        let session = script.client.verify_session(&script.id).await.unwrap();
+        assert_eq!(session.state, SessionState::Dead);
+        script.cluster.repair_objects();
+        script.resume_session(None).await;
+        script.check_contents(2).await;
     });
 }

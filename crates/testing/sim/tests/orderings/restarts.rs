@@ -131,3 +131,32 @@ fn a_stored_snapshot_is_final_after_an_outage_longer_than_the_lease_unless_its_v
         });
     }
 }
+
+#[test]
+fn a_stored_final_snapshot_stays_final_across_agent_restarts_unless_its_vm_has_run() {
+    for has_run in [false, true] {
+        run_script(&create_config(), &[], async |script| {
+            let cluster = &script.cluster;
+            store_unrecorded_snapshot(script).await;
+            script.set_store_blocked(FIRST_HOST, true);
+            for _ in 0..2 {
+                cluster.kill_node(FIRST_HOST);
+                script.clear_filter();
+                cluster.start_node(FIRST_HOST);
+                script.sleep(TIMEOUTS.suspect_timeout).await;
+            }
+            if has_run {
+                script.resume_session(None).await;
+                script.write_page(1).await;
+                script.start_eviction().await;
+            }
+            cluster.cut_power(FIRST_HOST);
+            script.set_store_blocked(FIRST_HOST, false);
+            cluster.start_node(FIRST_HOST);
+            match has_run {
+                true => assert!(script.wait_for_state(SessionState::Idle).await.rollback_required),
+                false => script.check_saved_contents().await,
+            }
+        });
+    }
+}

@@ -302,9 +302,11 @@ impl LifecycleModel {
         let has_snapshot = view.saved_snapshot.is_some();
         match view.dead_reason {
             // A session whose snapshot is corrupt shows `host_lost` while its VM may return.
-            Some(DeadReason::SnapshotCorrupt | DeadReason::HostLost)
+            Some(DeadReason::SnapshotCorrupt | DeadReason::HostLost | DeadReason::VmUnsavable)
                 if self.is_damage_allowed && has_snapshot => {}
-            Some(reason @ (DeadReason::VmExited | DeadReason::HostLost)) => {
+            Some(
+                reason @ (DeadReason::VmExited | DeadReason::HostLost | DeadReason::VmUnsavable),
+            ) => {
                 require!(
                     !has_snapshot && !must_have_snapshot(operation, before),
                     NeedlessDeath,
@@ -370,7 +372,10 @@ impl LifecycleModel {
 
 fn is_permanently_dead(view: &SessionView) -> bool {
     view.state == SessionState::Dead
-        && !matches!(view.dead_reason, Some(DeadReason::HostLost | DeadReason::SnapshotCorrupt))
+        && !matches!(
+            view.dead_reason,
+            Some(DeadReason::HostLost | DeadReason::SnapshotCorrupt | DeadReason::VmUnsavable)
+        )
 }
 
 fn must_have_snapshot(operation: &Operation, before: &Knowledge) -> bool {

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use sandplane_lifecycle::{
-    DestroyPermit, Instant, LeasePeriod, SnapshotId, StoredSnapshot, VmKey, VmSize,
+    DestroyPermit, Instant, KeptSnapshot, LeasePeriod, SnapshotId, VmKey, VmSize,
 };
 use sandplane_runtime::{Request, Response};
 use sandplane_vm::{
@@ -81,12 +81,12 @@ impl VmDriver for WindowDriver {
     async fn write_stored_snapshot(
         &self,
         key: &VmKey,
-        snapshot: StoredSnapshot,
+        snapshot: KeptSnapshot,
     ) -> Result<(), VmError> {
         self.0.write_stored_snapshot(key, snapshot).await
     }
 
-    async fn read_stored_snapshot(&self, key: &VmKey) -> Option<StoredSnapshot> {
+    async fn read_stored_snapshot(&self, key: &VmKey) -> Option<KeptSnapshot> {
         self.0.read_stored_snapshot(key).await
     }
 

@@ -247,11 +247,11 @@ fn snapshot_of_an_earlier_agent_is_final_at_an_exit_unless_the_vm_has_run_since(
     for has_run in [false, true] {
         let mut agent = Agent::with_second_upload();
         agent.observe(Observation::Uploaded(MANIFEST));
-        let stored = agent.machine.get_stored_snapshot().unwrap();
+        let kept = agent.machine.get_kept_snapshot().unwrap();
         let mut cluster = agent.cluster;
         cluster.register_host("a");
         let mut agent = Agent::start(cluster, true);
-        agent.perform(Action::Find, Observation::EarlierUpload(stored.clone()));
+        agent.perform(Action::Find, Observation::EarlierUpload(kept.clone()));
         agent.observe(Observation::Found { is_frozen: true, contents: VmContents::Unknown });
         agent.perform(Action::Freeze, Observation::Frozen);
         agent.send_report();
@@ -268,7 +268,7 @@ fn snapshot_of_an_earlier_agent_is_final_at_an_exit_unless_the_vm_has_run_since(
         let session = agent.cluster.get_session();
         assert_eq!(
             (session.saved_id(), session.is_rollback_required()),
-            (Some(stored.id), has_run)
+            (Some(kept.stored.id), has_run)
         );
     }
 }
@@ -408,9 +408,8 @@ fn returns_to_a_draining_host_neither_await_nor_restart_the_read_back() {
     assert_eq!(agent.next_action(), Action::Freeze);
 }
 
-/// Returns an agent on a draining host that has reported its VM as unsavable.
-fn report_unsavable_vm() -> Agent {
-    let mut agent = Agent::with_second_upload();
+/// Drains the host of `agent`, which has an upload in flight, and reports its VM as unsavable.
+fn fail_captures(agent: &mut Agent) {
     let generation = agent.cluster.get_host("a").generation();
     agent.commit(Command::SetDraining { host: parse_name("a"), generation, is_draining: true });
     for count in 1..=3 {
@@ -422,6 +421,12 @@ fn report_unsavable_vm() -> Agent {
         }
     }
     agent.send_report();
+}
+
+/// Returns an agent on a draining host that has reported its VM as unsavable.
+fn report_unsavable_vm() -> Agent {
+    let mut agent = Agent::with_second_upload();
+    fail_captures(&mut agent);
     agent.cluster.assert_state(SessionState::Idle, 2);
     assert!(agent.cluster.get_session().is_rollback_required());
     assert_eq!(agent.cluster.get_host("a").state(), HostState::Draining);
@@ -449,6 +454,33 @@ fn resume_without_a_rollback_returns_to_an_unsavable_vm() {
 }
 
 #[test]
+fn any_resume_returns_to_an_unsavable_vm_whose_session_has_no_snapshot() {
+    for command in [Command::Resume(get_session_id(), ResumeOptions::default()), create_rollback(2)]
+    {
+        let mut agent = Agent::with_upload_in_flight();
+        fail_captures(&mut agent);
+        let dead_reason = agent.cluster.get_session().dead_reason();
+        assert_eq!(dead_reason, Some(DeadReason::VmUnsavable));
+        assert!(matches!(agent.next_action(), Action::Wait(_)));
+        agent.commit(command);
+        agent.perform(Action::Run(LeasePeriod(1)), Observation::Running(LeasePeriod(1)));
+        agent.admit_request(3).unwrap();
+        assert_eq!(agent.cluster.get_session().rollback_count(), 0);
+    }
+}
+
+#[test]
+fn no_rollback_is_offered_to_a_suspect_snapshot() {
+    let mut agent = Agent::with_second_upload();
+    agent.commit(Command::RequestVerification(get_session_id()));
+    agent.restart_as_rewrite();
+    let (session, event) = (get_session_id(), VmEvent::Unsavable);
+    let report = VmReport { session, vm: VmId(1), epoch: Epoch(1), event };
+    agent.commit(agent.cluster.wrap_report("a", report));
+    agent.cluster.assert_state(SessionState::Evicting, 1);
+}
+
+#[test]
 fn unsavable_vm_is_saved_once_its_pages_are_readable_again() {
     let mut agent = report_unsavable_vm();
     let delay = Duration::from_secs(10);
@@ -462,4 +494,23 @@ fn unsavable_vm_is_saved_once_its_pages_are_readable_again() {
     agent.send_report();
     agent.cluster.assert_state(SessionState::Idle, 3);
     assert!(!agent.cluster.get_session().is_rollback_required());
+}
+
+/// A coordinator's search can find a manifest while its host has yet to confirm the upload.
+#[test]
+fn upload_that_is_recorded_while_it_runs_is_stopped_before_the_next_action() {
+    for intent in [Intent::Retire, Intent::Serve { is_confirmed: true }] {
+        let mut agent = Agent::with_running_vm();
+        agent.commit(Command::Checkpoint(get_session_id(), Epoch(1)));
+        let UploadPlan { id, assignment, .. } = agent.start_upload();
+        let origin = SnapshotOrigin::Session { session: get_session_id(), id };
+        let saved = Some(SnapshotRef { origin, manifest: MANIFEST });
+        let assignment = Assignment { intent, saved, ..(*assignment).clone() };
+        agent.machine.assign(assignment.into(), agent.view.now);
+        agent.perform(Action::StopWork, Observation::WorkStopped);
+        match intent {
+            Intent::Retire => assert!(matches!(agent.next_action(), Action::Destroy(_))),
+            _ => assert_eq!(agent.start_upload().assignment.saved_id(), Some(id)),
+        }
+    }
 }

@@ -24,6 +24,7 @@ use tokio::sync::{Notify, OnceCell};
 pub(crate) use self::rewrite::MissingPageSupply;
 use crate::host::{Host, VmSlot};
 use crate::metrics::restores::RestorePhase;
+use crate::vm::cache_pins::pin_rewrite_sources;
 
 /// How long simulations can delay the background load, to keep small VMs partly loaded.
 const BUGGIFY_DELAY: Duration = Duration::from_secs(30);
@@ -81,13 +82,12 @@ pub(crate) fn start_paging(
             state: State { fault_error_sender: Some(sender), ..State::default() }.into(),
         });
         *slot.paging.lock() = Arc::downgrade(&paging);
-        let vm = vm.clone();
+        let (vm, pins) = (vm.clone(), pin_rewrite_sources(host, slot));
         host.runtime.spawn_detached(async move {
             let completion = pin!(paging.completion_signal.notified());
             // In its own task, the load delays no fault.
             let load = paging.host.runtime.spawn(paging.clone().load_in_background());
-            let work =
-                pin!(future::join3(paging.serve_faults(), load, paging.pin_rewrite_sources()));
+            let work = pin!(future::join3(paging.serve_faults(), load, pins));
             select(select(vm.wait_for_exit(), completion), work).await;
         });
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future;
-use sandplane_lifecycle::{SnapshotRef, VmMachine};
+use sandplane_lifecycle::SnapshotRef;
 use sandplane_runtime::Backoff;
 use sandplane_snapshot::{LoadScope, PageSource, RestoreError, Rewrite, SnapshotEngine};
 use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
@@ -37,21 +37,6 @@ fn subtract_pages(first: &PageSets, second: &PageSets) -> PageSets {
 }
 
 impl Paging {
-    /// Pins the cached objects of the session and its template while a rewrite is required, because
-    /// they may be the only intact copies of missing pages. Never completes.
-    pub(super) async fn pin_rewrite_sources(&self) {
-        let select_sources = |machine: &VmMachine| {
-            let assignment = machine.assignment().filter(|it| machine.is_rewrite_required(it))?;
-            Some([assignment.saved.clone(), assignment.template.clone()])
-        };
-        let mut _pin;
-        loop {
-            let sources = select_sources(&self.slot.machine.lock());
-            _pin = self.host.engine.pin_cached_objects(sources.iter().flatten().flatten());
-            self.slot.wait_for_machine(|machine| select_sources(machine) != sources).await;
-        }
-    }
-
     /// Reads every missing page that is intact in the cache or the store, and waits for as long as
     /// the store fails.
     pub(crate) async fn supply_missing_pages(&self) -> MissingPageSupply {

@@ -162,3 +162,20 @@ fn load_that_confirms_damage_for_longer_than_the_stall_timeout_is_not_stalled() 
         assert!(runtime.now() - start_time > stall_timeout);
     });
 }
+
+#[test]
+fn new_engine_continues_from_its_copy_of_a_lost_template_manifest() {
+    for is_saved in [false, true] {
+        run_lazy_test(async |host| {
+            let (engine, pager) = (host.start_engine(0, 0).await, Arc::new(ModelPager::default()));
+            let base = if is_saved { &host.session.saved } else { &host.session.template };
+            let open_snapshot = engine.open_snapshot(base.as_ref().unwrap(), None).await.unwrap();
+            let copy = open_snapshot.get_manifest_copy();
+            open_snapshot.install_working_set(pager.clone(), GEOMETRY).await.unwrap();
+            host.remove_objects(".manifest");
+            let engine = host.start_engine(0, 0).await;
+            let loader = engine.continue_restore(pager.clone(), GEOMETRY, copy).await;
+            loader.unwrap().unwrap().load_pages(LoadScope::All).await.unwrap();
+        });
+    }
+}

@@ -2,7 +2,10 @@
 
 use bytes::Bytes;
 use futures::FutureExt;
-use sandplane_lifecycle::{ManifestDigest, SnapshotBasis, SnapshotPurpose, StoredSnapshot, VmSize};
+use sandplane_lifecycle::{
+    Incarnation, KeptSnapshot, ManifestDigest, SnapshotBasis, SnapshotPurpose, StoredSnapshot,
+    VmSize,
+};
 use sandplane_vm::{Device, RoaringBitmap, VmError};
 
 use crate::machines::Machine;
@@ -136,7 +139,7 @@ async fn agent_record_proves_an_exit_without_the_files_of_the_vm<M: Machine>() {
 
 async fn stored_snapshot_is_kept_until_the_destroy<M: Machine>() {
     let ((machine, driver, _vm), key) = (start_machine::<M>().await, create_key(1));
-    let create_snapshot = |sequence| StoredSnapshot {
+    let create_stored = |sequence| StoredSnapshot {
         id: create_snapshot_id(sequence),
         manifest: ManifestDigest { hash: [7; 32], length: 100, working_set: Vec::new() },
         parent: None,
@@ -144,6 +147,8 @@ async fn stored_snapshot_is_kept_until_the_destroy<M: Machine>() {
         checkpoint: None,
         purpose: SnapshotPurpose::Checkpoint,
     };
+    let create_snapshot =
+        |sequence| KeptSnapshot { stored: create_stored(sequence), incarnation: Incarnation(2) };
     for sequence in [1000, 2] {
         driver.write_stored_snapshot(&key, create_snapshot(sequence)).await.unwrap();
     }
