@@ -9,7 +9,7 @@ Found by a model that wrote none of the code, testing the operator's tools.
 **Fix.** The leader lists each registered template once per sweep, and deletes its other uploads. A name is registered
 only once, so those can never be used.
 
-**Remains.** An upload whose name is not registered may still be running, and stays. So do all uploads in a cluster
+**Remains.** An upload whose name is not registered needed [another fix](unregistered-template-build-leaks.md). All uploads stay in a cluster
 that was restored: a session whose manifest is unreadable for now can refer to one that the backup lacked.
 
 **Tests.** `other_uploads_of_a_registered_template_are_swept_unless_the_cluster_was_restored`, and the case

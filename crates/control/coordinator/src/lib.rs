@@ -4,6 +4,7 @@
 //! replicas need no coordination beyond the log. Each serves the API, turns host reports into
 //! commands and collects garbage. Only the leader grants leases.
 
+mod abandoned_uploads;
 mod api;
 mod changes;
 mod collector;
@@ -188,5 +189,6 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         store_move::follow_store_address(&node, &engine),
         tombstones::look_up_reported_sessions(&node),
         template_sweep::sweep_templates(&node, &engine),
+        abandoned_uploads::sweep_unregistered_uploads(&node, &engine),
     );
 }

@@ -20,18 +20,20 @@ pub(crate) async fn sweep_templates(node: &Node, engine: &SnapshotEngine) {
     }
 }
 
-async fn delete_abandoned_uploads(node: &Node, engine: &SnapshotEngine) -> Result<(), DeleteError> {
+/// Returns whether the log has every registration that this cluster has ever acknowledged.
+pub(crate) fn has_whole_log(node: &Node) -> bool {
     // The check's stage is read first, because it finishes only after a loss is committed.
-    let has_whole_log = || {
-        node.log_check.is_finished()
-            && node.read(|it| {
-                it.get_counter_floor() == 0 && !it.is_log_lost() && it.recovery_phase().is_none()
-            })
-    };
+    node.log_check.is_finished()
+        && node.read(|it| {
+            it.get_counter_floor() == 0 && !it.is_log_lost() && it.recovery_phase().is_none()
+        })
+}
+
+async fn delete_abandoned_uploads(node: &Node, engine: &SnapshotEngine) -> Result<(), DeleteError> {
     let templates: Vec<_> =
         node.read(|state| state.templates().map(|it| it.snapshot.origin.clone()).collect());
     for registered in templates {
-        if has_whole_log() {
+        if has_whole_log(node) {
             engine.delete_other_template_uploads(&registered).await?;
         }
     }

@@ -83,7 +83,7 @@ impl SnapshotEngine {
         Ok(())
     }
 
-    async fn delete_keys(&self, keys: &[String]) -> Result<(), StallError> {
+    pub(crate) async fn delete_keys(&self, keys: &[String]) -> Result<(), StallError> {
         let operation = Operation::new(&self.shared);
         for batch in keys.chunks(MAX_KEYS_PER_DELETE) {
             operation.retry(&batch[0], || operation.send(self.shared.store.delete(batch))).await?;

@@ -20,6 +20,7 @@ mod stats;
 mod store;
 mod template_image;
 mod template_records;
+mod template_uploads;
 mod tombstones;
 mod upload;
 mod verification;
@@ -38,6 +39,7 @@ pub use restore::{
 };
 pub use stats::EngineStats;
 pub use template_image::{ImageCapture, ImageError};
+pub use template_uploads::TemplateUploads;
 pub use upload::{
     AccessLog, Rewrite, UploadHandle, UploadOptions, UploadRequest, UploadStatus, VmStart,
     WorkingSetHint,

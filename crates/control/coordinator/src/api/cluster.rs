@@ -13,6 +13,7 @@ use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_runtime::Response;
 
 use super::commit;
+use crate::abandoned_uploads::check_upload_after_restore;
 use crate::metrics::collect_metrics;
 use crate::node::{Node, get_cluster_id};
 use crate::store_records::write_template_record;
@@ -61,6 +62,7 @@ pub(super) async fn add_template(
             manifest: ManifestDigest::new(request.manifest_length, hash),
         },
     };
+    check_upload_after_restore(&node, &request.name, request.upload_id).await?;
     let accepted = commit(&node, Command::AddTemplate(template.clone())).await?;
     write_template_record(&node, &template).await?;
     Ok((if accepted.is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(request)))

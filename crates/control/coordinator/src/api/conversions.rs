@@ -8,7 +8,7 @@ use sandplane_protocol::{ApiError, ErrorCode, api, issue_binding_token};
 
 use crate::node::Node;
 
-pub(super) fn to_api_error(refusal: Refusal) -> ApiError {
+pub(crate) fn to_api_error(refusal: Refusal) -> ApiError {
     let code = match refusal {
         Refusal::UnknownSession(_) | Refusal::UnknownHost(_) | Refusal::UnknownTemplate(_) => {
             ErrorCode::NotFound
@@ -25,6 +25,7 @@ pub(super) fn to_api_error(refusal: Refusal) -> ApiError {
         | Refusal::InvalidState(_)
         | Refusal::EpochAlarm
         | Refusal::LogLost
+        | Refusal::UploadAbandoned(_)
         | Refusal::HostAlive(_) => ErrorCode::InvalidState,
         Refusal::Dead(_) => ErrorCode::SessionDead,
         Refusal::NoCapacity | Refusal::NoCompatibleHost(_) => ErrorCode::NoCapacity,

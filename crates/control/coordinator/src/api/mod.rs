@@ -5,7 +5,7 @@ pub(crate) mod admission;
 mod binding_probe;
 mod checkpoint;
 mod cluster;
-mod conversions;
+pub(crate) mod conversions;
 mod fleet;
 mod guest_proxy;
 mod hosts;

@@ -187,6 +187,8 @@ pub enum Command {
     /// [`Self::Evict`] on behalf of a resume that waits for a drain, which the history shows as the
     /// drain's.
     HastenDrain(SessionId, Epoch),
+    /// Refuses every later registration of the upload with this id, unless its name is registered.
+    AbandonUpload(TemplateName, u64),
 }
 
 impl Command {
@@ -367,6 +369,12 @@ pub enum Refusal {
          restore it"
     )]
     LogLost,
+    /// The objects of the upload may have been deleted.
+    #[error(
+        "the upload of template {0} was idle for too long before its registration, and its objects \
+         are deleted; build the template again"
+    )]
+    UploadAbandoned(TemplateName),
 }
 
 /// What a command changed, for the replica that applied it.

@@ -85,6 +85,8 @@ pub(super) struct Version4ClusterFields {
     pub(super) store_address: Option<Arc<str>>,
     /// The log index at which a loss of committed commands was recorded, until the next restore.
     pub(super) lost_log_index: Option<LogIndex>,
+    /// The name and the id of each template upload that must not be registered.
+    pub(super) abandoned_uploads: imbl::OrdSet<(crate::TemplateName, u64)>,
 }
 
 /// The encoding of a session's extension. Format version 3 has an `Option` in its place, which has

@@ -1,5 +1,6 @@
 //! The coordinators' replicated state machine.
 
+mod abandoned_uploads;
 mod adoption;
 mod backup_check;
 mod command;
@@ -128,6 +129,7 @@ impl ClusterState {
                 Ok(())
             }
             Command::AddTemplate(template) => transaction.add_template(template),
+            Command::AbandonUpload(name, upload_id) => transaction.abandon_upload(name, upload_id),
             Command::ReportTemplateDamage(name) => transaction.report_template_damage(name),
             Command::ClearTemplateDamage(name, report_index) => {
                 transaction.clear_template_damage(&name, report_index)

@@ -13,6 +13,7 @@ use crate::{Attempt, Epoch, Generation, LogIndex, SessionId, SessionState, Timeo
 impl Transaction<'_> {
     pub(super) fn add_template(&mut self, template: Template) -> Result<(), Refusal> {
         validate_size(template.size)?;
+        self.state.check_not_abandoned(&template)?;
         match self.state.templates.get(&template.name) {
             Some(existing) if **existing != template => {
                 return Err(Refusal::TemplateExists(template.name));

@@ -120,6 +120,29 @@ impl KeySpace {
         format!("{}/sessions/{session}/", self.format_root(session.as_str()))
     }
 
+    pub(crate) fn format_abandonment_prefix(&self) -> String {
+        format!("{}/abandoned-uploads/", self.format_root(self.cluster.as_str()))
+    }
+
+    pub(crate) fn format_abandonment_key(&self, name: &TemplateName, upload_id: u64) -> String {
+        format!("{}{name}@{upload_id:016x}", self.format_abandonment_prefix())
+    }
+
+    /// Returns the prefix of the objects of each group of template names.
+    pub(crate) fn format_template_roots(&self) -> Vec<String> {
+        (0..PREFIX_COUNT).map(|it| format!("{it:02x}/{}/templates/", self.cluster)).collect()
+    }
+
+    /// Returns the name and the upload id, if `key` is that of a template's pack or manifest.
+    pub(crate) fn parse_template_key(&self, key: &str) -> Option<(TemplateName, u64)> {
+        let name = key.split('/').nth(3)?.parse().ok()?;
+        let (upload, object) =
+            key.strip_prefix(&self.format_template_prefix(&name))?.split_once('/')?;
+        let upload_id = u64::from_be_bytes(hex::FromHex::from_hex(upload).ok()?);
+        let (_, extension) = parse_object_name(object).filter(|_| !object.contains('/'))?;
+        matches!(extension, "pack" | "manifest").then_some((name, upload_id))
+    }
+
     /// Returns the prefix of every upload of the template `name`.
     pub(crate) fn format_template_prefix(&self, name: &TemplateName) -> String {
         format!("{}/templates/{name}/", self.format_root(name.as_str()))

@@ -8,7 +8,7 @@ use sandplane_protocol::api::CreateSession;
 use sandplane_runtime::Body;
 use sandplane_sim::Node;
 
-use crate::support::{RETENTION, Script, assert_result};
+use crate::support::{RETENTION, Script, assert_result, run_script_with_sweep_interval};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -159,5 +159,53 @@ fn other_uploads_of_a_registered_template_are_swept_unless_the_cluster_was_resto
             (unregistered_counts, count_after_sweeps().await)
         };
         assert_result(None, count_objects, ([2, 2], [2, if is_restored { 2 } else { 0 }]));
+    }
+}
+
+/// Returns the number of objects of upload `upload_id` after `sweep_count` sweep intervals.
+async fn count_upload_objects(script: &Script, upload_id: u64, sweep_count: u32) -> usize {
+    script.cluster.world().sleep(sweep_count * script.cluster.config().sweep_interval).await;
+    let keys = script.cluster.store().list_keys();
+    keys.iter().filter(|it| it.contains(&format!("/{upload_id:016x}/"))).count()
+}
+
+#[test]
+fn idle_upload_of_an_unregistered_name_is_deleted_and_can_never_be_registered() {
+    for is_restored in [false, true] {
+        let register_late = async |script: &Script| {
+            let backup = script.client.export_backup().await.unwrap();
+            let template = script.upload_template(1).await;
+            let early_count = count_upload_objects(script, 1, 22).await;
+            let late_count = count_upload_objects(script, 1, 3).await;
+            if is_restored {
+                script.restore_backup(backup).await;
+            }
+            let error = script.client.register_template(&template).await.unwrap_err();
+            assert!(error.to_string().contains("build the template again"), "{error}");
+            script.client.register_template(&script.upload_template(2).await).await.unwrap();
+            [early_count, late_count, count_upload_objects(script, 2, 25).await]
+        };
+        for counts in run_script_with_sweep_interval(None, 10 * SECOND, register_late) {
+            assert_eq!(counts, [2, 0, 2]);
+        }
+    }
+}
+
+/// The upload is in two listings, but has a new object in the second.
+#[test]
+fn upload_that_grows_is_kept() {
+    let register_late = async |script: &Script| {
+        script.upload_template(1).await;
+        let key = script.find_key(|it| it.ends_with(".pack"));
+        count_upload_objects(script, 1, 13).await;
+        let store = script.cluster.store().connect(script.cluster.get_machine(Node::Clients));
+        let (directory, _) = key.rsplit_once('/').unwrap();
+        store.put(&format!("{directory}/{:032x}.pack", 1), "pack".into()).await.unwrap();
+        count_upload_objects(script, 1, 12).await;
+        script.register_template().await;
+        count_upload_objects(script, 1, 25).await
+    };
+    for count in run_script_with_sweep_interval(None, 10 * SECOND, register_late) {
+        assert_eq!(count, 3);
     }
 }

@@ -32,12 +32,20 @@ pub(crate) fn run_script<T>(
     planted_bug: Option<&str>,
     steps: impl AsyncFn(&Script) -> T,
 ) -> Vec<T> {
+    run_script_with_sweep_interval(planted_bug, 5 * RETENTION, steps)
+}
+
+pub(crate) fn run_script_with_sweep_interval<T>(
+    planted_bug: Option<&str>,
+    sweep_interval: Duration,
+    steps: impl AsyncFn(&Script) -> T,
+) -> Vec<T> {
     let options =
         RunOptions { planted_bug: planted_bug.map(str::to_owned), ..RunOptions::default() };
     let config = ClusterConfig {
         host_count: 2,
         deleted_retention: RETENTION,
-        sweep_interval: 5 * RETENTION,
+        sweep_interval,
         ..ClusterConfig::default()
     };
     let run_seed = |seed| {
