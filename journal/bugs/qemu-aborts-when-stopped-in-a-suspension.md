@@ -10,6 +10,15 @@ crash, and need a rollback.
 waits for that CPU.
 
 **Fix:** None. Only root can suspend, and in a new template only after it has made `/sys/power/state` writable.
+QEMU's later source allows the transition; no such release was run.
+
+**Tried:** The same firmware, three runs each. All aborted within 242 stops.
+
+| Attempt | Why it failed |
+|---|---|
+| `ICH9-LPC.disable_s3=1` | It hides S3 from the ACPI tables, but the register still makes the request. |
+| `ICH9-LPC.s4_val=1`, to turn the request into a power-off | The request was still one to suspend. |
+| `stop`, `cont` and `stop` in one write | The last `stop` has the same window. |
 
 **Test:** None: a Linux guest suspends about once a second, and the window is one iteration of the main loop.
 
