@@ -180,6 +180,11 @@ fn remove_entry(
             path.display()
         )));
     }
+    // The path of its parent can pass through the directory, and would then stop resolving.
+    let path = match (path.parent().map(fs::canonicalize), path.file_name()) {
+        (Some(Ok(parent)), Some(name)) => parent.join(name),
+        _ => path,
+    };
     let result = path.symlink_metadata().and_then(|metadata| {
         if metadata.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) }
     });

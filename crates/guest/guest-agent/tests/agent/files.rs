@@ -133,3 +133,11 @@ async fn removal_of_a_path_that_ends_in_a_parent_is_refused() {
     assert_eq!(call_with_path(&agent, "Remove", "a/b/../").await["code"], "invalid_argument");
     assert!(agent.home.join("a/b").exists());
 }
+
+#[tokio::test]
+async fn removal_through_a_child_removes_the_directory() {
+    let agent = TestAgent::new();
+    call_with_path(&agent, "MakeDir", "a/b").await;
+    assert_eq!(call_with_path(&agent, "Remove", "a/b/../../a").await, json!({}));
+    assert!(!agent.home.join("a").exists());
+}
