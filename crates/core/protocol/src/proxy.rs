@@ -1,11 +1,13 @@
 //! Rewriting guest requests and responses for the next hop.
 
 use axum::extract::{FromRequestParts, MatchedPath};
+use axum::response::IntoResponse;
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri, header};
 use sandplane_lifecycle::SessionId;
 use sandplane_runtime::{Request, Response};
 
+use crate::guest::GUEST_AGENT_HEADER;
 use crate::tunnel::UpgradeRequest;
 use crate::{ApiError, ErrorCode};
 
@@ -35,6 +37,25 @@ impl<S: Sync> FromRequestParts<S> for GuestPath {
         let text = segments.find(|(name, _)| *name == "{id}").map_or("", |(_, text)| text);
         let id = text.parse().map_err(|error| ErrorCode::InvalidRequest.with_message(error))?;
         Ok(Self { id })
+    }
+}
+
+fn list_tokens(headers: &HeaderMap, name: HeaderName) -> impl Iterator<Item = &[u8]> {
+    let tokens =
+        headers.get_all(name).into_iter().flat_map(|it| it.as_bytes().split(|&it| it == b','));
+    tokens.map(<[u8]>::trim_ascii).filter(|token| !token.is_empty())
+}
+
+/// Returns an error message if the body has a transfer coding that no hop decodes.
+fn check_transfer_codings(headers: &HeaderMap) -> Result<(), String> {
+    let is_decoded =
+        |it: &[u8]| it.eq_ignore_ascii_case(b"chunked") || it.eq_ignore_ascii_case(b"identity");
+    match list_tokens(headers, header::TRANSFER_ENCODING).find(|it| !is_decoded(it)) {
+        Some(coding) => Err(format!(
+            "the transfer coding {} cannot be forwarded; use Content-Encoding",
+            coding.escape_ascii()
+        )),
+        None => Ok(()),
     }
 }
 
@@ -70,7 +91,15 @@ pub fn rewrite_request(
     parts.extensions.clear();
     parts.version = http::Version::HTTP_11;
     let is_chunked = parts.headers.contains_key(header::TRANSFER_ENCODING);
+    check_transfer_codings(&parts.headers)
+        .map_err(|it| ErrorCode::InvalidRequest.with_message(it))?;
+    let accepts_trailers =
+        list_tokens(&parts.headers, header::TE).any(|it| it.eq_ignore_ascii_case(b"trailers"));
     remove_hop_by_hop_headers(&mut parts.headers, is_upgrade);
+    // Without the header, the next hop's server drops the response's trailers.
+    if accepts_trailers {
+        parts.headers.insert(header::TE, HeaderValue::from_static("trailers"));
+    }
     // Without the header, hyper's client drops a GET's body of unknown length.
     if is_chunked && http_body::Body::size_hint(&body).exact().is_none() {
         parts.headers.insert(header::TRANSFER_ENCODING, HeaderValue::from_static("chunked"));
@@ -81,8 +110,16 @@ pub fn rewrite_request(
     Ok(Request::from_parts(parts, body))
 }
 
-/// Prepares the next hop's response for the caller.
+/// Prepares the next hop's response for the caller, or replaces it with a 502 if that would change its
+/// content.
 pub fn rewrite_response(mut response: Response) -> Response {
+    if let Err(message) = check_transfer_codings(response.headers()) {
+        // The guest has received the request.
+        let version = response.headers_mut().remove(GUEST_AGENT_HEADER);
+        let error = ErrorCode::Unavailable.with_message(format_args!("in the response, {message}"));
+        let headers = version.map(|version| [(GUEST_AGENT_HEADER, version)]);
+        return (StatusCode::BAD_GATEWAY, headers, axum::Json(error)).into_response();
+    }
     let is_upgrade = response.status() == StatusCode::SWITCHING_PROTOCOLS;
     remove_hop_by_hop_headers(response.headers_mut(), is_upgrade);
     response
@@ -100,5 +137,27 @@ mod tests {
         let request = http::Request::get("/a").header("transfer-encoding", "chunked").body(body);
         let request = rewrite_request(request.unwrap(), 0, "http://host").unwrap();
         assert_eq!(request.headers()["transfer-encoding"], "chunked");
+    }
+
+    #[test]
+    fn acceptance_of_trailers_is_forwarded() {
+        for (value, expected) in [("gzip, Trailers", Some("trailers")), ("gzip", None)] {
+            let request = http::Request::get("/a").header("te", value).body(Body::empty());
+            let request = rewrite_request(request.unwrap(), 0, "http://host").unwrap();
+            assert_eq!(request.headers().get("te").map(|it| it.to_str().unwrap()), expected);
+        }
+    }
+
+    #[test]
+    fn transfer_coding_that_no_hop_decodes_is_refused() {
+        for (value, expected_status) in [("Chunked", 200), ("gzip, chunked", 502), ("gzip", 502)] {
+            let headers = [("transfer-encoding", value), (GUEST_AGENT_HEADER, "1")];
+            let response = rewrite_response((headers, "body").into_response());
+            assert_eq!(response.status(), expected_status);
+            assert!(response.headers().contains_key(GUEST_AGENT_HEADER));
+            let request = http::Request::post("/a").header("transfer-encoding", value);
+            let result = rewrite_request(request.body(Body::empty()).unwrap(), 0, "http://host");
+            assert_eq!(result.is_ok(), expected_status == 200);
+        }
     }
 }
