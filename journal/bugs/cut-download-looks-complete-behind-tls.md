@@ -9,8 +9,8 @@ reset](cut-download-looks-complete.md) of a TLS connection for a normal close.
 
 **Fix:** Every server ends a cut HTTP/1.0 response over TLS with an invalid record. A server that is killed cannot, so
 the agent also reports a file's size, which the adapter declares to HTTP/1.0 callers. For them a download ends at that
-size, and fails if the file shrinks. A response without a known size can still look complete to such a caller if the
-adapter itself dies: HTTP/1.0 has no other delimiter.
+size, and fails if the file shrinks. A guest port's response without a known size is
+[buffered or refused](cut-port-response-looks-complete-behind-tls.md).
 
 **Test:** `cut_http_1_0_response_ends_with_an_invalid_tls_record`,
 `download_declares_its_length_only_to_an_http_1_0_caller` and the case `e2b/cut_download_looks_complete_behind_tls`.

@@ -14,6 +14,4 @@ server.
 **Test:** `tunnel_forwards_a_reset_in_either_direction`, `only_an_orderly_end_shuts_down_the_agent_connection`,
 `reset_of_an_upgraded_connection_reaches_the_guest_port` and the case `e2b/cut_tunnel_looks_complete`.
 
-**Open:** A reset from inside the guest reaches the client as a normal end (`e2b/tunnel_hides_server_reset`), and by the
-code so can a crash of the VM. The host cannot tell a Unix socket's close from a complete reply, so this needs framing
-between the supervisor and the host. It was not attempted.
+A reset from inside the guest [needed frames](tunnel-hides-server-reset.md).

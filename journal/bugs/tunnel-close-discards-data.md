@@ -12,5 +12,5 @@ receiver then caused a reset.
 because a caller that has left looks the same. The cost: a server that ignores the end of its input keeps its sandbox
 running for that long. That timeout was [too short](half-closed-tunnel-loses-reply.md).
 
-**Test:** The tests of `tunnel.rs`, `tunnel_carries_the_reply_to_the_end_of_its_input` and the case
+**Test:** The tests of `sandplane-tunnel`, `tunnel_carries_the_reply_to_the_end_of_its_input` and the case
 `e2b/tunnel_close_discards_data`.

@@ -5,7 +5,7 @@ nginx 1.22 uses HTTP/1.0 by default, so a response without Content-Length ends w
 
 Steps: put nginx with `proxy_pass https://...` in front of the adapter. Request an endless chunked response from a
 server in the guest, and kill the adapter after the first 64 KiB.
-Expected: the client's read fails.
+Expected: the client's read fails, or the adapter refuses the response with a 502 that names the remedy.
 
 NGINX_BIN (default: `nginx` on PATH) names nginx. Needs `openssl` in PATH. With `--control` nginx uses HTTP/1.1.
 """
@@ -43,9 +43,11 @@ def check_cut_port_response():
     assert wait_until(lambda: send_request(nginx_port, "GET", "/healthz").status == 200, 20), "no nginx after 20 s"
     counter = CountingProxy(nginx_port)
     request = start_task(send_request, counter.port, "GET", "/", timeout=30, headers=get_port_headers(sandbox, 8000))
-    assert wait_until(lambda: counter.reply_byte_count > 1 << 16, 30), "the response did not start"
+    assert wait_until(lambda: counter.reply_byte_count > 1 << 16 or request.done(), 30), "the response did not start"
     cluster.adapter.stop_process()
     response = request.result()
+    if not IS_CONTROL and response.status == 502 and "proxy_http_version 1.1" in str(response.body):
+        return f"refused: {response.body}"
     check_equal(response.status, 0, "status of the cut response, where 0 is a failed read")
     return f"a complete {response.status} of {len(response.body)} bytes" if response.status else repr(response)
 

@@ -12,11 +12,12 @@ use sandplane_protocol::api::{Binding, Session};
 use sandplane_protocol::json::{MAX_JSON_BYTES, read_body};
 use sandplane_protocol::proxy::{rewrite_request, rewrite_response};
 use sandplane_protocol::tunnel::UpgradeRequest;
-use sandplane_runtime::{Backoff, Body, Request, Response};
+use sandplane_runtime::{Backoff, Body, Request, Response, TlsConnection};
 
 use crate::Adapter;
 use crate::confirmation::confirm_after_disconnect;
 use crate::error::E2bError;
+use crate::response_length::require_known_length;
 use crate::sandbox::{
     SandboxState, get_state, has_auto_resume, is_revivable, reject_rollback, require_live,
 };
@@ -165,6 +166,7 @@ impl Adapter {
         }
         let upgrade = UpgradeRequest::from_request(&request);
         let is_http_1_0 = request.version() < http::Version::HTTP_11;
+        let is_tls = request.extensions().get::<TlsConnection>().is_some();
         let failure = request.extensions().get().cloned().unwrap_or_default();
         let mut request = rewrite_request(request, 0, &format!("{}{path_prefix}", binding.url))?;
         request.headers_mut().insert(header::AUTHORIZATION, binding.token.to_header_value());
@@ -203,6 +205,8 @@ impl Adapter {
                 binding,
                 failure,
             );
+        } else if is_http_1_0 && is_tls {
+            response = require_known_length(response, &self.runtime).await?;
         }
         Ok(Delivery::Answered(rewrite_response(response)))
     }

@@ -14,6 +14,7 @@ mod input_stream;
 mod lifecycle;
 mod listing;
 mod options;
+mod response_length;
 mod sandbox;
 mod session_cache;
 

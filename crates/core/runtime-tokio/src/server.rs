@@ -16,7 +16,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::net::sockopt;
-use sandplane_runtime::{BodyPausePermit, ConnectionFailure, UpgradeSocket};
+use sandplane_runtime::{BodyPausePermit, ConnectionFailure, TlsConnection, UpgradeSocket};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
@@ -250,6 +250,8 @@ impl Connection {
     ) -> io::Result<()> {
         let Self { router, options, last_use, close_signal } = self;
         let client_timeout = options.client_timeout;
+        // No plaintext request reaches the router of a server with a certificate.
+        let is_tls = options.certificate.is_some();
         let failure = ConnectionFailure::default();
         let (service_socket, service_failure) = (socket.clone(), failure.clone());
         let service = service_fn(move |mut request: http::Request<Incoming>| {
@@ -261,6 +263,9 @@ impl Connection {
                 tracing::warn!(%error, "cannot set SO_LINGER");
             }
             request.extensions_mut().insert(service_failure.clone());
+            if is_tls {
+                request.extensions_mut().insert(TlsConnection);
+            }
             if request.headers().contains_key(header::UPGRADE) {
                 request
                     .extensions_mut()

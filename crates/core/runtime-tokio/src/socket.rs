@@ -9,6 +9,7 @@ use std::task::{Context, Poll, ready};
 use hyper_util::client::legacy::connect::{Connected, Connection};
 use parking_lot::Mutex;
 use sandplane_runtime::UpgradeSocket;
+use sandplane_tunnel::count_unacknowledged_bytes;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
@@ -83,12 +84,7 @@ impl SocketHandle {
     pub(crate) fn read_progress(&self) -> Option<SocketProgress> {
         let socket = self.0.upgrade()?;
         let socket = socket.lock();
-        let mut unacknowledged_bytes: libc::c_int = 0;
-        // SAFETY: `socket` keeps the descriptor open, and TIOCOUTQ writes one `c_int`. A failure
-        // leaves the value at zero.
-        unsafe {
-            libc::ioctl(socket.stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut unacknowledged_bytes)
-        };
+        let unacknowledged_bytes = count_unacknowledged_bytes(&socket.stream);
         Some(SocketProgress { byte_count: socket.byte_count, unacknowledged_bytes })
     }
 
@@ -135,6 +131,10 @@ impl UpgradeSocket for SocketHandle {
 
     fn take_error(&self) -> Option<io::Error> {
         self.0.upgrade()?.lock().stream.take_error().ok()?
+    }
+
+    fn has_unacknowledged_data(&self) -> bool {
+        self.read_progress().is_some_and(|progress| progress.unacknowledged_bytes > 0)
     }
 }
 

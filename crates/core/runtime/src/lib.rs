@@ -19,5 +19,6 @@ pub use sandplane_lifecycle::Instant;
 pub use scheduler::{CpuWork, Elapsed, Runtime, Scheduler, Task};
 pub use transport::{
     Body, BodyPausePermit, CONNECT_TIMEOUT, ConnectionFailure, MAX_RESPONSE_HEADER_COUNT,
-    MESSAGE_STREAM_CONTENT_TYPE, Request, Response, Transport, TransportError, UpgradeSocket,
+    MESSAGE_STREAM_CONTENT_TYPE, Request, Response, TlsConnection, Transport, TransportError,
+    UpgradeSocket,
 };

@@ -42,13 +42,11 @@ impl ConnectionFailure {
 
 /// The socket of a request with an `Upgrade` header, or of a 101 response. Both have it as the
 /// extension `Arc<dyn UpgradeSocket>`.
-pub trait UpgradeSocket: Send + Sync {
-    /// Makes any close without a preceding shutdown reset the connection.
-    fn require_shutdown(&self) -> std::io::Result<()>;
+pub use sandplane_tunnel::UpgradeSocket;
 
-    /// Returns the error of a connection that was reset or has timed out.
-    fn take_error(&self) -> Option<std::io::Error>;
-}
+/// Request extension, present if the request's connection uses TLS.
+#[derive(Clone, Copy)]
+pub struct TlsConnection;
 
 /// Request extension with which a handler lets the request's body pause without a timeout.
 #[derive(Clone, Default)]

@@ -12,7 +12,7 @@ use http_body::{Frame, SizeHint};
 use sandplane_lifecycle::{AdmissionError, RequestTicket, SessionId};
 use sandplane_protocol::node::GUEST_PATH_PREFIX;
 use sandplane_protocol::proxy::{rewrite_request, rewrite_response};
-use sandplane_protocol::tunnel::{Tunnel, UpgradeRequest};
+use sandplane_protocol::tunnel::{Tunnel, UpgradeRequest, offer_framing};
 use sandplane_protocol::{ApiError, ErrorCode, get_bearer_token, verify_binding_token};
 use sandplane_runtime::{Body, Request, Response};
 use sandplane_vm::VmError;
@@ -119,7 +119,8 @@ pub(crate) async fn proxy_request(
     let open_request = OpenRequest::admit(host, session, get_bearer_token(request.headers())?)?;
     let vm = open_request.slot.vm.lock().clone().expect("a running VM has a handle");
     let upgrade = UpgradeRequest::from_request(&request);
-    let request = rewrite_request(request, GUEST_PATH_PREFIX.matches('/').count() + 1, "")?;
+    let mut request = rewrite_request(request, GUEST_PATH_PREFIX.matches('/').count() + 1, "")?;
+    offer_framing(&mut request);
     let exchange = vm.send_request(request);
     // A valid ticket shows that the request belongs to the run in which it was admitted.
     open_request.check_may_respond().map_err(|_| to_api_error(AdmissionError::NotServing))?;

@@ -42,8 +42,10 @@ impl AgentListener {
 /// The reading half of an [`AgentListener`]'s connection.
 pub struct RequestReader(OwnedReadHalf);
 
+pub(crate) type AgentStream = Join<RequestReader, OwnedWriteHalf>;
+
 impl Listener for AgentListener {
-    type Io = Join<RequestReader, OwnedWriteHalf>;
+    type Io = AgentStream;
     type Addr = SocketAddr;
 
     async fn accept(&mut self) -> (Self::Io, SocketAddr) {

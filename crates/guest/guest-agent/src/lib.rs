@@ -25,6 +25,7 @@ mod process;
 mod request_body;
 mod server_stream;
 mod state_directory;
+mod tunnel;
 
 use std::collections::BTreeMap;
 use std::io;

@@ -6,14 +6,14 @@ use std::net::{Ipv4Addr, Ipv6Addr};
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::response::Response;
-use http::{HeaderValue, StatusCode, header};
-use hyper::upgrade::OnUpgrade;
+use http::{HeaderValue, header};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 
 use crate::error::{AgentError, Code, reject_argument};
 use crate::request_body::ForwardedBody;
 use crate::server_stream::ServerStream;
+use crate::tunnel::PendingTunnel;
 
 /// The proxies on the way to the caller accept 512, and add some of their own.
 const MAX_HEADER_COUNT: usize = 500;
@@ -25,13 +25,9 @@ pub(crate) async fn forward_request(mut request: Request) -> Result<Response, Ag
     let default_host =
         HeaderValue::try_from(format!("localhost:{port}")).map_err(reject_argument)?;
     request.headers_mut().entry(header::HOST).or_insert(default_host);
-    let caller = hyper::upgrade::on(&mut request);
     let mut response = exchange_request(port, request).await.map_err(|error| {
         Code::Unavailable.with_message(format_args!("guest port {port} did not answer: {error}"))
     })?;
-    if response.status() == StatusCode::SWITCHING_PROTOCOLS {
-        tokio::spawn(relay_connection(caller, hyper::upgrade::on(&mut response)));
-    }
     // The version describes the server's connection, not the caller's.
     *response.version_mut() = http::Version::HTTP_11;
     Ok(response)
@@ -44,13 +40,14 @@ fn split_port(target: &str) -> Option<(u16, &str)> {
 }
 
 async fn exchange_request(port: u16, request: Request) -> io::Result<Response> {
-    let request = request.map(ForwardedBody);
+    let mut request = request.map(ForwardedBody);
     // A server that binds `localhost` may get either address.
     let stream = match TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await {
         Err(error) => TcpStream::connect((Ipv6Addr::LOCALHOST, port)).await.or(Err(error))?,
         Ok(stream) => stream,
     };
     stream.set_nodelay(true)?;
+    let tunnel = PendingTunnel::from_request(&mut request, &stream)?;
     let stream = ServerStream::new(stream, !request.body().is_end_stream());
     let (mut sender, connection) = hyper::client::conn::http1::Builder::new()
         .max_headers(MAX_HEADER_COUNT)
@@ -58,17 +55,9 @@ async fn exchange_request(port: u16, request: Request) -> io::Result<Response> {
         .await
         .map_err(io::Error::other)?;
     tokio::spawn(connection.with_upgrades());
-    Ok(sender.send_request(request).await.map_err(io::Error::other)?.map(Body::new))
-}
-
-/// Resets the server's connection if the caller's fails, so that cut data does not look complete.
-async fn relay_connection(caller: OnUpgrade, server: OnUpgrade) -> io::Result<()> {
-    let (caller, server) = futures::try_join!(caller, server).map_err(io::Error::other)?;
-    let mut server = TokioIo::new(server);
-    if tokio::io::copy_bidirectional(&mut TokioIo::new(caller), &mut server).await.is_err()
-        && let Ok(parts) = server.into_inner().downcast::<TokioIo<ServerStream>>()
-    {
-        return parts.io.into_inner().reset_unless_shut_down();
+    let mut response = sender.send_request(request).await.map_err(io::Error::other)?.map(Body::new);
+    if let Some(tunnel) = tunnel {
+        tunnel.start_if_accepted(&mut response)?;
     }
-    Ok(())
+    Ok(response)
 }

@@ -14,17 +14,11 @@ pub(crate) struct ServerStream {
     discards_failed_writes: bool,
     /// A reset that a write has consumed. It can have cut a response that ends with the connection.
     reset_error: Option<io::Error>,
-    is_shut_down: bool,
 }
 
 impl ServerStream {
     pub(crate) fn new(stream: TcpStream, discards_failed_writes: bool) -> Self {
-        Self { stream, discards_failed_writes, reset_error: None, is_shut_down: false }
-    }
-
-    /// Closes the connection. A reset after a shutdown would discard the end of complete data.
-    pub(crate) fn reset_unless_shut_down(self) -> io::Result<()> {
-        if self.is_shut_down { Ok(()) } else { self.stream.set_zero_linger() }
+        Self { stream, discards_failed_writes, reset_error: None }
     }
 }
 
@@ -64,7 +58,8 @@ impl AsyncWrite for ServerStream {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.is_shut_down = true;
+        // A reset after a shutdown would discard the end of complete data.
+        rustix::net::sockopt::set_socket_linger(&self.stream, None)?;
         Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }

@@ -863,6 +863,36 @@ async fn download_declares_its_length_only_to_an_http_1_0_caller() {
 }
 
 #[tokio::test]
+async fn port_response_for_http_1_0_over_tls_has_a_length_or_is_refused() {
+    let mut adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let send_chunks = async |axum::extract::Path(chunk_count): axum::extract::Path<usize>| {
+        let chunks = stream::repeat_with(|| std::io::Result::Ok(vec![0; 1 << 16]));
+        ([AGENT_HEADER], Body::from_stream(chunks.take(chunk_count)))
+    };
+    let routes = |_| Router::new().route("/ports/8000/{chunk_count}", get(send_chunks));
+    adapter.mock_cluster(&sandbox, json!({}), routes).await;
+    for (version, is_tls, chunk_count, expected) in [
+        (http::Version::HTTP_10, true, 16, (200, true)),
+        (http::Version::HTTP_10, true, 17, (502, true)),
+        (http::Version::HTTP_10, false, 17, (200, false)),
+        (http::Version::HTTP_11, true, 17, (200, false)),
+    ] {
+        let mut request = Request::get(format!("/{chunk_count}"))
+            .version(version)
+            .header("host", format!("8000-{}.test", get_id(&sandbox)))
+            .header("e2b-traffic-access-token", sandbox["trafficAccessToken"].as_str().unwrap());
+        if is_tls {
+            request = request.extension(sandplane_runtime::TlsConnection);
+        }
+        let response = adapter.router.clone().oneshot(request.body(Body::empty()).unwrap()).await;
+        let response = response.unwrap();
+        let has_length = response.headers().contains_key("content-length");
+        assert_eq!((response.status().as_u16(), has_length), expected, "{version:?} {is_tls}");
+    }
+}
+
+#[tokio::test]
 async fn small_upload_without_a_length_is_sent_again_after_a_refusal() {
     let mut adapter = Adapter::start().await;
     let sandbox = adapter.create_sandbox(json!({})).await;

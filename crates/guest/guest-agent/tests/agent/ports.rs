@@ -3,6 +3,7 @@ use std::convert::Infallible;
 use axum::body::Body;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use sandplane_guest_agent::AgentListener;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -18,32 +19,56 @@ async fn read_head(stream: &mut TcpStream) -> String {
 
 #[tokio::test]
 async fn upgraded_connection_is_relayed_to_a_guest_port() {
-    let (caller, mut connection) = open_tunnel().await;
+    let (caller, mut connection) = open_tunnel(false).await;
     drop(caller);
     assert_eq!(connection.read(&mut [0]).await.unwrap(), 0);
 }
 
 #[tokio::test]
 async fn reset_of_an_upgraded_connection_reaches_the_guest_port() {
-    let (caller, mut connection) = open_tunnel().await;
+    let (caller, mut connection) = open_tunnel(false).await;
     caller.set_zero_linger().unwrap();
     drop(caller);
     let error = connection.read(&mut [0]).await.unwrap_err();
     assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
 }
 
+#[tokio::test]
+async fn framed_tunnel_has_a_last_frame_only_after_an_orderly_end() {
+    for (is_reset, expected) in [(false, &[0, 0][..]), (true, &[])] {
+        let (mut caller, connection) = open_tunnel(true).await;
+        if is_reset {
+            connection.set_zero_linger().unwrap();
+        }
+        drop(connection);
+        let mut frames = Vec::new();
+        (&mut caller).take(2).read_to_end(&mut frames).await.unwrap();
+        assert_eq!(frames, expected);
+    }
+}
+
+#[tokio::test]
+async fn close_of_a_framed_tunnel_without_a_last_frame_resets_the_guest_port() {
+    let (caller, mut connection) = open_tunnel(true).await;
+    drop(caller);
+    let error = connection.read(&mut [0]).await.unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+}
+
 /// Returns the caller's and the server's end, after a byte has passed in each direction.
-async fn open_tunnel() -> (TcpStream, TcpStream) {
+async fn open_tunnel(is_framed: bool) -> (TcpStream, TcpStream) {
     let agent = TestAgent::new();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-    tokio::spawn(axum::serve(listener, agent.router.clone()).into_future());
+    tokio::spawn(AgentListener(listener).serve_router(agent.router.clone()));
     let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let port = server.local_addr().unwrap().port();
 
     let upgrade = "connection: upgrade\r\nupgrade: websocket\r\n\r\n";
+    let (offer, frame_header) =
+        if is_framed { ("sandplane-framing-offered: 1\r\n", &[0, 1][..]) } else { ("", &[][..]) };
     let request = format!(
-        "GET /ports/{port}/a%20b?c HTTP/1.1\r\nx-forwarded-host: app\r\nsandplane-forwarded-host: front\r\n{upgrade}"
+        "GET /ports/{port}/a%20b?c HTTP/1.1\r\nx-forwarded-host: app\r\nsandplane-forwarded-host: front\r\n{offer}{upgrade}"
     );
     caller.write_all(request.as_bytes()).await.unwrap();
     let (mut connection, _) = server.accept().await.unwrap();
@@ -52,11 +77,15 @@ async fn open_tunnel() -> (TcpStream, TcpStream) {
         head.starts_with("GET /a%20b?c HTTP/1.1\r\n") && head.contains("\nhost: app\r"),
         "{head}"
     );
-    assert!(head.contains("\nx-forwarded-host: front\r"), "{head}");
+    assert!(head.contains("\nx-forwarded-host: front\r") && !head.contains("framing"), "{head}");
     connection.write_all(format!("HTTP/1.1 101 OK\r\n{upgrade}A").as_bytes()).await.unwrap();
-    assert!(read_head(&mut caller).await.starts_with("HTTP/1.1 101"));
-    assert_eq!(caller.read_u8().await.unwrap(), b'A');
-    caller.write_u8(b'B').await.unwrap();
+    let head = read_head(&mut caller).await;
+    assert!(head.starts_with("HTTP/1.1 101"));
+    assert_eq!(head.contains("sandplane-framing-accepted"), is_framed);
+    for &expected in [frame_header, b"A"].concat().iter() {
+        assert_eq!(caller.read_u8().await.unwrap(), expected);
+    }
+    caller.write_all(&[frame_header, b"B"].concat()).await.unwrap();
     assert_eq!(connection.read_u8().await.unwrap(), b'B');
     (caller, connection)
 }

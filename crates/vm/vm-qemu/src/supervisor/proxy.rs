@@ -1,10 +1,14 @@
 //! Joins a connection from the agent, which carries one HTTP request, to a stream into the guest.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use http::{HeaderMap, HeaderName, HeaderValue, header};
 use rustix::net::{SendFlags, send};
+use sandplane_runtime::MAX_RESPONSE_HEADER_COUNT;
+use sandplane_tunnel::{FRAMING_ACCEPTED_HEADER, FRAMING_OFFERED_HEADER};
 use sandplane_vm_process::FROZEN_HEADER;
 use sandplane_vm_stand_in::get_run_number;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy, sink};
@@ -20,6 +24,7 @@ const MAX_HEAD_BYTES: usize = 1 << 20;
 const MAX_HEADER_COUNT: usize = 256;
 const BUFFER_BYTES: usize = 64 << 10;
 const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const ABORT_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) async fn serve_connection(
     controller: &Controller,
@@ -56,12 +61,23 @@ pub(super) async fn serve_connection(
         // A tunnel that the agent has closed in both directions was cut, so its stream is reset.
         if headers.contains_key(header::UPGRADE) && is_writable(agent_reader.as_ref()) {
             guest_writer.shutdown().await.ok();
-            wait_for_close(agent_reader.as_ref()).await;
+            wait_for_close(agent_reader.as_ref(), CLOSE_POLL_INTERVAL).await;
         }
         Ok(())
     };
     let send_response = async {
-        copy_during_run(controller, run, &mut guest_reader, &mut agent_writer).await?;
+        let mut head = Vec::new();
+        let is_framed = headers.contains_key(FRAMING_OFFERED_HEADER)
+            && read_framing_acceptance(&mut guest_reader, &mut head).await?;
+        let mut response = AsyncReadExt::chain(&head[..], &mut guest_reader);
+        let descriptor = is_framed.then(|| agent_writer.as_ref().as_fd().try_clone_to_owned());
+        // `send_request` misses the close while the guest does not read. Without frames, the data that
+        // it still has to copy can be complete.
+        let abort = descriptor.transpose()?.map(|it| wait_for_close(it, ABORT_POLL_INTERVAL));
+        tokio::select! {
+            result = copy_during_run(controller, run, &mut response, &mut agent_writer) => result?,
+            Some(()) = OptionFuture::from(abort) => return Ok(()),
+        }
         agent_writer.shutdown().await?;
         std::future::pending().await
     };
@@ -74,14 +90,14 @@ pub(super) async fn serve_connection(
     result
 }
 
-fn is_writable(agent: &UnixStream) -> bool {
+fn is_writable(agent: impl AsFd) -> bool {
     send(agent, &[], SendFlags::NOSIGNAL | SendFlags::DONTWAIT).is_ok()
 }
 
 /// Completes once nothing more can be written to `agent`.
-async fn wait_for_close(agent: &UnixStream) {
-    while is_writable(agent) {
-        tokio::time::sleep(CLOSE_POLL_INTERVAL).await;
+async fn wait_for_close(agent: impl AsFd, poll_interval: Duration) {
+    while is_writable(&agent) {
+        tokio::time::sleep(poll_interval).await;
     }
 }
 
@@ -100,6 +116,26 @@ async fn read_head(agent: &mut UnixStream) -> io::Result<(Vec<u8>, HeaderMap)> {
         }
     }
     Err(io::Error::other("incomplete request head"))
+}
+
+/// Reads at least the response's head into `received`, and returns whether it starts a framed tunnel.
+async fn read_framing_acceptance(
+    guest: &mut (impl AsyncRead + Unpin),
+    received: &mut Vec<u8>,
+) -> io::Result<bool> {
+    received.reserve(BUFFER_BYTES);
+    while received.len() < MAX_HEAD_BYTES && guest.read_buf(received).await? > 0 {
+        let mut slots = [httparse::EMPTY_HEADER; MAX_RESPONSE_HEADER_COUNT];
+        let mut response = httparse::Response::new(&mut slots);
+        match response.parse(received) {
+            Ok(httparse::Status::Partial) => {}
+            Ok(_) => {
+                return Ok(response.headers.iter().any(|it| it.name == FRAMING_ACCEPTED_HEADER));
+            }
+            Err(_) => break,
+        }
+    }
+    Ok(false)
 }
 
 async fn open_stream(
