@@ -21,8 +21,7 @@ opens it with `O_DIRECT`, so a failed write stops the guest and is repeated. Uns
 Three samples each on a busy machine, on ext4: a create took 0.5 to 1.1 s before and 0.9 to 1.7 s after; 64 MiB and
 100 synced files took 5.7 to 7.0 s before and 6.6 to 7.4 s after, under emulation.
 
-**Remains.** On other file systems a failed writeback still ends the VM. Overlayfs does not show which one it is on, and
-Btrfs is known to store wrong checksums for buffers that change during a direct write (not tried).
+**Remains.** See `eager-guest-ends-without-direct-writes.md` for other file systems.
 
 **Tests.** `eager_guest_bypasses_the_page_cache_on_ext4_and_xfs`, and the cases
 `disk/failed_writeback_of_saved_pages_ends_eager_guest` and `disk/eager_guest_writes_during_device_fault`.

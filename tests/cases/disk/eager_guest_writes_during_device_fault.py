@@ -5,6 +5,7 @@ Steps: on an eager QEMU host with its own ext4 file system, overwrite and sync a
 device fails its writes for 3 s. With --stall the device blocks them for 15 s instead, and the session is evicted
 meanwhile. Evict the session, and read the file. Needs root.
 Expected: no rollback is required, and the file has the new contents.
+With --btrfs the file system is Btrfs.
 """
 
 import sys
@@ -19,6 +20,8 @@ from harness.power_support import move_to_faulty_disk
 from harness.qemu_support import NO_CHECKPOINT_FLAGS
 
 IS_STALL = "--stall" in sys.argv[1:]
+FILE_SYSTEM = "btrfs" if "--btrfs" in sys.argv[1:] else "ext4"
+MOUNT_OPTIONS = "commit=300,nodioread_nolock" if FILE_SYSTEM == "ext4" else "commit=300"
 WRITE_COMMAND = "sleep 1; dd if=/dev/shm/new of=file bs=1M conv=notrunc,fsync; touch /dev/shm/done"
 READ_COMMAND = (
     "until [ -e /dev/shm/done ]; do sleep 1; done; dd if=file bs=1M iflag=direct | cmp - /dev/shm/new; echo $?"
@@ -28,7 +31,7 @@ READ_COMMAND = (
 def check_writes():
     cluster = QemuCluster(1, host_flags=f"{NO_CHECKPOINT_FLAGS} {get_eager_flags()}")
     host = cluster.hosts["host-1"]
-    disk = move_to_faulty_disk(host, size_bytes=2048 * MIB, mount_options="commit=300,nodioread_nolock")
+    disk = move_to_faulty_disk(host, size_bytes=2048 * MIB, mount_options=MOUNT_OPTIONS, file_system=FILE_SYSTEM)
     sandbox = Sandbox.create("base", timeout=600)
     session_id = sandbox.sandbox_id
     sandbox.commands.run("head -c 8M /dev/urandom > file; head -c 8M /dev/urandom > /dev/shm/new; sync")

@@ -63,12 +63,23 @@ fn get_inherited_path(file: impl AsFd) -> PathBuf {
     format!("/proc/self/fd/{}", file.as_fd().as_raw_fd()).into()
 }
 
+/// How QEMU's writes to the disk file reach the host's device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DiskWriteMode {
+    /// By the kernel's writeback, which can lose them.
+    Buffered,
+    /// With `O_DIRECT`.
+    Direct,
+    /// Through the page cache of a file that syncs each write. QEMU makes one request at a time,
+    /// because a sync would also consume the error of a concurrent write.
+    Synchronous,
+}
+
 pub(crate) struct MachineConfig<'a> {
     pub(crate) settings: &'a QemuSettings,
     pub(crate) memory_bytes: u64,
     pub(crate) devices: DeviceFiles<'a>,
-    /// Whether QEMU opens the disk file with `O_DIRECT`.
-    pub(crate) is_disk_direct: bool,
+    pub(crate) disk_write_mode: DiskWriteMode,
     pub(crate) start_mode: StartMode<'a>,
 }
 
@@ -81,7 +92,13 @@ impl<'a> MachineConfig<'a> {
         start_mode: StartMode<'a>,
     ) -> Self {
         let devices = DeviceFiles::Files(files);
-        Self { settings, memory_bytes, devices, is_disk_direct: false, start_mode }
+        Self {
+            settings,
+            memory_bytes,
+            devices,
+            disk_write_mode: DiskWriteMode::Buffered,
+            start_mode,
+        }
     }
 }
 
@@ -92,7 +109,7 @@ pub(crate) fn create_arguments(config: &MachineConfig<'_>, sockets: [RawFd; 4]) 
     // These are descriptor paths, which contain no space and no comma.
     let device_paths = config.devices.get_paths();
     let [memory, disk] = device_paths.each_ref().map(|path| path.display());
-    let direct = if config.is_disk_direct { "on" } else { "off" };
+    let direct = if config.disk_write_mode == DiskWriteMode::Direct { "on" } else { "off" };
     let [monitor, control, data, console] = sockets;
     // Without a geometry QEMU reads the disk while it starts, before the disk has been restored.
     // An error of the host's disk stops the guest until the request is retried.
@@ -113,6 +130,9 @@ pub(crate) fn create_arguments(config: &MachineConfig<'_>, sockets: [RawFd; 4]) 
          -chardev socket,id=console,fd={console} -serial chardev:console"
     );
     let mut arguments: Vec<OsString> = common.split(' ').map(Into::into).collect();
+    if config.disk_write_mode == DiskWriteMode::Synchronous {
+        arguments.extend(["-object", "main-loop,id=loop,thread-pool-max=1"].map(Into::into));
+    }
     // `-kernel` adds this ROM, so every saved state contains it.
     let option_rom = ["-option-rom", "linuxboot_dma.bin"].map(Into::into);
     match config.start_mode {

@@ -6,7 +6,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use sandplane_runtime_tokio::run_blocking;
@@ -14,9 +14,11 @@ use sandplane_vm::{Device, PAGE_BYTES};
 use sandplane_vm_process::MonitoredVm;
 use tokio::runtime::Handle;
 
+use super::write_mode::{enable_write_mode, select_write_mode};
 use super::writeback::WritebackWatcher;
 use crate::arguments::DeviceFiles;
-use crate::machine::{create_memory_file, get_descriptor_path};
+use crate::arguments::DiskWriteMode;
+use crate::machine::create_memory_file;
 use crate::sparse::{list_allocated_pages, visit_chunks};
 
 const PAGE: usize = PAGE_BYTES as usize;
@@ -25,29 +27,30 @@ pub(super) struct DeviceCopies {
     vm: Arc<MonitoredVm>,
     /// Indexed by `Device as usize`.
     copies: [File; 2],
-    pub(super) disk_writeback: Arc<WritebackWatcher>,
-    /// Whether QEMU writes the disk's copy with `O_DIRECT`. That then has no dirty page while the
-    /// guest runs, so no writeback can lose one, and QEMU repeats a write that the device fails.
-    pub(super) is_disk_direct: bool,
-}
-
-/// Only ext4 and XFS qualify. Btrfs stores a wrong checksum if the guest changes a buffer during its write.
-fn supports_direct_writes(file: &File) -> io::Result<bool> {
-    let file_system = rustix::fs::fstatfs(file)?.f_type;
-    let mut options = File::options();
-    Ok([libc::EXT4_SUPER_MAGIC, libc::XFS_SUPER_MAGIC].contains(&file_system)
-        && options.read(true).custom_flags(libc::O_DIRECT).open(get_descriptor_path(file)).is_ok())
+    disk_writeback: Arc<WritebackWatcher>,
+    pub(super) disk_write_mode: DiskWriteMode,
 }
 
 impl DeviceCopies {
     pub(super) fn create(vm: Arc<MonitoredVm>) -> io::Result<Self> {
         let copies = [create_memory_file()?, tempfile::tempfile_in(&vm.directory)?];
+        let disk_writeback = WritebackWatcher::new(&copies[Device::Disk as usize])?;
+        let disk_write_mode = select_write_mode(&copies[Device::Disk as usize])?;
         for (device, copy) in Device::ALL.into_iter().zip(&copies) {
             copy.set_len(vm.guest.geometry().device_bytes(device))?;
         }
-        let disk_writeback = WritebackWatcher::new(&copies[Device::Disk as usize])?;
-        let is_disk_direct = supports_direct_writes(&copies[Device::Disk as usize])?;
-        Ok(Self { vm, copies, disk_writeback, is_disk_direct })
+        Ok(Self { vm, copies, disk_writeback, disk_write_mode })
+    }
+
+    /// Ends the process if the disk's copy may have lost a write that QEMU has completed.
+    pub(super) async fn exit_if_writeback_failed(&self) -> io::Result<()> {
+        match self.disk_write_mode {
+            // Each failed writeback fails its own write, which QEMU repeats.
+            DiskWriteMode::Synchronous => Ok(()),
+            DiskWriteMode::Buffered | DiskWriteMode::Direct => {
+                self.disk_writeback.exit_if_failed().await
+            }
+        }
     }
 
     pub(super) fn get_files(&self) -> DeviceFiles<'_> {
@@ -69,10 +72,7 @@ impl DeviceCopies {
                     |offset, data| copy.write_all_at(data, offset),
                 )
             })?;
-            match self.is_disk_direct {
-                true => self.copies[Device::Disk as usize].sync_data(),
-                false => Ok(()),
-            }
+            enable_write_mode(&self.copies[Device::Disk as usize], self.disk_write_mode)
         })
         .await?;
         vm.guest.inspect_storage(|it| it.set_disk_copy(Some(disk_copy)));
@@ -81,10 +81,10 @@ impl DeviceCopies {
 
     /// QEMU must be stopped.
     pub(super) async fn store_changed_pages(self: Arc<Self>) -> io::Result<()> {
-        let disk_writeback = self.disk_writeback.clone();
-        let store = move || Device::ALL.into_iter().try_for_each(|it| self.store_changes(it));
+        let copies = self.clone();
+        let store = move || Device::ALL.into_iter().try_for_each(|it| copies.store_changes(it));
         // A failed writeback can also be the cause of a failed read.
-        run_blocking(store).await.and(disk_writeback.exit_if_failed().await)
+        run_blocking(store).await.and(self.exit_if_writeback_failed().await)
     }
 
     fn store_changes(&self, device: Device) -> io::Result<()> {

@@ -11,6 +11,7 @@ use super::copies::DeviceCopies;
 use super::fuse::FuseDevices;
 use crate::RestoreMode;
 use crate::arguments::DeviceFiles;
+use crate::arguments::DiskWriteMode;
 use crate::machine::Machine;
 
 /// How long a command to QEMU waits for a lazy guest's disk requests.
@@ -37,9 +38,11 @@ impl Devices {
         }
     }
 
-    /// Returns whether QEMU must bypass the kernel's cache of the disk file.
-    pub(super) fn is_disk_direct(&self) -> bool {
-        matches!(self, Self::Copies(copies) if copies.is_disk_direct)
+    pub(super) fn get_disk_write_mode(&self) -> DiskWriteMode {
+        match self {
+            Self::Fuse(_) => DiskWriteMode::Buffered,
+            Self::Copies(copies) => copies.disk_write_mode,
+        }
     }
 
     /// Gives the restored pages to a QEMU that has accessed none. Call it once.
@@ -85,7 +88,7 @@ impl Devices {
         match self {
             // Each of its reads was verified by a checksum.
             Self::Fuse(_) => Ok(()),
-            Self::Copies(copies) => copies.disk_writeback.exit_if_failed().await,
+            Self::Copies(copies) => copies.exit_if_writeback_failed().await,
         }
     }
 

@@ -27,7 +27,7 @@ impl Launcher {
             settings: &self.settings,
             memory_bytes: self.guest.geometry().size.memory_bytes,
             devices: self.devices.get_files(),
-            is_disk_direct: self.devices.is_disk_direct(),
+            disk_write_mode: self.devices.get_disk_write_mode(),
             start_mode,
         })
     }

@@ -12,6 +12,7 @@ mod preload;
 mod proxy;
 mod reboots;
 mod watchdog;
+mod write_mode;
 mod writeback;
 
 use std::io;
