@@ -123,7 +123,9 @@ mod tests {
 
     #[tokio::test]
     async fn reset_ends_a_relay_whose_agent_does_not_read() {
-        let (sender, receiver) = open_stream().await;
+        let (mut sender, receiver) = open_stream().await;
+        // More than the relay reads ahead.
+        sender.write_all(&[0; 64 << 10]).await.unwrap();
         drop(sender);
         let (mut connection, _agent) = duplex(1);
         let relay = relay_stream(receiver, &mut connection);
