@@ -13,7 +13,8 @@ processes lost work in each case (`bugs/lost-log-serves-stale-snapshot.md`, `bug
 | When to look for lost commands | At every resume: one listing on the critical path for good. At every start of a replica: a listing of the store in each rolling restart. | Only if no peer has kept running. The result is in memory, so a rollback cannot bring it back. |
 | Which cluster wrote a tombstone | Its body: a late PUT replaces a later one. A list of the live ids for each restore: tens of megabytes. | Notes beside it, whose keys hold the counter floor. Lookups still read one key. |
 | When the store id changes | At each start: interrupts uploads in every rolling restart. On a flag: the operator who forgets a host forgets the flag. | When most replicas share a new address. |
-| Where an idle timeout survives | An object for each update: a PUT in each E2B create and `set_timeout`, which would then need the store. | The lineage of manifests. An update after the last capture is still reverted. |
+| Where an idle timeout survives | An object for each update: a PUT in each E2B create and `set_timeout`, which would then need the store. | The lineage of manifests, and later also a hint for which an update waits at most 1 s. |
+| How to keep evidence that no listing, capture or heartbeat gives | A PUT that each start or update must complete: a store outage then stops them. An immutable object for each event: needs collection. | Hints: one key for each session or host, overwritten in place. They only add evidence, so a stale or damaged one is harmless. |
 
 ## Cost
 

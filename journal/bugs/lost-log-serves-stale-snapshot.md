@@ -11,9 +11,8 @@ had confirmed the log.
 **Fix.** A replica that has started asks its peers whether one of them has checked the log, which any that kept
 running has. Otherwise a resume that can start a VM waits for a heartbeat of each live host, for at most
 `suspect_timeout`, and then lists its session's objects. An object of a VM that the log never assigned records the
-loss. The leader lists the whole store once, which ends the check. One case stays, and has no fix at this cost: a
-VM that has stored nothing, on a host that stays silent. The replicas and the store are then byte for byte those of
-an intact cluster with one dead host, whose idle sessions must resume.
+loss. The leader lists the whole store once, which ends the check. A VM that has stored nothing, on a host that
+stays silent, needed another fix: `lost-log-forgets-silent-vm.md`.
 
 **Cost.** Only after a restart of all replicas: resumes wait for the hosts, and need a listing until the leader has
 listed the store. They get 503 while that replica cannot reach the store. The reduced `coordinator-faults` recovers

@@ -7,7 +7,7 @@ Found by a model that wrote none of the code, testing restores and lost logs.
 **Cause.** Only the replicated state held the timeout.
 
 **Fix.** The lineage in each manifest and VM holds the timeout with the generation of its update, and the recovery
-takes the newest. An update that follows both the backup and the session's last capture is still reverted.
+takes the newest. For an update after the session's last capture, see `restore-reverts-uncaptured-idle-timeout.md`.
 
 **Cost.** A few bytes in each manifest and assignment.
 

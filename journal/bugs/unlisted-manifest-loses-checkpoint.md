@@ -8,8 +8,8 @@ continued from the older snapshot, and the newer one was collected.
 **Cause.** The recovery listed each session once, and nothing looked again before the choice became irreversible.
 
 **Fix.** The resume that accepts a recovered session, or finds it dead, lists its objects again, and
-`RecordLateSearch` records a newer manifest of the lost cluster. A manifest that both listings omit cannot be told
-from an upload that never ended: its key contains its hash, so no GET can probe for it.
+`RecordLateSearch` records a newer manifest of the lost cluster. For one that both listings omit, see
+`twice-unlisted-manifest-loses-checkpoint.md`.
 
 **Cost.** One listing for the first resume of each recovered session, which gets 503 while the store fails.
 

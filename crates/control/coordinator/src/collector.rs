@@ -149,6 +149,7 @@ async fn collect_session(
     // The request that committed the delete may have failed before it wrote the tombstone.
     if session.dead_reason() == Some(DeadReason::Deleted) {
         write_tombstone(node, id).await?;
+        engine.delete_hints(std::slice::from_ref(id)).await?;
     }
     let keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
     engine.delete_objects(&keys).await?;

@@ -6,9 +6,10 @@
 
 use std::collections::BTreeSet;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use futures::{TryStreamExt, future};
 use parking_lot::Mutex;
 use sandplane_lifecycle::{
     ClusterState, Command, Host, HostId, LeaseState, Refusal, SessionId, SessionState, SnapshotId,
@@ -21,7 +22,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
 use crate::peers::{PeerQuery, query_replicas};
-use crate::recovery::{RecoveryError, check_marker, list_session};
+use crate::recovery::{RecoveryError, STORE_TIMEOUT, check_marker, list_session};
+use crate::store_binding::wait_for_store_id;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const SEARCH_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,7 +34,7 @@ pub(crate) enum CheckStage {
     /// A host that holds a live lease may have applied a lost command.
     #[default]
     AwaitingHosts,
-    /// The store may have objects of a VM that the log lacks.
+    /// The store may have objects or a hint of a VM that the log lacks.
     SearchingStore,
     Finished,
 }
@@ -44,6 +46,8 @@ pub(crate) struct LogCheck {
     stage: Mutex<CheckStage>,
     /// The hosts whose heartbeats this replica has compared with the log.
     checked_hosts: Mutex<BTreeSet<HostId>>,
+    /// Whether this replica has compared the hosts' hints with the log.
+    are_hints_checked: AtomicBool,
 }
 
 impl LogCheck {
@@ -57,6 +61,13 @@ impl LogCheck {
 
     pub(crate) fn is_finished(&self) -> bool {
         self.get_stage() == CheckStage::Finished
+    }
+
+    fn needs_hint_check(&self) -> bool {
+        !self.is_finished()
+            && !self.are_hints_checked.load(Ordering::Relaxed)
+            && !is_bug_planted("r14_log_check_ignores_silent_hosts")
+            && !is_bug_planted("r14_resume_precedes_log_check")
     }
 
     fn advance_stage(&self, stage: CheckStage) {
@@ -107,7 +118,7 @@ pub(crate) async fn run_log_check(node: &Node, engine: &SnapshotEngine) {
         }
     };
     let check_locally = async {
-        wait_for_hosts(node).await;
+        futures::join!(wait_for_hosts(node), check_start_hints(node, engine));
         while check.get_stage() != CheckStage::Finished {
             if node.replica.leader_term().is_some() {
                 match search_store(node, engine).await {
@@ -142,6 +153,54 @@ async fn wait_for_hosts(node: &Node) {
     }
 }
 
+/// Returns once the VMs that the hosts started last are compared with the log.
+async fn check_start_hints(node: &Node, engine: &SnapshotEngine) {
+    let compare = async || {
+        engine.set_store_id(wait_for_store_id(node).await);
+        let read = async { Ok(engine.read_start_hints().await?) };
+        let (vms, ()) = futures::try_join!(read, check_marker(engine))?;
+        let find_loss = |state: &ClusterState| {
+            vms.iter().find_map(|(id, vm)| Some((id.clone(), state.detect_unissued_vm(id, *vm)?)))
+        };
+        Ok::<_, RecoveryError>(record_loss(node, find_loss).await?)
+    };
+    let check = &node.log_check;
+    let check_locally = async {
+        // A peer that has kept running usually ends the check within this delay.
+        node.runtime.sleep(POLL_INTERVAL).await;
+        while !node.replica.is_ready() {
+            node.runtime.sleep(POLL_INTERVAL).await;
+        }
+        while let Err(error) = compare().await {
+            tracing::warn!(%error, "cannot compare the hosts' hints with the log");
+            node.runtime.sleep(SEARCH_POLL_INTERVAL).await;
+        }
+        check.are_hints_checked.store(true, Ordering::Relaxed);
+    };
+    future::select(pin!(wait_for_hint_check(node)), pin!(check_locally)).await;
+}
+
+async fn wait_for_hint_check(node: &Node) {
+    while node.log_check.needs_hint_check() {
+        node.runtime.sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Commits the command that `find_loss` returns for a session, and returns whether there is one.
+async fn record_loss(
+    node: &Node,
+    find_loss: impl Fn(&ClusterState) -> Option<(SessionId, Command)>,
+) -> Result<bool, ApiError> {
+    // The local state can lack a command that was committed just before the store was read.
+    if find_loss(&node.read(Clone::clone)).is_some()
+        && let Some((id, command)) = find_loss(&node.read_linearizable(Clone::clone).await?)
+    {
+        tracing::error!(session = %id, "the store shows a VM or a delete that the log lacks; {}", Refusal::LogLost);
+        return node.propose(command).await.map(|_| true);
+    }
+    Ok(false)
+}
+
 async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), RecoveryError> {
     check_marker(engine).await?;
     let mut groups = pin!(engine.list_stored_sessions());
@@ -161,17 +220,13 @@ async fn compare_with_log(node: &Node, sessions: &[ListedSession]) -> Result<(),
             let lost_vm =
                 session.get_newest_writer().and_then(|it| state.detect_unissued_vm(id, it.vm));
             Some((
-                id,
+                id.clone(),
                 lost_vm.or_else(|| state.detect_lost_delete(id, session.get_delete_floor()?))?,
             ))
         })
     };
-    // The local state can lack a command that was committed just before the listing.
-    if find_loss(&node.read(Clone::clone)).is_some()
-        && let Some((id, command)) = find_loss(&node.read_linearizable(Clone::clone).await?)
-    {
-        tracing::error!(session = %id, "the store shows a VM or a delete that the log lacks; {}", Refusal::LogLost);
-        return node.propose(command).await.map(drop);
+    if record_loss(node, find_loss).await? {
+        return Ok(());
     }
     let state = node.read(Clone::clone);
     for session in
@@ -217,5 +272,7 @@ pub(crate) async fn check_before_start(node: &Node, id: &SessionId) -> Result<()
         return Ok(());
     }
     let session = list_session(node, id).await.map_err(|error| to_error(&error))?;
+    let wait = node.runtime.timeout(STORE_TIMEOUT, wait_for_hint_check(node));
+    wait.await.map_err(|_| to_error(&RecoveryError::Timeout))?;
     compare_with_log(node, &[session]).await
 }

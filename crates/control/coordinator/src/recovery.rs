@@ -190,8 +190,13 @@ async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), Recove
     };
     let searches = stream::iter(unlisted_ids).map(search_unlisted);
     let results = searches.buffered(MAX_CONCURRENT_SEARCHES).try_collect().await?;
+    let timeout_updates = engine.read_timeout_hints().await?;
     check_marker(engine).await?;
-    record_results(node, results).await
+    record_results(node, results).await?;
+    for batch in timeout_updates.chunks(MAX_SESSIONS_PER_COMMAND) {
+        node.propose(Command::Recover(RecoveryStep::RecordIdleTimeouts(batch.to_vec()))).await??;
+    }
+    Ok(())
 }
 
 async fn search_session(
@@ -278,6 +283,11 @@ pub(crate) async fn prepare_recovered_session(
 async fn search_recovered_session(node: &Node, session: &Session) -> Result<(), RecoveryError> {
     let mut listed = list_session(node, session.id()).await?;
     let (engine, state) = (wait_for_engine(node).await, node.read(Clone::clone));
+    if !is_bug_planted("r14_rollback_trusts_listings") {
+        let lookup =
+            node.runtime.timeout(STORE_TIMEOUT, engine.add_unlisted_manifests(&mut listed));
+        lookup.await.map_err(|_| RecoveryError::Timeout)??;
+    }
     // This cluster's own uploads are recorded by their hosts.
     listed.retain_manifests(|id| match session.is_unverified() {
         true => session.is_newer_capture(id) && state.is_incarnation_before_restore(id.incarnation),

@@ -67,6 +67,10 @@ async fn remove_records(node: &Node, engine: &SnapshotEngine, ids: &[SessionId])
         let results = stream::iter(batch.to_vec()).map(|id| store_tombstone(node, engine, id));
         let results: Vec<_> = results.buffered(MAX_CONCURRENT_REQUESTS).collect().await;
         let ids: Vec<_> = results.into_iter().flatten().collect();
+        // A session without objects has had no collection, and a late PUT can follow one.
+        if let Err(error) = engine.delete_hints(&ids).await {
+            tracing::warn!(%error, "cannot delete the hints about deleted sessions");
+        }
         // A store that is not this cluster's lists no objects either.
         if !ids.is_empty() && engine.has_cluster_marker().await == Ok(true) {
             record_coverage("deleted_records_removed");

@@ -22,6 +22,7 @@ use tokio::sync::Notify;
 use crate::HostConfig;
 use crate::coordinator::link::{CoordinatorLink, Registration};
 use crate::coordinator::report_schedule::ChangedVms;
+use crate::coordinator::start_hint::LatestStarts;
 use crate::health::HealthMonitor;
 use crate::metrics::restores::RestoreMetrics;
 use crate::metrics::uploads::create_pause_histogram;
@@ -50,6 +51,7 @@ pub(crate) struct Host {
     pub(crate) lease_signal: Notify,
     /// Signals that an assignment update was applied.
     pub(crate) assignment_signal: Notify,
+    pub(crate) latest_starts: LatestStarts,
     pub(crate) eviction_pauses: Histogram,
     pub(crate) health_monitor: HealthMonitor,
     /// Earlier agents had saved every write before this, in milliseconds since 1970.
@@ -120,6 +122,7 @@ impl Host {
             changed_vms: ChangedVms::default(),
             lease_signal: Notify::new(),
             assignment_signal: Notify::new(),
+            latest_starts: LatestStarts::default(),
             eviction_pauses: create_pause_histogram(),
             agent_record: runtime
                 .spawn(record_agent(driver.clone(), registration.identity.clone()))
@@ -153,6 +156,10 @@ impl Host {
         }
         state.applied_index = update.index;
         self.assignment_signal.notify_one();
+        let restores = update.assignments.iter().filter(|it| it.intent == Intent::Restore);
+        let starts = restores.map(|it| (it.session.clone(), it.vm));
+        self.latest_starts
+            .record_starts(starts.filter(|key| !state.vms.contains_key(key)).collect());
         let now = self.runtime.now();
         for assignment in update.assignments {
             let (session, vm) = (assignment.session.clone(), assignment.vm);

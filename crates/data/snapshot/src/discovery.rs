@@ -7,7 +7,7 @@ use sandplane_lifecycle::{
     FoundManifest, FoundSnapshot, ManifestDigest, SearchResult, SessionId, SnapshotId,
     SnapshotOrigin, SnapshotRef,
 };
-use sandplane_runtime::CpuWork;
+use sandplane_runtime::{CpuWork, StoreError};
 use sandplane_testpoint::is_bug_planted;
 
 use crate::corruption::ReadTarget;
@@ -129,6 +129,30 @@ impl SnapshotEngine {
         lengths.retain(|key, _| keys.parse_session_key(key).is_some());
         let floors = TombstoneFloors { deleted: has_tombstone.then_some(0), live: 0 };
         Ok(ListedSession { id, floors, lengths })
+    }
+
+    /// Adds the stored manifests that the session's hint names and that its listing has omitted.
+    pub async fn add_unlisted_manifests(
+        &self,
+        session: &mut ListedSession,
+    ) -> Result<(), StallError> {
+        let operation = Operation::new(&self.shared);
+        let prefix = self.shared.keys.format_session_prefix(&session.id);
+        for (key, length) in operation.read_snapshot_hint(&session.id).await? {
+            let is_newest = parse_writer(&key) > session.get_newest_capture();
+            if !is_newest || !key.starts_with(&prefix) {
+                continue;
+            }
+            let check_existence =
+                async || match operation.send(self.shared.store.get(&key, Some(0..1))).await {
+                    Err(StoreError::NotFound) => Ok(false),
+                    result => result.map(|_| true),
+                };
+            if operation.retry(&key, check_existence).await? {
+                session.lengths.insert(key, length);
+            }
+        }
+        Ok(())
     }
 
     /// Like [`Self::find_newest_manifest`], unless the session is deleted. `counter_floors` is the result

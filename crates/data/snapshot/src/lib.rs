@@ -12,6 +12,7 @@ mod discovery;
 mod engine;
 mod error;
 mod format;
+mod hints;
 mod io;
 mod marker;
 mod read_back;

@@ -341,8 +341,9 @@ impl SimStore {
         let mut matches = objects
             .range::<str, _>((start, Bound::Unbounded))
             .take_while(|(key, _)| key.starts_with(prefix))
-            .filter_map(|(key, data)| {
-                Some((key, apply_damage(data.clone(), self.get_damage(key))?))
+            .filter_map(|(key, data)| match self.get_damage(key) {
+                Some(ObjectDamage::Unlisted) => None,
+                damage => Some((key, apply_damage(data.clone(), damage)?)),
             })
             .map(|(key, data)| ObjectInfo { key: key.clone(), length: data.len() as u64 });
         let objects: Vec<_> = matches.by_ref().take(self.0.config.list_page_size.max(1)).collect();

@@ -7,6 +7,8 @@ use bytes::Bytes;
 pub enum ObjectDamage {
     /// The object is neither found nor listed.
     Missing,
+    /// The object is found, but listings omit it.
+    Unlisted,
     /// The object ends at this offset, modulo its length.
     Truncated(usize),
     /// The byte at this offset, modulo the object's length, is inverted.
@@ -20,7 +22,7 @@ impl ObjectDamage {
     pub fn apply(self, object: Bytes) -> Option<Bytes> {
         match self {
             Self::Missing => None,
-            Self::Unreadable => Some(object),
+            Self::Unreadable | Self::Unlisted => Some(object),
             _ if object.is_empty() => Some(object),
             Self::Truncated(offset) => Some(object.slice(..offset % object.len())),
             Self::InvertedByte(offset) => {

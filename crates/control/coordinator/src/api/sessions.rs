@@ -20,6 +20,7 @@ use super::wait::{HOST_TIMEOUT, describe_removal, wait_for_session};
 use super::waiters::Priority;
 use crate::node::Node;
 use crate::recovery::read_recovered_state;
+use crate::timeout_hints::store_timeout_hint;
 use crate::tombstones::{propose_creation, write_tombstone};
 
 const MAX_METADATA_BYTES: usize = SessionSpec::MAX_METADATA_BYTES;
@@ -189,7 +190,9 @@ pub(super) async fn set_idle_timeout(
         Err(Refusal::StaleGeneration { .. }) if request.generation.is_none() => {}
         outcome => _ = outcome.map_err(to_api_error)?,
     }
-    read_after_commit(&node, &id).map(Json)
+    let session = read_after_commit(&node, &id)?;
+    store_timeout_hint(&node, id).await;
+    Ok(Json(session))
 }
 
 /// Delete a session for good. Returns once its VM can no longer answer.

@@ -50,6 +50,7 @@ use self::integrity::VerificationKey;
 pub use self::inventory::VmInventory;
 use self::placement::{AvailableHosts, HostRing, RebalancingBudget, TemplateHosts};
 use self::records::SessionRecords;
+pub use self::recovered_spec::IdleTimeoutUpdate;
 pub use self::recovery::{FoundSnapshot, RecoveryPhase, RecoveryStep};
 pub use self::resume::{CallId, ResumeFence};
 pub use self::resume_stage::ResumeStage;

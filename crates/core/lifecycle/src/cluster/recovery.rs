@@ -75,6 +75,8 @@ pub enum RecoveryStep {
     },
     /// Registers a template that the store records, unless its name is used.
     RecordTemplate(Box<Template>),
+    /// Applies the idle timeouts that the store records, after the search of their sessions.
+    RecordIdleTimeouts(Vec<super::IdleTimeoutUpdate>),
 }
 
 /// A session's snapshot that a listing of the store showed.
@@ -171,6 +173,13 @@ impl Transaction<'_> {
                 if validate_size(template.size).is_ok() {
                     self.recover_template(template.snapshot, template.size);
                 }
+                phase
+            }
+            (
+                phase @ Some(RecoveryPhase::Reconciling { .. }),
+                RecoveryStep::RecordIdleTimeouts(updates),
+            ) => {
+                updates.iter().for_each(|update| self.recover_idle_timeout(update));
                 phase
             }
             (Some(RecoveryPhase::Reconciling { .. }), RecoveryStep::StartAdoption) => {

@@ -172,8 +172,9 @@ impl Session {
     /// Selects the cluster's idle timeout, and voids the duplicates of earlier updates.
     fn reset_idle_timeout(&mut self) {
         if self.idle_timeout.take().is_some() {
-            let generation = &mut self.extension_mut().idle_timeout_generation;
-            *generation = generation.next();
+            let extension = self.extension_mut();
+            extension.idle_timeout_generation = extension.idle_timeout_generation.next();
+            extension.version4.idle_timeout_version = extension.idle_timeout_generation;
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Object keys. Each ends in a hash of the object's contents, so no key has two values.
+//! Object keys. That of a pack or manifest ends in a hash of its contents, so it never has two values.
 
 use sandplane_lifecycle::{
     ClusterId, Incarnation, SessionId, SnapshotId, SnapshotOrigin, SnapshotRef, StoreId,
@@ -97,6 +97,18 @@ impl KeySpace {
     /// Returns the key of an object of kind `note` beside the tombstone. No id contains `@`.
     pub(crate) fn format_note_key(&self, session: &SessionId, note: &str, floor: u64) -> String {
         format!("{}@{note}-{floor}", self.format_tombstone_key(session))
+    }
+
+    /// Returns the key of the hint of `kind` about the session or host `name`.
+    pub(crate) fn format_hint_key(&self, kind: &str, name: &str) -> String {
+        format!("{}/hints/{kind}/{name}", self.format_root(name))
+    }
+
+    /// Returns the prefixes of all hints of `kind`.
+    pub(crate) fn format_hint_prefixes(&self, kind: &str) -> Vec<String> {
+        (0..PREFIX_COUNT)
+            .map(|prefix| format!("{prefix:02x}/{}/hints/{kind}/", self.cluster))
+            .collect()
     }
 
     pub(crate) fn format_template_record_prefix(&self) -> String {

@@ -52,17 +52,29 @@ pub(crate) fn hash_bytes(data: &[u8]) -> Hash {
 
 /// Returns the record of a template's registration, followed by its hash.
 pub(crate) fn encode_template_record(template: &Template) -> Vec<u8> {
-    let record = encode_record(TEMPLATE_MAGIC, VERSION, template);
-    [&record[..], &hash_bytes(&record)].concat()
+    encode_hashed_record(TEMPLATE_MAGIC, template)
 }
 
 pub(crate) fn decode_template_record(data: &[u8]) -> Result<Template, FormatError> {
-    let (template, hash) = decode_record(TEMPLATE_MAGIC, data)?;
+    decode_hashed_record(TEMPLATE_MAGIC, data)
+}
+
+/// Returns the record of `value`, followed by its hash.
+pub(crate) fn encode_hashed_record(magic: &[u8; 4], value: &impl Serialize) -> Vec<u8> {
+    let record = encode_record(magic, VERSION, value);
+    [&record[..], &hash_bytes(&record)].concat()
+}
+
+pub(crate) fn decode_hashed_record<T: DeserializeOwned>(
+    magic: &[u8; 4],
+    data: &[u8],
+) -> Result<T, FormatError> {
+    let (value, hash) = decode_record(magic, data)?;
     ensure!(
         hash == hash_bytes(&data[..data.len() - hash.len()]),
         "the record does not match its hash"
     );
-    Ok(template)
+    Ok(value)
 }
 
 /// Encodes `magic`, `version` and `value`.

@@ -220,6 +220,15 @@ impl<'a> Operation<'a> {
         }
     }
 
+    /// Returns once the store has the cluster's marker. `key` names the request that waits for it.
+    pub(crate) async fn wait_for_marker(&self, key: &str) -> Result<(), StallError> {
+        let mut backoff = self.engine.create_backoff();
+        while !self.read_marker().await? {
+            self.wait_for_retry(&mut backoff, key, &MISSING_MARKER).await?;
+        }
+        Ok(())
+    }
+
     pub(crate) fn record_progress(&self) {
         self.progress.lock().failing_since = None;
     }

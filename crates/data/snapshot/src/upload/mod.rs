@@ -310,7 +310,9 @@ impl Upload<'_> {
         let origin = self.request.origin.clone();
         let snapshot = SnapshotRef { origin, manifest: digest };
         let key = engine.keys.format_manifest_key(&snapshot);
-        self.operation.retry(&key, || self.operation.put(&key, data.clone())).await?;
+        let put = self.operation.retry(&key, || self.operation.put(&key, data.clone()));
+        let hint = self.operation.write_snapshot_hint(&snapshot, self.request.parent.as_ref());
+        try_join(put, hint).await?;
         Ok(snapshot)
     }
 

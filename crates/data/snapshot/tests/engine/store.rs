@@ -96,7 +96,10 @@ impl ObjectStore for TestStore {
     async fn put(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
         let first_value =
             self.first_values.lock().entry(key.into()).or_insert(data.clone()).clone();
-        assert_eq!(first_value, data, "{key} was written with different bytes");
+        assert!(
+            first_value == data || key.contains("/hints/"),
+            "{key} was written with different bytes"
+        );
         let apply = |fault| {
             if fault != Some(Fault::LoseWrite) {
                 self.objects.lock().insert(key.into(), data);

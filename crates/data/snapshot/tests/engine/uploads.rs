@@ -206,8 +206,8 @@ fn scattered_writes_read_few_indexes_and_unchanged_dense_writes_store_nothing() 
         fixture.store.set_faults(move |method, _| (method == Method::Put).then_some(delay));
         let initial_requests = fixture.engine.stats().requests;
         let snapshot = fixture.save_session(&mut session, true).await;
-        // 32 of the 64 indexes, 2 packs, 2 manifests, 2 pages of the listing, and the marker twice.
-        assert_eq!(fixture.engine.stats().requests - initial_requests, 40);
+        // 32 of the 64 indexes, 2 packs, 2 manifests, the hint, 2 pages of the listing, and the marker twice.
+        assert_eq!(fixture.engine.stats().requests - initial_requests, 41);
         fixture.check_restore(&snapshot, &session.vm).await.unwrap();
     });
 }

@@ -24,6 +24,10 @@ pub(crate) fn parse_writer(key: &str) -> Option<SnapshotId> {
 
 impl Monitor {
     pub(super) fn observe_store_event(&self, machine: &Machine, key: &str, event: StoreEvent) {
+        // No promise within the fault model depends on a hint, and each is overwritten in place.
+        if key.split('/').nth(2) == Some("hints") {
+            return;
+        }
         let owner = parse_session_key(key);
         let session = owner.as_ref().map(|(session, _)| session);
         if !matches!(event, StoreEvent::PutStarted | StoreEvent::PutEnded) {

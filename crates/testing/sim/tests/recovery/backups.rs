@@ -9,16 +9,23 @@ use sandplane_sim::{Cluster, Node};
 
 use crate::support::{Script, assert_result};
 
+/// Saves the value 1, takes a backup, checkpoints the value 2, and loses that VM. Returns the backup and
+/// the key of the checkpoint's manifest.
+async fn save_checkpoint_after_backup(script: &Script) -> (Bytes, String) {
+    script.create_idle_session(1).await;
+    let backup = script.client.export_backup().await.unwrap();
+    script.resume_on_host(1).await.unwrap();
+    script.write_value(2).await;
+    let directory = format!("/{}/", script.save_checkpoint().await.saved_snapshot.unwrap().id);
+    let key = script.find_key(|key| key.contains(&directory) && key.ends_with(".manifest"));
+    script.cluster.cut_power(Node::Host(1));
+    (backup, key)
+}
+
 #[test]
 fn rollback_finds_the_manifest_that_the_search_did_not_list() {
     let read_recovered_value = async |script: &Script| {
-        script.create_idle_session(1).await;
-        let backup = script.client.export_backup().await.unwrap();
-        script.resume_on_host(1).await.unwrap();
-        script.write_value(2).await;
-        let directory = format!("/{}/", script.save_checkpoint().await.saved_snapshot.unwrap().id);
-        let key = script.find_key(|key| key.contains(&directory) && key.ends_with(".manifest"));
-        script.cluster.cut_power(Node::Host(1));
+        let (backup, key) = save_checkpoint_after_backup(script).await;
         script.cluster.store().damage_object(&key, ObjectDamage::Missing);
         script.restore_backup(backup).await;
         script.cluster.store().repair_object(&key);
@@ -27,6 +34,24 @@ fn rollback_finds_the_manifest_that_the_search_did_not_list() {
     };
     assert_result(None, read_recovered_value, 2);
     assert_result(Some("r14_rollback_trusts_first_listing"), read_recovered_value, 1);
+}
+
+#[test]
+fn rollback_finds_a_manifest_that_no_listing_shows_unless_it_was_never_stored() {
+    for (planted_bug, damage, expected) in [
+        (None, ObjectDamage::Unlisted, 2),
+        (None, ObjectDamage::Missing, 1),
+        (Some("r14_rollback_trusts_listings"), ObjectDamage::Unlisted, 1),
+    ] {
+        let read_recovered_value = async |script: &Script| {
+            let (backup, key) = save_checkpoint_after_backup(script).await;
+            script.cluster.store().damage_object(&key, damage);
+            script.restore_backup(backup).await;
+            script.accept_rollback().await.unwrap();
+            script.read_value().await
+        };
+        assert_result(planted_bug, read_recovered_value, expected);
+    }
 }
 
 /// Restores a backup, writes the value 2, and stores a tombstone as the lost cluster would have.
@@ -199,4 +224,42 @@ fn snapshot_that_a_running_host_stored_after_the_copy_is_not_recorded() {
     };
     assert_result(None, is_first_snapshot_kept, true);
     assert_result(Some("r15_former_store_snapshot_is_recorded"), is_first_snapshot_kept, false);
+}
+
+#[test]
+fn restore_keeps_an_idle_timeout_that_no_snapshot_has() {
+    for is_store_available in [true, false] {
+        let get_recovered_timeout = async |script: &Script| {
+            script.create_idle_session(1).await;
+            let backup = script.client.export_backup().await.unwrap();
+            script.cluster.store().set_available(is_store_available);
+            for seconds in [600, 86_400] {
+                script.client.set_idle_timeout(&script.id, Some(seconds)).await.unwrap();
+            }
+            if !is_store_available {
+                script.cluster.store().set_available(true);
+                script.cluster.world().sleep(Duration::from_secs(30)).await;
+            }
+            script.restore_backup(backup).await;
+            script.get_session().await.idle_timeout_seconds
+        };
+        assert_result(None, get_recovered_timeout, Some(86_400));
+    }
+}
+
+#[test]
+fn delete_removes_the_hints_about_its_session() {
+    let count_hints = async |script: &Script| {
+        let count_keys = || {
+            let keys = script.cluster.store().list_keys();
+            keys.iter().filter(|key| key.contains("/hints/") && key.ends_with("/s")).count()
+        };
+        script.create_idle_session(1).await;
+        script.client.set_idle_timeout(&script.id, None).await.unwrap();
+        let initial_count = count_keys();
+        script.client.delete_session(&script.id, None).await.unwrap();
+        script.cluster.world().sleep(Duration::from_secs(15)).await;
+        (initial_count, count_keys())
+    };
+    assert_result(None, count_hints, (2, 0));
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sandplane_lifecycle::ClusterState;
 use sandplane_protocol::api::CreateSession;
-use sandplane_runtime_sim::DiskImage;
+use sandplane_runtime_sim::{DiskImage, ObjectDamage};
 use sandplane_sim::Node;
 
 use crate::support::{Script, assert_result};
@@ -26,6 +26,13 @@ async fn restart_replicas(script: &Script, images: Vec<DiskImage>) {
     script.wait_for_state(|_| true).await;
 }
 
+/// Removes the evidence that a host leaves only if it reaches the store.
+fn remove_start_hints(Script { cluster, .. }: &Script) {
+    for key in cluster.store().list_keys().iter().filter(|key| key.contains("/hints/starts/")) {
+        cluster.store().remove_object(key);
+    }
+}
+
 /// Saves the value 1, copies the disks, and writes the value 2 in a VM on `HOST`.
 async fn write_after_copy(script: &Script) -> Vec<DiskImage> {
     script.create_idle_session(1).await;
@@ -41,6 +48,7 @@ fn store_shows_the_loss_before_a_resume_while_the_host_is_away() {
         let images = write_after_copy(script).await;
         script.save_checkpoint().await;
         script.cluster.cut_power(HOST);
+        remove_start_hints(script);
         restart_replicas(script, images).await;
         let is_resumed = script.resume_on_host(2).await.is_ok();
         if !is_resumed {
@@ -56,7 +64,9 @@ fn store_shows_the_loss_before_a_resume_while_the_host_is_away() {
 fn resume_waits_for_the_heartbeat_of_a_host_with_unsaved_writes() {
     let is_resumed = async |script: &Script| {
         let images = write_after_copy(script).await;
+        script.cluster.world().sleep(Duration::from_secs(1)).await;
         script.cluster.set_paused(HOST, true, false);
+        remove_start_hints(script);
         restart_replicas(script, images).await;
         let continue_host = async {
             script.cluster.world().sleep(Duration::from_secs(3)).await;
@@ -113,6 +123,7 @@ fn create_does_not_reuse_the_id_of_a_lost_session() {
         script.cluster.cut_power(HOST);
         script.cluster.cut_power(Node::Host(2));
         script.cluster.get_machine(HOST).disk().erase();
+        remove_start_hints(script);
         restart_replicas(script, images).await;
         script.cluster.start_node(HOST);
         script.wait_for_state(|state| state.get_host(&host_id).unwrap().incarnation().0 > 1).await;
@@ -155,4 +166,29 @@ fn tombstone_shows_a_lost_delete() {
             .read_state(ClusterState::is_log_lost)
     };
     assert_result(None, is_log_lost, true);
+}
+
+#[test]
+fn hint_shows_the_loss_of_a_vm_that_has_stored_nothing_on_a_silent_host() {
+    let is_resumed = async |script: &Script| {
+        let images = write_after_copy(script).await;
+        script.cluster.world().sleep(Duration::from_millis(500)).await;
+        script.cluster.cut_power(HOST);
+        restart_replicas(script, images).await;
+        script.resume_on_host(2).await.is_ok()
+    };
+    assert_result(None, is_resumed, false);
+    assert_result(Some("r14_log_check_ignores_silent_hosts"), is_resumed, true);
+}
+
+#[test]
+fn damaged_hint_blocks_no_resume() {
+    let read_value = async |script: &Script| {
+        script.create_idle_session(1).await;
+        let key = script.find_key(|key| key.contains("/hints/starts/"));
+        script.cluster.store().damage_object(&key, ObjectDamage::InvertedByte(6));
+        restart_replicas(script, Vec::new()).await;
+        script.read_value().await
+    };
+    assert_result(None, read_value, 1);
 }

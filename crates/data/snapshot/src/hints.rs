@@ -1,0 +1,143 @@
+//! Small objects that are overwritten in place, and read only after the log has gone back.
+//!
+//! A late PUT can bring back an earlier value, so a hint only ever adds to the other evidence. One that
+//! is missing or unreadable changes nothing.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use sandplane_lifecycle::{
+    HostId, IdleTimeoutUpdate, SessionId, SnapshotOrigin, SnapshotRef, VmId,
+};
+use sandplane_runtime::StoreError;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::format::{decode_hashed_record, encode_hashed_record};
+use crate::store::requests::Operation;
+use crate::{SnapshotEngine, StallError};
+
+const MAGIC: &[u8; 4] = b"SPHN";
+/// The VMs that a host started last.
+const STARTS: &str = "starts";
+/// The key and length of a session's latest manifest, and of its parent.
+const SNAPSHOTS: &str = "snapshots";
+/// A session's latest idle timeout.
+const TIMEOUTS: &str = "timeouts";
+const MAX_CONCURRENT_READS: usize = 128;
+const MAX_READ_ATTEMPTS: usize = 4;
+
+impl SnapshotEngine {
+    /// Records the VMs that `host` was last assigned to start.
+    pub async fn write_start_hint(
+        &self,
+        host: &HostId,
+        vms: &[(SessionId, VmId)],
+    ) -> Result<(), StallError> {
+        Operation::new(&self.shared).write_hint_to_cluster_store(STARTS, host.as_str(), &vms).await
+    }
+
+    /// Returns the VMs of every host's [`Self::write_start_hint`].
+    pub async fn read_start_hints(&self) -> Result<Vec<(SessionId, VmId)>, StallError> {
+        Ok(self.read_hints::<Vec<_>>(STARTS).await?.concat())
+    }
+
+    /// Records an update of an idle timeout.
+    pub async fn write_timeout_hint(&self, update: &IdleTimeoutUpdate) -> Result<(), StallError> {
+        let operation = Operation::new(&self.shared);
+        operation.write_hint_to_cluster_store(TIMEOUTS, update.session.as_str(), update).await
+    }
+
+    /// Returns every session's [`Self::write_timeout_hint`].
+    pub async fn read_timeout_hints(&self) -> Result<Vec<IdleTimeoutUpdate>, StallError> {
+        self.read_hints(TIMEOUTS).await
+    }
+
+    /// Deletes the hints about `sessions`.
+    pub async fn delete_hints(&self, sessions: &[SessionId]) -> Result<(), StallError> {
+        let format_keys = |id: &SessionId| {
+            [SNAPSHOTS, TIMEOUTS].map(|kind| self.shared.keys.format_hint_key(kind, id.as_str()))
+        };
+        self.delete_keys(&sessions.iter().flat_map(format_keys).collect::<Vec<_>>()).await
+    }
+
+    async fn read_hints<T: DeserializeOwned>(&self, kind: &str) -> Result<Vec<T>, StallError> {
+        let list_keys =
+            async |prefix: String| Operation::new(&self.shared).list_objects(&prefix).await;
+        let listings = self.shared.keys.format_hint_prefixes(kind).into_iter().map(list_keys);
+        let listings = futures::future::try_join_all(listings).await?;
+        let keys: Vec<_> = listings.into_iter().flat_map(|lengths| lengths.into_keys()).collect();
+        let read_hint = async |key: String| Operation::new(&self.shared).read_hint(&key).await;
+        let hints = stream::iter(keys).map(read_hint).buffered(MAX_CONCURRENT_READS);
+        Ok(hints.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+}
+
+impl Operation<'_> {
+    /// Names the manifest of `snapshot`, whose key no reader could guess if a listing omits it. That
+    /// PUT can fail while this one succeeds, so it names `parent` too.
+    pub(crate) async fn write_snapshot_hint(
+        &self,
+        snapshot: &SnapshotRef,
+        parent: Option<&SnapshotRef>,
+    ) -> Result<(), StallError> {
+        let SnapshotOrigin::Session { session, .. } = &snapshot.origin else { return Ok(()) };
+        let describe =
+            |it: &SnapshotRef| (self.engine.keys.format_manifest_key(it), it.manifest.length);
+        let manifests: Vec<_> = parent.into_iter().chain([snapshot]).map(describe).collect();
+        self.write_hint(SNAPSHOTS, session.as_str(), &manifests).await
+    }
+
+    /// Returns the keys and lengths of the manifests that the hint about `session` names.
+    pub(crate) async fn read_snapshot_hint(
+        &self,
+        session: &SessionId,
+    ) -> Result<Vec<(String, u64)>, StallError> {
+        let key = self.engine.keys.format_hint_key(SNAPSHOTS, session.as_str());
+        Ok(self.read_hint(&key).await?.unwrap_or_default())
+    }
+
+    /// Writes nothing to a store that lacks the cluster's marker.
+    async fn write_hint_to_cluster_store(
+        &self,
+        kind: &str,
+        name: &str,
+        value: &impl Serialize,
+    ) -> Result<(), StallError> {
+        self.wait_for_marker(name).await?;
+        self.write_hint(kind, name, value).await
+    }
+
+    /// Bypasses the cache, whose entries never change.
+    async fn write_hint(
+        &self,
+        kind: &str,
+        name: &str,
+        value: &impl Serialize,
+    ) -> Result<(), StallError> {
+        let key = self.engine.keys.format_hint_key(kind, name);
+        let data = Bytes::from(encode_hashed_record(MAGIC, value));
+        self.retry(&key, || self.send(self.engine.store.put(&key, data.clone()))).await?;
+        self.engine.stats.lock().uploaded_bytes += data.len() as u64;
+        Ok(())
+    }
+
+    /// Returns `None` if the hint is missing, or if its reads keep failing while the marker is readable.
+    async fn read_hint<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>, StallError> {
+        let mut backoff = self.engine.create_backoff();
+        for _ in 0..MAX_READ_ATTEMPTS {
+            let cause = match self.send(self.engine.store.get(key, None)).await {
+                Ok(data) => match decode_hashed_record(MAGIC, &data) {
+                    Ok(value) => return Ok(Some(value)),
+                    Err(error) => error.to_string(),
+                },
+                Err(StoreError::NotFound) => return Ok(None),
+                Err(error) => error.to_string(),
+            };
+            self.wait_for_retry(&mut backoff, key, &cause).await?;
+            // An outage takes none of the attempts.
+            self.wait_for_marker(key).await?;
+        }
+        tracing::warn!(key, "the hint is unreadable, and is ignored");
+        Ok(None)
+    }
+}

@@ -1,0 +1,28 @@
+# A lost log forgot a VM that had stored nothing
+
+Found by the model that wrote the fix in `lost-log-serves-stale-snapshot.md`. Another model showed it on real processes.
+
+**How it showed.** All three disks were rolled back to before a resume, and that VM's host stayed cut off from the replicas. The
+session resumed elsewhere from its older snapshot, without `rollback_required`.
+
+**Cause.** Only the host and the VM's objects were evidence, and this VM had none.
+
+**Fix.** A host writes the VMs that it was last told to start to `hints/starts/HOST`. A log loses only its end, so if it lacks any
+start on that host, it lacks the latest. After a restart of all replicas a replica starts no VM before it or a
+leader has compared every host's hint with the log.
+
+**What stays.** The start does not wait for the PUT. So there is no evidence if the host completes no PUT between the start and
+the check: it dies within that round trip, or is cut off from both the store and the replicas. The replicas and the store are then
+identical to those of an intact cluster with one dead host, so only a wait could close this. Every start would then fail
+while the store refuses PUTs, and queue behind the uploads of a congested store. Those faults are in the fault model, and a
+rollback of all three disks is not.
+
+**Cost.** One GET of the marker and one small PUT for each start, or for several that follow each other closely. After a
+restart of all replicas, 32 listings and one GET for each host on each replica, while they wait for the heartbeats.
+
+**Rejected.** A marker for each VM among its session's objects would need collection, and a recovery would take it for data. The
+host's log position as the hint is masked by any later command that changes one of its assignments.
+
+**Tests.** `hint_shows_the_loss_of_a_vm_that_has_stored_nothing_on_a_silent_host`, also with the planted bug
+`r14_log_check_ignores_silent_hosts`; `damaged_hint_blocks_no_resume`; the case `recovery/lost_log_forgets_silent_vm`. Three
+earlier tests remove the hints, which would otherwise mask the evidence that they test.

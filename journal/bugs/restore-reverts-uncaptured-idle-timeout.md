@@ -1,0 +1,19 @@
+# A restore reverted an idle timeout that no snapshot held
+
+Found by the model that wrote the fix in `restore-reverts-idle-timeout.md`. Another model showed it on real processes.
+
+**How it showed.** A timeout that was set on an idle session after the backup had its earlier value after the restore.
+
+**Cause.** Until the next capture, only the log held it.
+
+**Fix.** The replica that commits an update writes it to `hints/timeouts/SESSION` before it answers, and the recovery applies a hint
+that is later than the backup and the manifest. The reset after a failed create now raises the version, so that the failed
+create's hint is void.
+
+**What stays.** After 1 s the replica answers anyway, and retries in the background. The update is reverted only if that replica
+stops before the store returns, and a restore follows before the next capture. A 503 instead would make every E2B `create`
+and `set_timeout` fail in a store outage.
+
+**Cost.** One GET and one PUT in each update, or 1 s during an outage.
+
+**Tests.** `restore_keeps_an_idle_timeout_that_no_snapshot_has`, and the case `recovery/restore_reverts_uncaptured_idle_timeout`.
