@@ -6,7 +6,7 @@ Found by the model that wrote the fix in `restore-reverts-idle-timeout.md`. Anot
 
 **Cause.** Until the next capture, only the log held it.
 
-**Fix.** The replica that commits an update writes it to `hints/timeouts/SESSION` before it answers, and the recovery applies a hint
+**Fix.** The replica that commits an update writes it to `hints/records/SESSION` before it answers, and the recovery applies a hint
 that is later than the backup and the manifest. The reset after a failed create now raises the version, so that the failed
 create's hint is void.
 

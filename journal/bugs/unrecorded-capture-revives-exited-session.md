@@ -1,6 +1,6 @@
 # A session that was dead with `vm_exited` became idle
 
-Found by the simulator, in `swarm` seed 3308.
+Found by the simulator, in `swarm` seed 3308 and seven later ones.
 
 **How it showed.** A client read `dead` with `vm_exited`, which is permanent, and later `idle`. The VM had stored its first
 manifest, and lost power before it could report that. Then all replicas restarted.

@@ -30,8 +30,8 @@ pub(crate) struct Changes {
     pub(crate) movable_restores: WorkSet<(SessionId, VmId)>,
     /// Sessions without a record whose VMs hosts have reported.
     pub(crate) unknown_sessions: WorkSet<SessionId>,
-    /// Sessions whose idle timeout this replica has failed to store.
-    pub(crate) unstored_timeouts: WorkSet<SessionId>,
+    /// Sessions whose record hint this replica has failed to store.
+    pub(crate) unstored_hints: WorkSet<SessionId>,
     pub(crate) history: Mutex<History>,
     /// Until it is set, entries are applied long after their commits, so their times are unknown.
     has_caught_up: AtomicBool,
@@ -52,7 +52,7 @@ impl Changes {
             delegated_sessions: WorkSet::new(),
             movable_restores: WorkSet::new(),
             unknown_sessions: WorkSet::new(),
-            unstored_timeouts: WorkSet::new(),
+            unstored_hints: WorkSet::new(),
             history: Mutex::default(),
             has_caught_up: AtomicBool::new(false),
             resume_timers: Mutex::default(),

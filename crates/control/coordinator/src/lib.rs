@@ -18,13 +18,13 @@ mod metrics;
 mod node;
 mod peers;
 mod placement;
+mod record_hints;
 mod recovery;
 mod resume_times;
 mod store_binding;
 mod store_move;
 mod store_records;
 mod template_sweep;
-mod timeout_hints;
 mod tombstones;
 mod verification;
 
@@ -188,7 +188,7 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         tombstones::sweep_removed_sessions(&node, &engine),
         store_records::write_missing_records(&node, &engine),
         store_move::follow_store_address(&node, &engine),
-        timeout_hints::retry_timeout_hints(&node),
+        record_hints::retry_record_hints(&node),
         tombstones::look_up_reported_sessions(&node),
         template_sweep::sweep_templates(&node, &engine),
         abandoned_uploads::sweep_unregistered_uploads(&node, &engine),

@@ -24,6 +24,7 @@ use crate::api::admission::Admission;
 use crate::changes::Changes;
 use crate::hosts::HostStreams;
 use crate::log_check::LogCheck;
+use crate::placement::relay::RelayedStreams;
 use crate::recovery::mark_backup_restored;
 use crate::resume_times::ResumeTimes;
 
@@ -82,6 +83,7 @@ pub(crate) struct Node {
     /// Like `engine`, with the limits of verifications.
     pub(crate) verification_engine: OnceLock<SnapshotEngine>,
     pub(crate) host_streams: HostStreams,
+    pub(crate) relayed_streams: RelayedStreams,
     /// Number of collections whose listing or delete stalled.
     pub(crate) collection_failure_count: Counter,
     /// Whether this replica has found that its store address begins no move, or has committed that move.
@@ -120,6 +122,7 @@ impl Node {
             engine: OnceLock::new(),
             verification_engine: OnceLock::new(),
             host_streams: HostStreams::new(),
+            relayed_streams: RelayedStreams::default(),
             collection_failure_count: Counter::default(),
             is_store_move_checked: AtomicBool::new(false),
             log_check: LogCheck::new(had_stored_state),

@@ -19,6 +19,7 @@ use crate::hosts::batches::Batch;
 use crate::hosts::bindings::GetAppliedEpoch;
 use crate::log_check::GetCheckStage;
 use crate::node::Node;
+use crate::placement::relay::GetStreamStates;
 use crate::resume_times::{AnnounceDrainWaits, RecentResumes};
 use crate::store_move::GetStoreAddress;
 use crate::verification::confirmation::{ReadSnapshot, answer_snapshot_read};
@@ -75,6 +76,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route(GetCheckStage::PATH, post(answer_query::<GetCheckStage>))
         .route(GetStatus::PATH, post(answer_query::<GetStatus>))
         .route(GetStoreAddress::PATH, post(answer_query::<GetStoreAddress>))
+        .route(GetStreamStates::PATH, post(answer_query::<GetStreamStates>))
         .route(ReadSnapshot::PATH, post(answer_snapshot_read))
         .route_layer(from_fn_with_state(node.config.replica.node_tokens.clone(), require_token))
         .with_state(node.clone())

@@ -1,6 +1,6 @@
 //! Driving the recovery from a backup. [`sandplane_lifecycle::RecoveryPhase`] describes its steps.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -173,6 +173,18 @@ async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), Recove
         node.propose(Command::Recover(RecoveryStep::RecordTemplate(template.into()))).await??;
     }
     let floors = &engine.list_counter_floors().await?;
+    let hints = engine.read_record_hints().await?.into_iter();
+    let hints: BTreeMap<_, _> = hints.map(|hint| (hint.session.clone(), hint)).collect();
+    let search_session = async |mut listed: ListedSession| {
+        let (record, hint) = (state.get_session(&listed.id), hints.get(&listed.id));
+        listed.retain_manifests(|id| {
+            let is_discarded = record.as_ref().is_some_and(|it| it.is_capture_discarded(id))
+                || hint.is_some_and(|it| it.is_capture_discarded(id));
+            !is_discarded || record.as_ref().is_some_and(|it| it.saved_id() == Some(id))
+        });
+        let result = engine.find_newest_snapshot(&listed, floors).await?;
+        Ok::<_, RestoreError>((listed.id, result))
+    };
     let mut groups = pin!(engine.list_stored_sessions());
     while let Some(mut group) = groups.try_next().await? {
         // A tombstone alone needs no record: it is looked up when its id is used.
@@ -180,32 +192,22 @@ async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), Recove
         for session in &group {
             unlisted_ids.remove(&session.id);
         }
-        let searches = stream::iter(group).map(|session| search_session(engine, session, floors));
+        let searches = stream::iter(group).map(&search_session);
         let results = searches.buffered(MAX_CONCURRENT_SEARCHES).try_collect().await?;
         record_results(node, results).await?;
     }
     let search_unlisted = async |id: SessionId| match check_listable_name(id.as_str()) {
         Ok(()) => Ok((id, SearchResult::NoManifest)),
-        Err(_) => search_session(engine, engine.list_stored_session(id).await?, floors).await,
+        Err(_) => search_session(engine.list_stored_session(id).await?).await,
     };
     let searches = stream::iter(unlisted_ids).map(search_unlisted);
     let results = searches.buffered(MAX_CONCURRENT_SEARCHES).try_collect().await?;
-    let timeout_updates = engine.read_timeout_hints().await?;
     check_marker(engine).await?;
     record_results(node, results).await?;
-    for batch in timeout_updates.chunks(MAX_SESSIONS_PER_COMMAND) {
-        node.propose(Command::Recover(RecoveryStep::RecordIdleTimeouts(batch.to_vec()))).await??;
+    for batch in Vec::from_iter(hints.into_values()).chunks(MAX_SESSIONS_PER_COMMAND) {
+        node.propose(Command::Recover(RecoveryStep::ApplyHints(batch.to_vec()))).await??;
     }
     Ok(())
-}
-
-async fn search_session(
-    engine: &SnapshotEngine,
-    session: ListedSession,
-    counter_floors: &BTreeSet<u64>,
-) -> Result<(SessionId, SearchResult), RestoreError> {
-    let result = engine.find_newest_snapshot(&session, counter_floors).await?;
-    Ok((session.id, result))
 }
 
 async fn record_results(

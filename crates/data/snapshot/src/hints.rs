@@ -5,9 +5,7 @@
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use sandplane_lifecycle::{
-    HostId, IdleTimeoutUpdate, SessionId, SnapshotOrigin, SnapshotRef, VmId,
-};
+use sandplane_lifecycle::{HostId, RecordHint, SessionId, SnapshotOrigin, SnapshotRef, VmId};
 use sandplane_runtime::StoreError;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -21,8 +19,8 @@ const MAGIC: &[u8; 4] = b"SPHN";
 const STARTS: &str = "starts";
 /// The key and length of a session's latest manifest, and of its parent.
 const SNAPSHOTS: &str = "snapshots";
-/// A session's latest idle timeout.
-const TIMEOUTS: &str = "timeouts";
+/// A session's [`RecordHint`].
+const RECORDS: &str = "records";
 const MAX_CONCURRENT_READS: usize = 128;
 const MAX_READ_ATTEMPTS: usize = 4;
 
@@ -41,21 +39,21 @@ impl SnapshotEngine {
         Ok(self.read_hints::<Vec<_>>(STARTS).await?.concat())
     }
 
-    /// Records an update of an idle timeout.
-    pub async fn write_timeout_hint(&self, update: &IdleTimeoutUpdate) -> Result<(), StallError> {
+    /// Replaces the hint about the record of a session.
+    pub async fn write_record_hint(&self, hint: &RecordHint) -> Result<(), StallError> {
         let operation = Operation::new(&self.shared);
-        operation.write_hint_to_cluster_store(TIMEOUTS, update.session.as_str(), update).await
+        operation.write_hint_to_cluster_store(RECORDS, hint.session.as_str(), hint).await
     }
 
-    /// Returns every session's [`Self::write_timeout_hint`].
-    pub async fn read_timeout_hints(&self) -> Result<Vec<IdleTimeoutUpdate>, StallError> {
-        self.read_hints(TIMEOUTS).await
+    /// Returns every session's [`Self::write_record_hint`].
+    pub async fn read_record_hints(&self) -> Result<Vec<RecordHint>, StallError> {
+        self.read_hints(RECORDS).await
     }
 
     /// Deletes the hints about `sessions`.
     pub async fn delete_hints(&self, sessions: &[SessionId]) -> Result<(), StallError> {
         let format_keys = |id: &SessionId| {
-            [SNAPSHOTS, TIMEOUTS].map(|kind| self.shared.keys.format_hint_key(kind, id.as_str()))
+            [SNAPSHOTS, RECORDS].map(|kind| self.shared.keys.format_hint_key(kind, id.as_str()))
         };
         self.delete_keys(&sessions.iter().flat_map(format_keys).collect::<Vec<_>>()).await
     }

@@ -30,6 +30,7 @@ use super::waiters::Priority;
 use crate::hosts::bindings::BindingWatch;
 use crate::log_check::check_before_start;
 use crate::node::{Node, ReturnedBinding};
+use crate::record_hints::store_record_hint;
 use crate::recovery::{prepare_recovered_session, read_recovered_state};
 
 /// Number of times that one request resumes a session that others keep evicting.
@@ -105,7 +106,13 @@ pub(super) async fn resume(
     id: &SessionId,
     request: ResumeRequest,
 ) -> Result<(api::Session, Attempt), ResumeError> {
-    make_active(node, id, request).await.inspect_err(|error| {
+    let may_roll_back = request.options.allow_rollback;
+    let result = make_active(node, id, request).await;
+    // It may be the repeat of a rollback whose replica has failed.
+    if may_roll_back && result.as_ref().is_ok_and(|(session, _)| session.rollback_count > 0) {
+        store_record_hint(node, id.clone()).await;
+    }
+    result.inspect_err(|error| {
         use ErrorCode::{NoCapacity, Overloaded, Unavailable};
         if let ResumeError::Other(ApiError {
             code: Unavailable | NoCapacity | Overloaded, ..

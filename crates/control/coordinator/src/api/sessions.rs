@@ -7,8 +7,9 @@ use axum::Json;
 use axum::extract::{Path, Query, RawQuery, State};
 use http::StatusCode;
 use sandplane_lifecycle::{Command, NewSession, Refusal, SessionId, SessionSpec, SessionState};
-use sandplane_protocol::json::{Checked, JsonBody};
+use sandplane_protocol::json::{Checked, JsonBody, MAX_JSON_BYTES, parse_json, read_body};
 use sandplane_protocol::{ApiError, ErrorCode, api};
+use sandplane_runtime::Body;
 use sandplane_snapshot::check_listable_name;
 
 use super::admission::reserve_wait;
@@ -19,8 +20,8 @@ use super::resume::wait_for_binding;
 use super::wait::{HOST_TIMEOUT, describe_removal, wait_for_session};
 use super::waiters::Priority;
 use crate::node::Node;
+use crate::record_hints::store_record_hint;
 use crate::recovery::read_recovered_state;
-use crate::timeout_hints::store_timeout_hint;
 use crate::tombstones::{propose_creation, write_tombstone};
 
 const MAX_METADATA_BYTES: usize = SessionSpec::MAX_METADATA_BYTES;
@@ -191,7 +192,7 @@ pub(super) async fn set_idle_timeout(
         outcome => _ = outcome.map_err(to_api_error)?,
     }
     let session = read_after_commit(&node, &id)?;
-    store_timeout_hint(&node, id).await;
+    store_record_hint(&node, id).await;
     Ok(Json(session))
 }
 
@@ -204,7 +205,15 @@ pub(super) async fn delete_session(
     State(node): State<Arc<Node>>,
     Checked(Path(id)): Checked<Path<SessionId>>,
     Checked(Query(query)): Checked<Query<api::DeleteSession>>,
+    body: Body,
 ) -> Result<StatusCode, ApiError> {
+    // The other commands take their epoch from the body, and a delete without one is not fenced.
+    let body: Option<api::DeleteSession> = parse_json(&read_body(body, MAX_JSON_BYTES).await?)?;
+    if let Some(epoch) = body.and_then(|it| it.epoch).filter(|&it| Some(it) != query.epoch) {
+        return Err(ErrorCode::InvalidRequest.with_message(format_args!(
+            "the body has epoch {epoch}, but a delete takes it from the query; send ?epoch={epoch}"
+        )));
+    }
     commit(&node, Command::Delete(id.clone(), query.epoch)).await?;
     let destruction = wait_for_session(
         &node,

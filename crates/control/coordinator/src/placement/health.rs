@@ -10,6 +10,7 @@ use rand::seq::IteratorRandom;
 use sandplane_lifecycle::{ClusterState, Host, HostHealth, HostId, LeaseState};
 use sandplane_testpoint::record_coverage;
 
+use super::relay::{get_stream_state, refresh_relayed_streams};
 use super::search::Search;
 use super::{
     PROBE_TIMEOUT, ProbeScope, SLOWNESS_FACTOR, is_stream_working, probe_host, record_health,
@@ -29,6 +30,7 @@ pub(super) async fn update_host_health(node: &Node) {
     let mut pass_counts = BTreeMap::new();
     loop {
         node.runtime.sleep(ROUND_INTERVAL).await;
+        refresh_relayed_streams(node).await;
         pass_counts = match node.replica.leader_term() {
             Some(_) => join(record_stream_states(node), run_round(node, &pass_counts)).await.1,
             None => BTreeMap::new(),
@@ -39,8 +41,7 @@ pub(super) async fn update_host_health(node: &Node) {
 /// Commits the problems that hosts report, and marks the hosts whose stream has closed.
 async fn record_stream_states(node: &Node) {
     let find_problem = |host: &Host| {
-        let contact = node.host_streams.get_contact(host.id())?;
-        let health = if contact.is_connected { contact.health } else { HostHealth::Unresponsive };
+        let health = get_stream_state(node, host)?.health;
         let is_new = health != HostHealth::Healthy && health != host.health();
         (is_new && host.lease().state == LeaseState::Live).then(|| (host.clone(), health))
     };

@@ -6,6 +6,7 @@
 mod adaptive_delay;
 mod health;
 mod moves;
+pub(crate) mod relay;
 mod search;
 
 use std::sync::Arc;
@@ -34,10 +35,12 @@ fn find_contact(node: &Node, host: &HostId) -> Option<HostContact> {
     contact.filter(|contact| contact.is_connected && contact.health == HostHealth::Healthy)
 }
 
-/// Returns whether `host` has acknowledged all of its assignments on such a stream. After a
+/// Returns whether `host` has acknowledged all of its assignments on such a stream, which may be another replica's.
+/// After a
 /// partition, a new connection can answer a probe while the stream is still stalled.
 fn is_stream_working(node: &Node, host: &Host) -> bool {
-    find_contact(node, host.id()).is_some_and(|it| it.applied_index >= host.assignment_index())
+    relay::get_stream_state(node, host)
+        .is_some_and(|it| it.health == HostHealth::Healthy && it.is_caught_up)
 }
 
 /// What a probe asks a host about, besides its store and its free space.

@@ -25,7 +25,8 @@ impl Transaction<'_> {
         let is_other_session =
             session.deleted_at_epoch.is_none() && reporter.vm.0 < session.first_epoch.0;
         // A VM runs only after every earlier VM of its session was retired.
-        let newest_vm = session.activated.as_ref().map(|vm| vm.placement.vm);
+        let rollback_vm = session.extension().version4.last_rollback.map(|it| it.vm);
+        let newest_vm = session.activated.as_ref().map(|vm| vm.placement.vm).max(rollback_vm);
         let is_superseded = newest_vm.max(session.saved_id().map(|id| id.vm)) > Some(reporter.vm)
             // A late duplicate of its report must not adopt a VM that was saved and destroyed.
             || session.extension().version4.adopted_vm >= Some(reporter.vm);
@@ -124,7 +125,9 @@ impl ClusterState {
             self.is_incarnation_before_restore(host.incarnation)
                 && (!host.is_draining || session.last_host.as_ref() == Some(&host.id))
         };
+        // Only version 4 raises the eviction count. An earlier release's recovery keeps its answers (R24).
         let is_damage_only_cause = reason == DeadReason::HostLost
+            && session.attempt.0 >= self.counter_floor
             && session.saved.is_some()
             && session.activated.is_none()
             && self.check_vms_adopted(session).is_ok()

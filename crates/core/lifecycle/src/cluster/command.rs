@@ -192,7 +192,7 @@ pub enum Command {
 }
 
 impl Command {
-    pub(super) fn is_allowed_in(&self, phase: Option<RecoveryPhase>) -> bool {
+    pub(super) fn is_allowed_in(&self, phase: Option<RecoveryPhase>, rules: RulesVersion) -> bool {
         let Some(phase) = phase else { return true };
         match self {
             Self::RegisterHost(_)
@@ -202,6 +202,9 @@ impl Command {
             | Self::ReportInventory { .. }
             | Self::RecordLostLog(_)
             | Self::RecordLookup { .. } => phase != RecoveryPhase::Restored,
+            Self::ConfirmLost(..) => {
+                phase != RecoveryPhase::Restored && rules >= RulesVersion::Version4
+            }
             Self::Report { .. } => phase == RecoveryPhase::Adopting,
             Self::UpgradeRules(_) | Self::BindStore(_) | Self::RecordStoreAddress(..) => true,
             _ => false,

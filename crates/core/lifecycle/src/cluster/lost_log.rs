@@ -66,7 +66,8 @@ impl ClusterState {
 
     /// Refuses all but what hosts need to register and to raise their sessions' alarms.
     pub(super) fn is_refused_after_log_loss(&self, command: &Command) -> bool {
-        self.is_log_lost() && !command.is_allowed_in(Some(RecoveryPhase::Adopting))
+        self.is_log_lost()
+            && !command.is_allowed_in(Some(RecoveryPhase::Adopting), self.rules_version)
     }
 }
 

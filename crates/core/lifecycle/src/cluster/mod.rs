@@ -15,6 +15,7 @@ mod inventory;
 mod limits;
 mod lost_log;
 mod placement;
+mod record_hint;
 mod records;
 mod recovered_spec;
 mod recovery;
@@ -49,8 +50,8 @@ pub use self::integrity::Integrity;
 use self::integrity::VerificationKey;
 pub use self::inventory::VmInventory;
 use self::placement::{AvailableHosts, HostRing, RebalancingBudget, TemplateHosts};
+pub use self::record_hint::RecordHint;
 use self::records::SessionRecords;
-pub use self::recovered_spec::IdleTimeoutUpdate;
 pub use self::recovery::{FoundSnapshot, RecoveryPhase, RecoveryStep};
 pub use self::resume::{CallId, ResumeFence};
 pub use self::resume_stage::ResumeStage;
@@ -112,7 +113,11 @@ impl ClusterState {
         let session_id = command.get_session_id().cloned();
         let result = match command {
             Command::Recover(step) => transaction.apply_recovery_step(step),
-            _ if !command.is_allowed_in(transaction.state.recovery_phase) => {
+            _ if !command.is_allowed_in(
+                transaction.state.recovery_phase,
+                transaction.state.rules_version,
+            ) =>
+            {
                 Err(Refusal::Recovering)
             }
             _ if transaction.state.is_refused_after_log_loss(&command) => Err(Refusal::LogLost),

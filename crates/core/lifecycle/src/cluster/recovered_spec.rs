@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use serde::{Deserialize, Serialize};
@@ -10,9 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::session_commands::validate_idle_timeout;
 use super::transaction::Transaction;
 use super::{Session, SessionSpec};
-use crate::{
-    Epoch, Generation, HostId, SessionId, SessionLineage, SnapshotRef, VmPlatform, VmSize,
-};
+use crate::{Generation, HostId, SessionLineage, SnapshotRef, VmPlatform, VmSize};
 
 /// The platform of a session that has no template in its record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,29 +28,7 @@ impl From<Option<VmPlatform>> for RecoveredPlatform {
     }
 }
 
-/// An idle timeout as the object store keeps it, for a restore from an earlier backup.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct IdleTimeoutUpdate {
-    /// The session.
-    pub session: SessionId,
-    /// Tells sessions with the same id apart.
-    first_epoch: Epoch,
-    /// Orders the updates of one session.
-    version: Generation,
-    timeout: Option<Duration>,
-}
-
 impl Session {
-    /// Returns the latest update of its idle timeout.
-    pub fn get_idle_timeout_update(&self) -> IdleTimeoutUpdate {
-        IdleTimeoutUpdate {
-            session: self.id.clone(),
-            first_epoch: self.first_epoch,
-            version: self.extension().version4.idle_timeout_version,
-            timeout: self.idle_timeout,
-        }
-    }
-
     /// Returns the platform of its VMs, or `None` for stand-in VMs and for an unknown platform.
     pub(super) fn get_platform(&self) -> Option<&VmPlatform> {
         match &self.extension().version4.platform {
@@ -121,21 +96,6 @@ impl Transaction<'_> {
         };
         let spec = SessionSpec { size, template, metadata };
         session.spec = self.state.shared_specs.share_spec(Arc::new(spec), &self.state.templates);
-    }
-
-    /// Applies `update` if neither the backup nor the session's manifest has a later one.
-    pub(super) fn recover_idle_timeout(&mut self, update: &IdleTimeoutUpdate) {
-        let session = self.state.get_session(&update.session).filter(|session| {
-            session.is_unverified
-                && session.deleted_at_epoch.is_none()
-                && session.first_epoch == update.first_epoch
-                && session.extension().version4.idle_timeout_version < update.version
-                && validate_idle_timeout(update.timeout).is_ok()
-        });
-        let Some(mut session) = session.map(Arc::unwrap_or_clone) else { return };
-        session.idle_timeout = update.timeout;
-        session.extension_mut().version4.idle_timeout_version = update.version;
-        self.store_session(session);
     }
 
     /// Gives a session whose record names no platform that of `host`, which has a VM of it.

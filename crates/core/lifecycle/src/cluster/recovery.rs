@@ -75,8 +75,8 @@ pub enum RecoveryStep {
     },
     /// Registers a template that the store records, unless its name is used.
     RecordTemplate(Box<Template>),
-    /// Applies the idle timeouts that the store records, after the search of their sessions.
-    RecordIdleTimeouts(Vec<super::IdleTimeoutUpdate>),
+    /// Applies the hints that the store has, after the search of their sessions.
+    ApplyHints(Vec<super::RecordHint>),
 }
 
 /// A session's snapshot that a listing of the store showed.
@@ -175,11 +175,8 @@ impl Transaction<'_> {
                 }
                 phase
             }
-            (
-                phase @ Some(RecoveryPhase::Reconciling { .. }),
-                RecoveryStep::RecordIdleTimeouts(updates),
-            ) => {
-                updates.iter().for_each(|update| self.recover_idle_timeout(update));
+            (phase @ Some(RecoveryPhase::Reconciling { .. }), RecoveryStep::ApplyHints(hints)) => {
+                hints.iter().for_each(|hint| self.apply_record_hint(hint));
                 phase
             }
             (Some(RecoveryPhase::Reconciling { .. }), RecoveryStep::StartAdoption) => {

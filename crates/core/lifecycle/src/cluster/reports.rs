@@ -192,6 +192,9 @@ impl Transaction<'_> {
             record_coverage("rollback_completed");
             session.retire_activated_vm();
             session.rollback_count += 1;
+            if self.has_version4_rules() {
+                session.record_rollback(starting.placement.vm);
+            }
         }
         if session.is_platform_unknown() {
             self.learn_platform(session, &starting.placement.host);

@@ -55,9 +55,12 @@ impl Session {
         self.is_unverified
     }
 
-    /// Returns whether the capture `id` is of this session, and newer than its saved snapshot.
+    /// Returns whether the capture `id` is of this session, newer than its saved snapshot, and not
+    /// discarded by a rollback.
     pub fn is_newer_capture(&self, id: SnapshotId) -> bool {
-        id.vm.0 >= self.first_epoch.0 && Some(id) > self.saved_id()
+        id.vm.0 >= self.first_epoch.0
+            && Some(id) > self.saved_id()
+            && !self.is_capture_discarded(id)
     }
 }
 

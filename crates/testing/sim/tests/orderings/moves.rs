@@ -5,7 +5,9 @@ use std::time::Duration;
 use sandplane_host::RestoreMode;
 use sandplane_lifecycle::{BASE_SETTLING_TIME, HostHealth, HostState, SessionState};
 use sandplane_protocol::api::ResumeSession;
-use sandplane_runtime_sim::{Bottleneck, TransferCost};
+use sandplane_protocol::host_stream::HostStream;
+use sandplane_protocol::stream::StreamProtocol;
+use sandplane_runtime_sim::{Bottleneck, MessageAction, TransferCost};
 use sandplane_sim::{ClusterConfig, Node};
 use sandplane_throttle::Latency;
 use sandplane_vm_sim::Faults;
@@ -339,5 +341,46 @@ fn an_undrain_returns_a_waiting_guest_request_to_its_vm() {
         let (status, ()) = futures::join!(request, undrain);
         assert_eq!(status.unwrap().unwrap().write_sequence, 1);
         script.set_store_blocked(FIRST_HOST, false);
+    });
+}
+
+#[test]
+fn a_leader_without_streams_moves_a_restore_and_records_health() {
+    run_script(&create_uncached_config(2), &["MoveRestore"], async |script| {
+        evict_session(script).await;
+        let (cluster, replaced) = (&script.cluster, Node::Replica(1));
+        let name = cluster.get_machine(replaced).name().to_owned();
+        cluster.world().network().set_filter(move |message| {
+            let is_stream = message.path == HostStream::PATH && message.destination.name() == name;
+            is_stream.then_some(MessageAction::Drop)
+        });
+        // The restart ends its streams.
+        cluster.kill_node(replaced);
+        script.sleep(Duration::from_secs(3)).await;
+        cluster.start_node(replaced);
+        script.sleep(Duration::from_secs(3)).await;
+        // The third replica misses a command, so that it cannot win the election.
+        let leader = cluster.resolve_node(Node::Leader);
+        let other = cluster.list_replicas().find(|&it| it != replaced && it != leader).unwrap();
+        set_partitioned(script, other, true);
+        script.client.set_idle_timeout(&script.id, None).await.unwrap();
+        set_partitioned(script, leader, true);
+        script.sleep(Duration::from_secs(1)).await;
+        set_partitioned(script, other, false);
+        script.sleep(Duration::from_secs(5)).await;
+        set_partitioned(script, leader, false);
+        script.sleep(Duration::from_secs(10)).await;
+        assert_eq!(cluster.resolve_node(Node::Leader), replaced);
+        script.set_store_blocked(FIRST_HOST, true);
+        let runtime = cluster.client_runtime();
+        let session = runtime.timeout(Duration::from_secs(3), script.resume_session(None)).await;
+        assert_eq!(session.unwrap().host, Some(cluster.get_host_id(2)));
+        script.set_store_blocked(FIRST_HOST, false);
+        let get_health = || get_first_host_status(script).1;
+        script.wait_until("a healthy first host", || get_health() == HostHealth::Healthy).await;
+        cluster.get_machine(FIRST_HOST).disk().set_full(true);
+        script.wait_until("a full disk", || get_health() == HostHealth::DiskFull).await;
+        cluster.get_machine(FIRST_HOST).disk().set_full(false);
+        script.clear_filter();
     });
 }

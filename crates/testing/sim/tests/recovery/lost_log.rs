@@ -192,3 +192,60 @@ fn damaged_hint_blocks_no_resume() {
     };
     assert_result(None, read_value, 1);
 }
+
+/// How the coordinators' state is replaced between two rollbacks.
+#[derive(Clone, Copy)]
+enum Replacement {
+    Restart,
+    LaterBackup,
+    EarlierBackup,
+}
+
+#[test]
+fn capture_that_a_rollback_has_discarded_never_returns() {
+    for replacement in [Replacement::Restart, Replacement::LaterBackup, Replacement::EarlierBackup]
+    {
+        let read_value = async |script: &Script| {
+            let cluster = &script.cluster;
+            let wait_for_loss = || {
+                script.wait_for_state(|state| {
+                    state.get_session(&script.id).unwrap().is_rollback_required()
+                })
+            };
+            write_after_copy(script).await;
+            let backup = script.client.export_backup().await.unwrap();
+            let count_manifests = || {
+                cluster.store().list_keys().iter().filter(|key| key.ends_with(".manifest")).count()
+            };
+            cluster.store().set_blocked(cluster.get_machine(HOST), true);
+            let checkpoint = script.save_checkpoint();
+            cluster.client_runtime().timeout(Duration::from_secs(1), checkpoint).await.unwrap_err();
+            for replica in cluster.list_replicas() {
+                cluster
+                    .world()
+                    .network()
+                    .partition(cluster.get_machine(HOST), cluster.get_machine(replica));
+            }
+            cluster.store().set_blocked(cluster.get_machine(HOST), false);
+            wait_for_loss().await;
+            assert_eq!(count_manifests(), 2, "the checkpoint is stored, but not recorded");
+            cluster.cut_power(HOST);
+            script.accept_rollback().await.unwrap();
+            let vms = cluster.get_vms(2);
+            vms.get_vms().iter().for_each(|vm| vms.crash_vm(vm.key()));
+            wait_for_loss().await;
+            match replacement {
+                Replacement::Restart => restart_replicas(script, Vec::new()).await,
+                Replacement::LaterBackup => {
+                    script.restore_backup(script.client.export_backup().await.unwrap()).await
+                }
+                Replacement::EarlierBackup => script.restore_backup(backup).await,
+            }
+            cluster.world().sleep(Duration::from_secs(20)).await;
+            script.accept_rollback().await.unwrap();
+            script.read_value().await
+        };
+        assert_result(None, read_value, 1);
+        assert_result(Some("r14_discarded_capture_returns"), read_value, 2);
+    }
+}

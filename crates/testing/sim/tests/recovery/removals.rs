@@ -209,3 +209,18 @@ fn upload_that_grows_is_kept() {
         assert_eq!(count, 3);
     }
 }
+
+#[test]
+fn delete_with_an_epoch_in_its_body_is_refused() {
+    let send_delete = async |script: &Script| {
+        script.create_idle_session(1).await;
+        let config = script.cluster.create_client_config();
+        let request =
+            http::Request::delete(format!("{}/v1/sessions/s", config.coordinator_urls[0]))
+                .header("authorization", config.api_token.to_header_value())
+                .body(sandplane_runtime::Body::from(r#"{"epoch": 0}"#));
+        let response = script.cluster.client_runtime().send(request.unwrap()).await.unwrap();
+        (response.status().as_u16(), script.get_session().await.dead_reason)
+    };
+    assert_result(None, send_delete, (400, None));
+}

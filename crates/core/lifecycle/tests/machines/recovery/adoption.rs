@@ -195,3 +195,26 @@ fn adopted_vm_is_counted_once() {
     fixture.report_inventory("a", VmInventory { applied_index, ..create_inventory(3, 1, true) });
     assert_eq!(fixture.get_host("a").vm_count(), 2);
 }
+
+#[test]
+fn confirming_the_loss_of_an_unreported_host_ends_the_adoption() {
+    let mut fixture = Fixture::with_saved_session();
+    fixture.begin_recovery(UNIX_MICROS);
+    fixture.commit(fixture.create_registration("a"));
+    fixture.commit(Command::Recover(RecoveryStep::StartAdoption));
+    fixture.degrade_lease("a", LeaseState::Suspect);
+    fixture.assert_no_effect(Command::Recover(RecoveryStep::Finish)).unwrap_err();
+    fixture.commit(Command::ConfirmLost(parse_name("a"), fixture.get_host("a").incarnation()));
+    fixture.commit(Command::Recover(RecoveryStep::Finish));
+}
+
+#[test]
+fn vm_that_a_rollback_has_replaced_is_not_adopted() {
+    let mut fixture = Fixture::with_saved_session();
+    fixture.degrade_lease("a", LeaseState::Lost);
+    fixture.accept_rollback();
+    fixture.report("b", VmEvent::Restored);
+    fixture.recover(None);
+    assert_eq!(fixture.report_unassigned("a", 1, WRITTEN), Some(Intent::Retire));
+    assert!(matches!(fixture.report_unassigned("b", 3, WRITTEN), Some(Intent::Evict { .. })));
+}

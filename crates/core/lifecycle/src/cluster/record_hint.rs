@@ -1,0 +1,93 @@
+//! The facts about a session that no manifest holds until its next capture: its idle timeout, and
+//! what its latest rollback has discarded. The object store keeps them for a restore from a backup.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sandplane_testpoint::is_bug_planted;
+use serde::{Deserialize, Serialize};
+
+use super::Session;
+use super::session_commands::validate_idle_timeout;
+use super::transaction::Transaction;
+use crate::{Epoch, Generation, SessionId, SnapshotId, VmId};
+
+/// A completed rollback. It has discarded each capture between its snapshot and its VM.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Rollback {
+    pub(super) vm: VmId,
+    snapshot: SnapshotId,
+}
+
+impl Rollback {
+    fn has_discarded(self, capture: SnapshotId) -> bool {
+        capture > self.snapshot
+            && capture.vm < self.vm
+            && !is_bug_planted("r14_discarded_capture_returns")
+    }
+}
+
+/// The copy of those facts in the object store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordHint {
+    /// The session.
+    pub session: SessionId,
+    /// Tells sessions with the same id apart.
+    first_epoch: Epoch,
+    idle_timeout_version: Generation,
+    idle_timeout: Option<Duration>,
+    last_rollback: Option<Rollback>,
+}
+
+impl RecordHint {
+    /// Returns whether the session's latest rollback has discarded `capture`.
+    pub fn is_capture_discarded(&self, capture: SnapshotId) -> bool {
+        self.last_rollback.is_some_and(|it| it.has_discarded(capture))
+    }
+}
+
+impl Session {
+    /// Returns the value that its hint in the store should have.
+    pub fn to_record_hint(&self) -> RecordHint {
+        let version4 = &self.extension().version4;
+        RecordHint {
+            session: self.id.clone(),
+            first_epoch: self.first_epoch,
+            idle_timeout_version: version4.idle_timeout_version,
+            idle_timeout: self.idle_timeout,
+            last_rollback: version4.last_rollback,
+        }
+    }
+
+    /// Returns whether its latest rollback has discarded `capture`.
+    pub fn is_capture_discarded(&self, capture: SnapshotId) -> bool {
+        self.extension().version4.last_rollback.is_some_and(|it| it.has_discarded(capture))
+    }
+
+    /// Records that `vm` has been activated from the saved snapshot by a rollback.
+    pub(super) fn record_rollback(&mut self, vm: VmId) {
+        self.extension_mut().version4.last_rollback =
+            self.saved_id().map(|snapshot| Rollback { vm, snapshot });
+    }
+}
+
+impl Transaction<'_> {
+    /// Applies each part of `hint` that is later than the backup and the session's manifest.
+    pub(super) fn apply_record_hint(&mut self, hint: &RecordHint) {
+        let session = self.state.get_session(&hint.session).filter(|session| {
+            session.is_unverified
+                && session.deleted_at_epoch.is_none()
+                && session.first_epoch == hint.first_epoch
+        });
+        let Some(mut session) = session.map(Arc::unwrap_or_clone) else { return };
+        let version4 = &mut session.extension_mut().version4;
+        version4.last_rollback = version4.last_rollback.max(hint.last_rollback);
+        if version4.idle_timeout_version < hint.idle_timeout_version
+            && validate_idle_timeout(hint.idle_timeout).is_ok()
+        {
+            version4.idle_timeout_version = hint.idle_timeout_version;
+            session.idle_timeout = hint.idle_timeout;
+        }
+        self.store_session(session);
+    }
+}
