@@ -15,7 +15,7 @@ leader has compared every host's hint with the log.
 the check: it dies within that round trip, or is cut off from both the store and the replicas. The replicas and the store are then
 identical to those of an intact cluster with one dead host, so only a wait could close this. Every start would then fail
 while the store refuses PUTs, and queue behind the uploads of a congested store. Those faults are in the fault model, and a
-rollback of all three disks is not.
+rollback of all three disks is not. The case `recovery/lost_log_forgets_vm_without_hint` is an expected failure.
 
 **Cost.** One GET of the marker and one small PUT for each start, or for several that follow each other closely. After a
 restart of all replicas, 32 listings and one GET for each host on each replica, while they wait for the heartbeats.

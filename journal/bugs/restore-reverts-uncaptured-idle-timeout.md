@@ -12,7 +12,7 @@ create's hint is void.
 
 **What stays.** After 1 s the replica answers anyway, and retries in the background. The update is reverted only if that replica
 stops before the store returns, and a restore follows before the next capture. A 503 instead would make every E2B `create`
-and `set_timeout` fail in a store outage.
+and `set_timeout` fail in a store outage. The case `recovery/restore_reverts_idle_timeout_without_hint` is an expected failure.
 
 **Cost.** One GET and one PUT in each update, or 1 s during an outage.
 

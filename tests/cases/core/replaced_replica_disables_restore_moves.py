@@ -13,39 +13,15 @@ import contextlib
 import os
 import signal
 import sys
-import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, Cluster, check_that, run_case, send_signal
 from harness.lifecycle_support import mount_host_disk, stall_disk
-from harness.network import allocate_port
+from harness.replacement_support import elect_replacement
 
 IS_DISK_FAULT = not {"--store", "--paused"} & set(sys.argv)
 MAX_RESUME_SECONDS, RESUME_TIMEOUT = 30 if IS_DISK_FAULT else 5, 100
-
-
-def restart_replica(node):
-    node.stop_process(signal.SIGTERM)
-    node.start_process()
-    assert node.wait_until_ready(), f"{node.name} is not ready after its restart"
-
-
-def replace_replica(cluster, node):
-    node.stop_process()
-    node.erase_data()
-    if "--control" not in sys.argv:
-        node.port = allocate_port()
-        node.url = f"http://127.0.0.1:{node.port}"
-        node.set_flag("--listen", f"127.0.0.1:{node.port}")
-    time.sleep(2)
-    leader = cluster.get_leader()
-    for replica in cluster.coordinators:
-        replica.set_flag("--coordinators", ",".join(peer.url for peer in cluster.coordinators))
-    node.start_process()
-    for peer in sorted((it for it in cluster.coordinators if it is not node), key=lambda it: it is leader):
-        restart_replica(peer)
-    assert node.wait_until_ready(), "the replacement is not ready"
 
 
 def check_restore_move():
@@ -56,13 +32,7 @@ def check_restore_move():
     data = os.urandom(MIB)
     with cluster.exclude_host("host-2"), cluster.exclude_host("host-3"):
         cluster.create_idle_session("s1", data)
-    replace_replica(cluster, replacement)
-    for _ in range(20):
-        if (leader := cluster.get_leader()) is replacement:
-            break
-        restart_replica(leader)
-    time.sleep(6)
-    assert cluster.get_leader() is replacement, "the replacement does not lead"
+    elect_replacement(cluster, replacement)
     with contextlib.ExitStack() as stack:
         if IS_DISK_FAULT:
             stack.enter_context(stall_disk(host))

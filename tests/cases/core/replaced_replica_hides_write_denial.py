@@ -7,7 +7,6 @@ Expected: none is placed on host-1, and `fleet status` exits with 1.
 With --control the replacement has the old address.
 """
 
-import signal
 import sys
 import threading
 import time
@@ -17,30 +16,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import Cluster, check_equal, run_case
 from harness.clients_support import HttpProxy
 from harness.known_support import ACCESS_DENIED
-from harness.network import allocate_port
-
-
-def restart_replica(node):
-    node.stop_process(signal.SIGTERM)
-    node.start_process()
-    assert node.wait_until_ready(), f"{node.name} is not ready after its restart"
-
-
-def replace_replica(cluster, node):
-    node.stop_process()
-    node.erase_data()
-    if "--control" not in sys.argv:
-        node.port = allocate_port()
-        node.url = f"http://127.0.0.1:{node.port}"
-        node.set_flag("--listen", f"127.0.0.1:{node.port}")
-    time.sleep(2)
-    leader = cluster.get_leader()
-    for replica in cluster.coordinators:
-        replica.set_flag("--coordinators", ",".join(peer.url for peer in cluster.coordinators))
-    node.start_process()
-    for peer in sorted((it for it in cluster.coordinators if it is not node), key=lambda it: it is leader):
-        restart_replica(peer)
-    assert node.wait_until_ready(), "the replacement is not ready"
+from harness.replacement_support import elect_replacement
 
 
 def check_write_denial():
@@ -56,13 +32,7 @@ def check_write_denial():
     assert host.wait_until_ready(), "host-1 is not ready"
     with cluster.exclude_host("host-2"):
         cluster.create_session("early", b"data")
-    replace_replica(cluster, replacement)
-    for _ in range(20):
-        if (leader := cluster.get_leader()) is replacement:
-            break
-        restart_replica(leader)
-    time.sleep(6)
-    assert cluster.get_leader() is replacement, "the replacement does not lead"
+    elect_replacement(cluster, replacement)
     denial_event.set()
     cluster.send_command("early", "evict")
     time.sleep(20)

@@ -5,10 +5,12 @@ Steps: evict s1 with `old`, and copy the replicas' directories. Resume s1 on hos
 checkpoint. Block host-1's links to the coordinators, and put the copies back on all three replicas. Resume s1 on
 host-2 without allow_rollback once `suspect_timeout` has passed, and read it.
 Expected: the resume fails, or the read returns `new`.
-With --control the write is checkpointed, so that the store shows the lost log.
+With --control the write is checkpointed, so that the store shows the lost log. With --no-hint no PUT of host-1
+completes after the resume.
 """
 
 import sys
+import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
@@ -19,11 +21,13 @@ from harness.recovery_support import copy_directories, roll_back_directories
 
 
 def check_forgotten_vm():
-    cluster = Cluster(2, host_flags=NO_CHECKPOINT_FLAGS, proxy_nodes=True)
+    cluster = Cluster(2, host_flags=NO_CHECKPOINT_FLAGS, proxy_nodes=True, proxy_store=True)
     cluster.create_idle_session("s1", b"old")
     has_no_vms = wait_until(lambda: not any(cluster.get_host(name)["vm_count"] for name in cluster.hosts), 10)
     assert has_no_vms, "the evicted VM still exists"
     copy_directories(cluster)
+    if "--no-hint" in sys.argv:
+        cluster.hosts["host-1"].store_proxy.request_observer = lambda it: it.startswith(b"PUT") and time.sleep(90)
     cluster.write_disk(cluster.resume_session("s1", host="host-1"), b"new")
     if IS_CONTROL:
         cluster.checkpoint_session("s1")

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """`confirm-lost` must end the wait for a dead host also during a restore from a backup.
 
-Steps: with a lease of 40 s, restore a backup. 35 s into the recovery, crash host-2, which has a VM and has registered again.
+Steps: with a lease of 40 s, restore a backup. 35 s into the recovery, crash host-2, which has a VM and has
+registered again.
 Once it is suspect, send confirm-lost every second.
 Expected: confirm-lost gives 200, and the replicas are ready within 25 s of the crash.
 With --control host-2 stays up.

@@ -3,7 +3,8 @@
 
 Steps: evict s1, and take a backup. Set its idle timeout to one day. Restore the backup as docs/operations.md says.
 Expected: `idle_timeout_seconds` is 86400.
-With --control s1 is resumed, written and evicted after the change.
+With --control s1 is resumed, written and evicted after the change. With --no-hint the store is down from before the
+change until the replicas have stopped.
 """
 
 import sys
@@ -19,14 +20,20 @@ TIMEOUT_SECONDS = 86400
 
 def check_uncaptured_idle_timeout():
     cluster = Cluster(1, coordinator_flags=SHORT_LEASE_FLAGS)
-    HostSupervisor(cluster)
     generation = cluster.create_idle_session("s1", b"old")["idle_timeout_generation"]
     backup_path = write_backup(cluster)
+    if "--no-hint" in sys.argv:
+        cluster.store.stop_process()
     response = cluster.send_command("s1", "idle-timeout", {"seconds": TIMEOUT_SECONDS, "generation": generation})
     assert response.json.get("idle_timeout_seconds") == TIMEOUT_SECONDS, f"idle-timeout: {response}"
     if IS_CONTROL:
         cluster.write_disk(cluster.resume_session("s1"), b"new")
         cluster.evict_session("s1")
+    if "--no-hint" in sys.argv:
+        for node in cluster.coordinators:
+            node.stop_process()
+        cluster.store.start_process()
+    HostSupervisor(cluster)
     restore_backup(cluster, backup_path)
     restored_seconds = cluster.get_session("s1")["idle_timeout_seconds"]
     check_equal(restored_seconds, TIMEOUT_SECONDS, "idle_timeout_seconds after the restore")
