@@ -32,3 +32,14 @@ The test of the planted bugs was not measured: in that run one seed did not end,
 
 `.ci/cpu-load` keeps two cores to itself, so that its load is the one that it states. Clippy has its own target
 directory, because it would hold the lock that the test steps need. A machine with fewer than 16 cores runs the steps in sequence.
+
+## The full size
+
+`.ci/fleet` runs three scenarios at 800 hosts. On a machine with a load of 50 to 70 they took 9 to 12 minutes and 5.0 to 6.2 GiB each.
+The builds end after 3 minutes, and the other steps after 16, so it starts after the builds and runs beside both later groups.
+
+| Option | Verdict |
+|---|---|
+| `--stop-after`, as CI once did | Rejected: it omits the settling, audit and leak checks |
+| The files as they are | Rejected. Any change of simulated code draws new samples, and a time or a missed cold resume exceeds its bound on about one seed in ten. `fleet-roll` would also repeat the README's detailed run. |
+| **The files without those bounds** | Chosen. The promises, settling, audit, leaks, watched VMs, the size of each failure and the totals of misses remain. |
