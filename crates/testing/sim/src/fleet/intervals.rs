@@ -31,8 +31,8 @@ pub struct FaultInterval {
     pub miss_count: usize,
     /// Their p50, p99 and maximum.
     pub latency_seconds: [f64; 3],
-    /// For an outage of the control path: the longest time that an answered resume took beyond the
-    /// failure of the leader, or beyond the end of any other outage. `None` for a fault of hosts.
+    /// For an outage of the control path: the longest time that a resume took beyond the failure of
+    /// the leader, or beyond the end of any other outage. `None` for a fault of hosts.
     pub recovery_seconds: Option<f64>,
 }
 
@@ -114,7 +114,9 @@ impl Scenario {
 
     /// Summarizes each interval that has a cold resume. `origin` is the end of the warm-up.
     ///
-    /// A resume that was open during an outage of the control path counts only for that outage.
+    /// A resume that was open during an outage of the control path counts only for that outage. A
+    /// miss adds to the recovery time, unless a fault of hosts began before that outage and while the
+    /// resume was open: an activated VM cannot move, so such a resume can wait for that whole fault.
     pub(super) fn summarize_intervals(
         &self,
         returns: &[TimedReturn<'_>],
@@ -125,7 +127,14 @@ impl Scenario {
             resume.start < origin + times.end && resume.get_end() > origin + times.start
         };
         let outages: Vec<_> = intervals.iter().filter(|it| it.recoverable_at.is_some()).collect();
+        let host_faults = self.list_node_faults().filter(|(_, it)| it.target == FaultTarget::Host);
+        let host_fault_starts: Vec<_> = host_faults.map(|(start, _)| origin + start).collect();
         let summarize = |interval: &Interval| {
+            let is_missed_by_host = |resume: &TimedReturn<'_>| {
+                let earlier_times = resume.start..origin + interval.times.start;
+                resume.measured.latency.is_none()
+                    && host_fault_starts.iter().any(|start| earlier_times.contains(start))
+            };
             let is_member = |resume: &&TimedReturn<'_>| {
                 resume.measured.kind == LatencyKind::ColdResume
                     && was_open(resume, interval)
@@ -139,7 +148,7 @@ impl Scenario {
             let recovery = interval.recoverable_at.and_then(|time| {
                 members
                     .iter()
-                    .filter(|it| it.measured.latency.is_some())
+                    .filter(|it| !is_missed_by_host(it))
                     .map(|it| it.get_end().saturating_sub(it.start.max(origin + time)))
                     .max()
             });
@@ -154,5 +163,46 @@ impl Scenario {
             })
         };
         intervals.iter().filter_map(summarize).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sandplane_workload::report::Return;
+
+    use super::*;
+
+    /// Returns the recovery from a leader's failure at 10 s, given a cold resume that starts at
+    /// `start_seconds` and misses. A host is partitioned at 5 s.
+    fn measure_recovery_with_miss(start_seconds: u64) -> Option<f64> {
+        let text = r#"
+            version = 1
+            duration = "100s"
+            class = [{ name = "a", session_count = 1, activity = { work_duration = "1h", wait_duration = "1h" } }]
+            timeline = [
+                { at = "5s", action.fault = { kind = "partition", target = "host", duration = "90s" } },
+                { at = "10s", action.fault = { kind = "kill", target = "leader", duration = "5s" } },
+            ]"#;
+        let create_return = |start_seconds, latency| Return {
+            session: "s-0".parse().unwrap(),
+            kind: LatencyKind::ColdResume,
+            start: Duration::from_secs(start_seconds),
+            bind_latency: None,
+            latency,
+        };
+        let returns =
+            [create_return(10, Some(Duration::from_secs(1))), create_return(start_seconds, None)];
+        let returns = returns.each_ref().map(|measured| TimedReturn {
+            measured,
+            start: measured.start,
+            latency: measured.latency.unwrap_or(Duration::from_secs(60)),
+        });
+        let intervals = text.parse::<Scenario>().unwrap().summarize_intervals(&returns, Duration::ZERO);
+        intervals.iter().find_map(|interval| interval.recovery_seconds)
+    }
+
+    #[test]
+    fn miss_adds_to_the_recovery_unless_it_was_open_when_an_earlier_host_fault_began() {
+        assert_eq!([11, 9, 4].map(measure_recovery_with_miss), [60.0, 59.0, 1.0].map(Some));
     }
 }
