@@ -35,7 +35,10 @@ The reduced `combined` also has fewer uploads at once: `peak_uploads_in_flight` 
 minimum of 240. With `r22_eviction_skips_read_back`, seeds 2 and 3 reach 324 and 355 in place of 201 and 221.
 The cold p99 of the reduced `hosts-return-empty` is 0.361 s (bound 0.35 s), from resumes during the drain.
 Since a final snapshot is saved before its read-back ends, that of the reduced `heartbeat-partition-one-way`, which is the
-slowest of about 76 resumes, is 0.33 to 0.53 s on seeds 0 to 5 (bound 0.5 s; before: 0.32 to 0.44 s). The cause was not traced.
+slowest of about 76 resumes, is 0.33 to 0.53 s on seeds 0 to 5 (bound 0.5 s; before: 0.32 to 0.44 s). On b30cb25 it is 0.31 to 0.48 s
+on eight seeds, and 0.28 to 0.41 s on four without the read-back. In five of the eight the slowest resume comes just after the partition, when
+the returned hosts start 177 overdue evictions at once (seed 5). There the working set took 275 ms to arrive, and the activation 172 ms
+more, behind the reports that its host had queued during the partition. That is a matter of speed, and was left.
 The reduced `coordinator-faults` recovers from an outage in 1.9 to 2.9 s on seeds 0 to 5, against a bound of 2.6 s and 1.4 to
 1.9 s on 9804ebf. The cause was not traced. It is not the rewrite of the log's last frame: without that, four seeds gave 2.5 to 2.8 s.
 The other former bounds stay in the scenario files as expected failures, each with a `known_max` or a `known_min`.
@@ -107,10 +110,15 @@ earlier read, so neither was done.
 The faster drain of `hosts-return-empty` could end before its poll at 152 s. Its hosts then served again before their erasure, which
 destroyed running VMs. The scenario now polls every 60 s, which keeps its intended timeline for any drain of 120 to 180 s.
 
-## A tail of the first minute, not traced
+## A tail of the first minute
 
 In the detailed `fleet-roll`, `first_minute_p99_seconds` is the second slowest of about 160 returns. On seed 1 it was 10.4 s in
 9804ebf and 5.7 s before the background load paused during evictions. Since then it has been 27.3, 5.1, 31.4 and 25.7 s on successive
 commits, against a bound of 25 s, while the median fell from 1.0 to 0.4 s. Seeds 2 to 4 gave 5.5, 12.2 and 18.9 s, and 8.4, 14.9 and 12.2 s in
-9804ebf. The slowest return now takes 27 to 31 s in three of four seeds, which suggests a wait of 30 s. A first guess, that returns to a draining host now wait during their reads, was wrong: without them it was 28.8 s. The bound
-stays as an expected failure.
+9804ebf. The slowest return now takes 27 to 31 s in three of four seeds, which suggests a wait of 30 s. A first guess, that returns to a draining host now wait during their reads, was wrong: without them it was 28.8 s.
+
+The guess of a wait was wrong too. On seed 1 of b30cb25 the three slowest took 28, 31 and 37 s, and the fourth 6 s. Those three had resumed in
+the 2.5 s before the drain, on a host that it drained. The drain paused their background load, while they served on during the
+read-back. The slowest had 1,684 installs in ten requests, and never waited over 80 ms for the next: each new range was a fault
+to the store. Seed 0 takes 41 s, and `io-scheduler.md` has 65 s for no background load at all, which is now the `known_max`.
+Continuing the load of a VM that keeps faulting would shorten this and lengthen its drain. It is a matter of speed only, and was not built.
