@@ -3,7 +3,7 @@
 ## Problem
 
 Between releases 0dd6cdd and 9804ebf, bounds and workloads of the scenario files were eased, mostly after a run had failed.
-A model that wrote none of those changes listed them. Since the read-back, only two scenarios had run at full size.
+A model that wrote none of those changes listed them. Since the read-back, no partition or wave had run at full size.
 
 ## Decision
 
