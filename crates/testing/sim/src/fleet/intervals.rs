@@ -197,7 +197,8 @@ mod tests {
             start: measured.start,
             latency: measured.latency.unwrap_or(Duration::from_secs(60)),
         });
-        let intervals = text.parse::<Scenario>().unwrap().summarize_intervals(&returns, Duration::ZERO);
+        let intervals =
+            text.parse::<Scenario>().unwrap().summarize_intervals(&returns, Duration::ZERO);
         intervals.iter().find_map(|interval| interval.recovery_seconds)
     }
 
