@@ -17,3 +17,28 @@ These options were compared by reasoning, not by measurement.
 | How hosts learn the id | From each heartbeat reply | At registration: a restart would then need the store, and a running host would not notice a new id. |
 | Readiness of a replica without the marker | Unchanged; it logs the cause | Not ready: an unmounted volume would take all replicas out of service, although running VMs need no store. |
 | A state or backup without an id | Adopt a store that has a marker and a sample of the recorded objects | The old marker alone, which the bug may have written. All recorded objects: a backup names deleted sessions, and 200,000 listings would delay every upload after an upgrade. |
+
+## The invariant
+
+The guards for moves were added one by one, and five more gaps were found. They follow from three rules that were not
+all kept:
+
+1. **The store is the one with the marker of the committed id.** A marker is written to one store, which a majority of
+   the replicas have proved to use at that moment.
+2. **Whenever a second store may have that marker, the id is replaced:** when a replica's address changes, and when a
+   restore takes the id back.
+3. **A snapshot is recorded only if the reporting process has seen it in a store with the current marker.** A process has
+   one address, so one id for each batch of reports proves that for its own uploads. It looks up those of its predecessor.
+
+One loop and one command, `BindStore`, now cover the first binding, an accepted empty store, a move and a restore.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Proof of a majority | A challenge with a new nonce, which the peers read. It replaces the claims above, and the comparison of addresses. | Claims that name the id to replace: two mistakes months apart would still add up. Equal addresses: one store can have several. |
+| Detection of a move | An address for each replica. Any two majorities share a replica, so one witness has changed. | One address for the cluster, which replicas with local gateways never recorded. |
+| A restore with the former bucket | A new id, so nothing is saved to or collected from the new bucket; and the hosts are asked for its marker before the search and before a rollback. | Retiring the former bucket in the move: the replicas no longer have its credentials. Refusing an id if the store has a later marker: only the new bucket has that. |
+| A single use of `--accept-empty-store` | A label for each replica in the log | A variable in the process, which a supervisor's restart resets. A file, which a restore onto new disks loses. A required store id, which breaks the released flag and which `dev` does not know. |
+| A predecessor's snapshot | A lookup of its manifest | A store id in the kept record: after a correct move or any restore the id differs, and the snapshot is there. |
+
+Not covered: a move that changes no replica's address, and a store that is emptied and accepted between an upload's last
+check and its report.

@@ -12,8 +12,8 @@ another address and find it there too, they commit a new store id, whose marker 
 replica with a changed address has made this check, its heartbeat replies carry no id.
 
 **Cost.** A change of the endpoint's spelling also replaces the id, which hosts learn with their next heartbeat.
-Returning to the former bucket needs the new marker. Replicas that all spell the endpoint differently detect no
-move.
+Returning to the former bucket needs the new marker. Replicas that all spelled the endpoint differently detected no
+move, until `move-guards-have-gaps.md`.
 
 **Rejected.** A new id at every start of a replica needs no address, but interrupts uploads and health checks in
 each rolling restart.

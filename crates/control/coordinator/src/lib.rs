@@ -24,6 +24,7 @@ mod resume_times;
 mod store_binding;
 mod store_move;
 mod store_records;
+mod store_witnesses;
 mod template_sweep;
 mod tombstones;
 mod verification;
@@ -71,9 +72,10 @@ pub struct CoordinatorConfig {
     /// Accepts an object store that has lost its contents, so that sessions can be saved again and
     /// those whose snapshots are missing become dead. Off by default, since a wrong bucket or an
     /// unmounted volume looks the same; turn it on once the loss is certain. See
-    /// `journal/fencing.md`.
-    pub accept_empty_store: bool,
-    /// The object store's endpoint and bucket. A change on most replicas replaces the store id.
+    /// `journal/fencing.md`. The value is a label. It accepts nothing more once this replica has had
+    /// the cluster's store, until the replica starts with another label or has run without one.
+    pub accept_empty_store: Option<String>,
+    /// The object store's endpoint and bucket. A change replaces the store id.
     pub store_address: String,
     /// Limit on API requests that wait for a host. Each class of open API requests is limited to a
     /// fraction of it. Requests of hosts and replicas do not count.
@@ -187,7 +189,6 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         tombstones::remove_deleted_records(&node, &engine),
         tombstones::sweep_removed_sessions(&node, &engine),
         store_records::write_missing_records(&node, &engine),
-        store_move::follow_store_address(&node, &engine),
         record_hints::retry_record_hints(&node),
         tombstones::look_up_reported_sessions(&node),
         template_sweep::sweep_templates(&node, &engine),

@@ -88,6 +88,8 @@ pub(crate) struct Node {
     pub(crate) collection_failure_count: Counter,
     /// Whether this replica has found that its store address begins no move, or has committed that move.
     pub(crate) is_store_move_checked: AtomicBool,
+    /// The latest store id whose marker most of the hosts that were asked have found.
+    pub(crate) host_confirmed_store_id: Mutex<Option<sandplane_lifecycle::StoreId>>,
     pub(crate) log_check: LogCheck,
     pub(crate) resume_times: ResumeTimes,
     /// The timers of the latest term that this replica led. Lock order: this, then the state.
@@ -125,6 +127,7 @@ impl Node {
             relayed_streams: RelayedStreams::default(),
             collection_failure_count: Counter::default(),
             is_store_move_checked: AtomicBool::new(false),
+            host_confirmed_store_id: Mutex::default(),
             log_check: LogCheck::new(had_stored_state),
             resume_times,
         })

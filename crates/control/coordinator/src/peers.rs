@@ -22,6 +22,7 @@ use crate::node::Node;
 use crate::placement::relay::GetStreamStates;
 use crate::resume_times::{AnnounceDrainWaits, RecentResumes};
 use crate::store_move::GetStoreAddress;
+use crate::store_witnesses::{FindChallenge, answer_challenge};
 use crate::verification::confirmation::{ReadSnapshot, answer_snapshot_read};
 
 /// Time after which a node counts as silent in an answer that covers many nodes.
@@ -77,6 +78,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route(GetStatus::PATH, post(answer_query::<GetStatus>))
         .route(GetStoreAddress::PATH, post(answer_query::<GetStoreAddress>))
         .route(GetStreamStates::PATH, post(answer_query::<GetStreamStates>))
+        .route(FindChallenge::PATH, post(answer_challenge))
         .route(ReadSnapshot::PATH, post(answer_snapshot_read))
         .route_layer(from_fn_with_state(node.config.replica.node_tokens.clone(), require_token))
         .with_state(node.clone())

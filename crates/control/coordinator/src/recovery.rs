@@ -21,6 +21,7 @@ use sandplane_testpoint::is_bug_planted;
 
 use crate::node::{Node, ReplicatedState};
 use crate::store_binding::wait_for_store_id;
+use crate::store_witnesses::check_host_witnesses;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -37,6 +38,11 @@ const MAX_SESSIONS_PER_COMMAND: usize = 256;
 pub(crate) enum RecoveryError {
     #[error("the object store has no marker of this cluster; check its endpoint and bucket")]
     MarkerMissing,
+    #[error(
+        "{denial_count} of {host_count} hosts use another object store than the replicas; check the \
+         endpoint and bucket of each, since the cluster may have moved after the backup"
+    )]
+    HostsUseOtherStore { denial_count: usize, host_count: usize },
     #[error("the object store has not answered within {STORE_TIMEOUT:?}")]
     Timeout,
     #[error(transparent)]
@@ -134,11 +140,18 @@ async fn finish_phase(
     phase: RecoveryPhase,
 ) -> Result<(), RecoveryError> {
     let step = match phase {
-        RecoveryPhase::Restored => RecoveryStep::Begin {
-            unix_micros: reserve_counter_floor(node, engine).await?,
-            lease_duration: node.config.timeouts.lease_duration,
-        },
+        RecoveryPhase::Restored => {
+            while node.read(ClusterState::is_store_id_from_backup) {
+                node.runtime.sleep(POLL_INTERVAL).await;
+            }
+            engine.set_store_id(wait_for_store_id(node).await);
+            RecoveryStep::Begin {
+                unix_micros: reserve_counter_floor(node, engine).await?,
+                lease_duration: node.config.timeouts.lease_duration,
+            }
+        }
         RecoveryPhase::Reconciling { .. } => {
+            check_host_witnesses(node).await?;
             search_store(node, engine).await?;
             RecoveryStep::StartAdoption
         }
@@ -269,6 +282,7 @@ pub(crate) async fn prepare_recovered_session(
             search_recovered_session(node, &session).await?;
         }
         if is_accepted && session.is_unverified() {
+            check_host_witnesses(node).await?;
             let (engine, floor) =
                 (wait_for_engine(node).await, node.read(ClusterState::get_counter_floor));
             let write = node.runtime.timeout(STORE_TIMEOUT, engine.write_live_note(id, floor));

@@ -1,18 +1,26 @@
 //! Binding the cluster to one object store.
 //!
-//! Nodes neither upload to a store without the committed marker nor declare its objects missing. So
-//! a wrong bucket or an unmounted volume delays evictions and resumes, but kills no session.
+//! The cluster's store is the one that holds the marker of the committed id. Nodes neither upload to
+//! another store nor declare its objects missing. So a wrong bucket or an unmounted volume delays
+//! evictions and resumes, but kills no session.
+//!
+//! A copy of a bucket has its markers too. So the id is replaced whenever a second store may have
+//! become involved: when a replica's address has changed, and in every restore of a backup. The new
+//! marker is written only to a store that a majority of the replicas have just proved to use.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use sandplane_lifecycle::{ClusterState, Command, SnapshotOrigin, StoreId};
-use sandplane_protocol::ApiError;
+use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::StoreError;
 use sandplane_snapshot::{SnapshotEngine, StallError};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use crate::node::Node;
+use crate::store_move::{is_address_changed, may_majority_have_moved};
+use crate::store_witnesses::find_replica_witnesses;
 
 const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const MARKER_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -30,10 +38,23 @@ pub(crate) enum BindingError {
     )]
     Missing(&'static str),
     #[error(
-        "{claim_count} of {replica_count} replicas have reached it, and binding the cluster to it \
+        "it lacks this cluster's {missing}, and this replica has used --accept-empty-store before; \
+         check the endpoint and bucket, or if they are right and that is lost or deleted for good, \
+         restart it with --accept-empty-store=N, where N is a positive integer that it has not used \
+         last (used: {label})"
+    )]
+    AcceptanceUsed { missing: &'static str, label: String },
+    #[error(
+        "it has an earlier marker of this cluster, but not the current one; check the endpoint and \
+         bucket, and if they are right, copy the current bucket's objects to it, or restore again \
+         a backup that was restored with another bucket; --accept-empty-store gives up what it lacks"
+    )]
+    FormerStore,
+    #[error(
+        "{witness_count} of {replica_count} replicas have reached it, and binding the cluster to it \
          needs a majority; check the endpoint and bucket of each replica"
     )]
-    NoMajority { claim_count: usize, replica_count: usize },
+    NoMajority { witness_count: usize, replica_count: usize },
     #[error(transparent)]
     Read(#[from] StoreError),
     #[error(transparent)]
@@ -63,70 +84,143 @@ pub(crate) async fn follow_store_id(node: &Node, engines: &[&SnapshotEngine]) {
 
 /// Checks this replica's store periodically, and binds the cluster to it when that is allowed.
 pub(crate) async fn maintain_store_binding(node: &Node, engine: &SnapshotEngine) {
-    let mut has_failed = false;
+    let (mut has_failed, mut has_had_marker) = (false, false);
     loop {
-        let result = ensure_store_binding(node, engine).await;
-        match &result {
-            // The first replica of a new cluster is always alone.
-            Err(BindingError::NoMajority { .. }) if !has_failed => {}
-            Err(error) => tracing::warn!(%error, "cannot use the object store"),
-            Ok(()) => {}
-        }
+        let result = ensure_store_binding(node, engine, &mut has_had_marker).await;
+        let delay = match &result {
+            Ok(()) => MARKER_CHECK_INTERVAL,
+            Err(BindingError::State(error)) => {
+                tracing::debug!(%error, "cannot check the object store's binding");
+                BOUND_POLL_INTERVAL
+            }
+            // The other replicas of a new cluster may not know its id yet.
+            Err(BindingError::NoMajority { .. }) if !has_failed => BOUND_POLL_INTERVAL,
+            Err(error) => {
+                tracing::warn!(%error, "cannot use the object store");
+                MARKER_RETRY_DELAY
+            }
+        };
         has_failed = result.is_err();
-        let delay = if has_failed { MARKER_RETRY_DELAY } else { MARKER_CHECK_INTERVAL };
         node.runtime.sleep(delay).await;
     }
 }
 
-async fn ensure_store_binding(node: &Node, engine: &SnapshotEngine) -> Result<(), BindingError> {
-    let current_id = node.read(ClusterState::store_id);
-    current_id.inspect(|&id| engine.set_store_id(id));
-    if engine.has_cluster_marker().await? {
-        return Ok(());
+/// `has_had_marker` says whether this process has seen its store with the committed marker.
+async fn ensure_store_binding(
+    node: &Node,
+    engine: &SnapshotEngine,
+    has_had_marker: &mut bool,
+) -> Result<(), BindingError> {
+    let (config, replica_id) = (&node.config, node.config.replica.id);
+    let is_bound = |state: &ClusterState| {
+        state.get_store_address(replica_id) == Some(&config.store_address)
+            && !state.is_store_id_from_backup()
+    };
+    let is_acceptance_recorded = |state: &ClusterState| {
+        state.get_used_store_acceptance(replica_id) == config.accept_empty_store.as_deref()
+    };
+    let has_marker = async |id: Option<StoreId>| {
+        id.inspect(|&id| engine.set_store_id(id));
+        engine.has_cluster_marker().await
+    };
+    // A replica that has not caught up can show an earlier binding.
+    if node.replica.has_caught_up() && node.read(|it| is_bound(it) && is_acceptance_recorded(it)) {
+        node.is_store_move_checked.store(true, Ordering::Relaxed);
+        if has_marker(node.read(ClusterState::store_id)).await? {
+            return Ok(());
+        }
     }
-    if let Some(id) = current_id.filter(|_| is_bug_planted("r15_replica_marks_its_store")) {
-        return Ok(engine.write_cluster_marker(id).await?);
-    }
-    // One replica with a wrong setting must not move the cluster, even with `accept_empty_store`.
-    let claim_count = engine.claim_store(node.config.replica.id).await?;
     let state = node.read_linearizable(Clone::clone).await?;
-    if state.store_id() != current_id {
-        return Ok(());
+    let end_move_check = || node.is_store_move_checked.store(true, Ordering::Relaxed);
+    let record_acceptance = async || {
+        let command = Command::RecordStoreAcceptance(replica_id, config.accept_empty_store.clone());
+        node.propose(command).await.map(drop)
+    };
+    if config.accept_empty_store.is_none() && !is_acceptance_recorded(&state) {
+        record_acceptance().await?;
     }
-    if !node.config.accept_empty_store {
-        check_store_contents(&state, engine).await?;
+    if !may_majority_have_moved(node, &state).await {
+        end_move_check();
     }
-    let replica_count = node.config.replica.peers.len();
-    if claim_count <= replica_count / 2 {
-        return Err(BindingError::NoMajority { claim_count, replica_count });
+    let has_marker = has_marker(state.store_id()).await?;
+    *has_had_marker |= has_marker;
+    if !has_marker {
+        end_move_check();
+        if let Some(id) = state.store_id().filter(|_| is_bug_planted("r15_replica_marks_its_store"))
+        {
+            return Ok(engine.write_cluster_marker(id).await?);
+        }
+        let is_used = *has_had_marker || is_acceptance_recorded(&state);
+        match (check_store_contents(&state, engine).await, config.accept_empty_store.clone()) {
+            (Err(BindingError::Missing(_) | BindingError::FormerStore), Some(_)) if !is_used => {}
+            (Err(BindingError::Missing(missing)), Some(label)) => {
+                return Err(BindingError::AcceptanceUsed { missing, label });
+            }
+            (result, _) => result?,
+        }
     }
-    let id = create_store_id(node, current_id);
-    engine.write_cluster_marker(id).await?;
-    // A refusal means that another replica was first.
-    if node.propose(Command::BindStore(id)).await?.is_ok() {
-        record_coverage("store_bound");
-        tracing::info!(store = %id, "the cluster is bound to the object store");
+    if !has_marker || !is_bound(&state) {
+        bind_store(node, engine, &state, has_marker).await?;
+        *has_had_marker = true;
+    }
+    end_move_check();
+    if config.accept_empty_store.is_some() && !is_acceptance_recorded(&state) {
+        record_acceptance().await?;
     }
     Ok(())
 }
 
-/// Returns a random id that can replace `current_id`.
-pub(crate) fn create_store_id(node: &Node, current_id: Option<StoreId>) -> StoreId {
-    // 53 bits are exact in every JSON parser.
-    StoreId::replace(current_id, node.runtime.random_u64() >> 11)
+/// Commits that this replica's store is the cluster's. It keeps the id of `state` only if the store
+/// `has_marker` of that, and no other store can have it.
+async fn bind_store(
+    node: &Node,
+    engine: &SnapshotEngine,
+    state: &ClusterState,
+    has_marker: bool,
+) -> Result<(), BindingError> {
+    // One replica with a wrong setting must not move the cluster, even with `accept_empty_store`.
+    let addresses = find_replica_witnesses(node, engine).await?;
+    let is_move = addresses.iter().any(|(&id, address)| is_address_changed(state, id, address))
+        && !is_bug_planted("r15_move_keeps_store_id");
+    let is_unique = has_marker && !is_move && !state.is_store_id_from_backup();
+    let id = match state.store_id().filter(|_| is_unique) {
+        Some(id) => id,
+        None => {
+            // 53 bits are exact in every JSON parser.
+            let id = StoreId::replace(state.store_id(), node.runtime.random_u64() >> 11);
+            engine.write_cluster_marker(id).await?;
+            id
+        }
+    };
+    node.propose(Command::BindStore(id, addresses)).await?.map_err(|_| {
+        ErrorCode::Unavailable.with_message("another replica has replaced the store id first")
+    })?;
+    if !is_unique {
+        record_coverage(if is_move { "store_moved" } else { "store_bound" });
+        let address = &node.config.store_address;
+        tracing::info!(store = %id, address, "the cluster is bound to the object store");
+    }
+    Ok(())
 }
 
-/// Fails unless `state` has no store id, and the store holds what `state` records.
+/// Fails unless a store that lacks the marker of the id of `state` holds what `state` records.
 ///
 /// The marker of a release without store ids is not enough, because any replica may have written it.
 async fn check_store_contents(
     state: &ClusterState,
     engine: &SnapshotEngine,
 ) -> Result<(), BindingError> {
-    if state.store_id().is_none() && !state.may_have_stored_data() {
+    if let Some(id) = state.get_source_store_id() {
+        return match state.recovery_phase().is_some() && engine.has_marker(id).await? {
+            true => Ok(()),
+            false if engine.has_store_id_marker().await? => Err(BindingError::FormerStore),
+            false => Err(BindingError::Missing("marker")),
+        };
+    }
+    if !state.may_have_stored_data() {
         return Ok(());
     }
-    if state.store_id().is_some() || !engine.has_any_marker().await? {
+    if !engine.has_any_marker().await? {
         return Err(BindingError::Missing("marker"));
     }
     let sample = sample_owners(state);

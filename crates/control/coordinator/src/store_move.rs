@@ -1,23 +1,17 @@
-//! Replacing the store id when the cluster moves to a copy of its bucket.
+//! Holding back hosts while the cluster moves to a copy of its bucket.
 //!
-//! The copy has the marker too, so a node that still names the former bucket would save there. Once a
-//! majority of the replicas share a new address, they commit an id whose marker only that store has.
+//! The copy has the marker too, so until the replicas have replaced the id, a host that still names
+//! the former bucket would save there.
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
-use sandplane_lifecycle::{ClusterState, Command, StoreId, VmEvent, VmReport};
+use sandplane_lifecycle::{ClusterState, StoreId, VmEvent, VmReport};
 use sandplane_protocol::rpc::Rpc;
-use sandplane_snapshot::SnapshotEngine;
-use sandplane_testpoint::{is_bug_planted, record_coverage};
+use sandplane_testpoint::is_bug_planted;
 use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
 use crate::peers::{PeerQuery, query_replicas};
-use crate::store_binding::{BindingError, create_store_id, wait_for_store_id};
-
-const CHECK_INTERVAL: Duration = Duration::from_secs(10);
-const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetStoreAddress;
@@ -35,7 +29,7 @@ impl PeerQuery for GetStoreAddress {
 
 /// Returns the store id for hosts, unless this replica may be about to replace it.
 pub(crate) fn get_announced_store_id(node: &Node, state: &ClusterState) -> Option<StoreId> {
-    let may_move = state.get_store_address().is_some_and(|it| it != node.config.store_address)
+    let may_move = is_address_changed(state, node.config.replica.id, &node.config.store_address)
         && !node.is_store_move_checked.load(Ordering::Relaxed);
     state.store_id().filter(|_| !may_move)
 }
@@ -56,44 +50,20 @@ pub(crate) fn remove_foreign_snapshots(
     }
 }
 
-/// Keeps the committed address equal to that of most replicas.
-pub(crate) async fn follow_store_address(node: &Node, engine: &SnapshotEngine) {
-    wait_for_store_id(node).await;
-    loop {
-        let result = record_store_address(node, engine).await;
-        match &result {
-            Ok(()) => node.is_store_move_checked.store(true, Ordering::Relaxed),
-            Err(error) => tracing::debug!(%error, "cannot record the object store's address"),
-        }
-        node.runtime.sleep(if result.is_ok() { CHECK_INTERVAL } else { RETRY_DELAY }).await;
-    }
+/// Returns whether `state` records another address than `address` for `replica_id`.
+pub(crate) fn is_address_changed(state: &ClusterState, replica_id: u64, address: &str) -> bool {
+    state.get_store_address(replica_id).is_some_and(|it| it != address)
 }
 
-async fn record_store_address(node: &Node, engine: &SnapshotEngine) -> Result<(), BindingError> {
-    let address = &node.config.store_address;
-    let is_recorded = |state: &ClusterState| state.get_store_address() == Some(address);
-    // A replica that has not caught up can show an earlier address.
-    if node.replica.has_caught_up() && node.read(is_recorded) {
-        return Ok(());
+/// Returns whether this replica's address has changed, and most replicas answer with another address
+/// than `state` records. It needs no store, so one replica's mistyped address holds back no host.
+pub(crate) async fn may_majority_have_moved(node: &Node, state: &ClusterState) -> bool {
+    if !is_address_changed(state, node.config.replica.id, &node.config.store_address) {
+        return false;
     }
-    let state = node.read_linearizable(Clone::clone).await?;
-    let Some(current_id) = state.store_id().filter(|_| !is_recorded(&state)) else { return Ok(()) };
     let replies = query_replicas(node, &GetStoreAddress).await;
-    let agreeing_count =
-        replies.iter().filter(|(_, it)| it.as_ref().is_ok_and(|it| it == address)).count();
-    engine.set_store_id(current_id);
-    if agreeing_count <= replies.len() / 2 || !engine.has_cluster_marker().await? {
-        return Ok(());
-    }
-    let is_move = state.get_store_address().is_some() && !is_bug_planted("r15_move_keeps_store_id");
-    let id = if is_move { create_store_id(node, Some(current_id)) } else { current_id };
-    if is_move {
-        engine.write_cluster_marker(id).await?;
-    }
-    // A refusal means that another replica was first.
-    if node.propose(Command::RecordStoreAddress(id, address.clone())).await?.is_ok() && is_move {
-        record_coverage("store_moved");
-        tracing::info!(store = %id, address, "the cluster has moved to another object store address");
-    }
-    Ok(())
+    let moved_replies = replies.iter().filter(|(id, reply)| {
+        reply.as_ref().is_ok_and(|address| state.get_store_address(*id) != Some(address))
+    });
+    moved_replies.count() > replies.len() / 2
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sandplane_lifecycle::{
     AssignmentUpdate, Capacity, ClusterId, HostHealth, HostId, Incarnation, LogIndex, SessionId,
-    Timeouts, VmId, VmKey, VmPlatform,
+    StoreId, Timeouts, VmId, VmKey, VmPlatform,
 };
 use serde::{Deserialize, Serialize};
 
@@ -103,6 +103,20 @@ pub struct ListVms {
 impl Rpc for ListVms {
     const PATH: &'static str = "/node/v1/vms";
     type Reply = Vec<VmKey>;
+}
+
+/// Coordinator to host: asks whether the host's object store has a marker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FindStoreMarker {
+    /// The agent that may answer.
+    pub recipient: HostIdentity,
+    /// The id of the marker.
+    pub id: StoreId,
+}
+
+impl Rpc for FindStoreMarker {
+    const PATH: &'static str = "/node/v4/store-marker";
+    type Reply = bool;
 }
 
 /// Leader to host: asks whether it can carry out restores. The host answers when a read of the object

@@ -8,7 +8,8 @@ use axum::middleware::from_fn_with_state;
 use axum::routing::{any, get, post};
 use sandplane_lifecycle::{HostHealth, VmKey};
 use sandplane_protocol::node::{
-    GUEST_PATH_PREFIX, HostIdentity, ListUploads, ListVms, ProbeHost, UploadProgress,
+    FindStoreMarker, GUEST_PATH_PREFIX, HostIdentity, ListUploads, ListVms, ProbeHost,
+    UploadProgress,
 };
 use sandplane_protocol::proxy::GuestPath;
 use sandplane_protocol::rpc::{Message, Rpc};
@@ -31,6 +32,7 @@ pub(crate) fn create_router(
     let require_metrics_token = from_fn_with_state(metrics_tokens, require_any_token);
     let router = Router::new()
         .route(ProbeHost::PATH, post(answer_probe))
+        .route(FindStoreMarker::PATH, post(find_store_marker))
         .route(ListVms::PATH, post(list_vms))
         .route(ListUploads::PATH, post(list_uploads))
         .route_layer(from_fn_with_state(config.host_tokens.clone(), require_token))
@@ -65,6 +67,15 @@ async fn answer_probe(
 ) -> Result<Message<HostHealth>, ApiError> {
     let host = get_recipient(&registered, &probe.recipient)?;
     Ok(Message(host.answer_probe(probe).await))
+}
+
+async fn find_store_marker(
+    State(registered): State<Registered>,
+    Message(request): Message<FindStoreMarker>,
+) -> Result<Message<bool>, ApiError> {
+    let result =
+        get_recipient(&registered, &request.recipient)?.engine.has_marker(request.id).await;
+    result.map(Message).map_err(|error| ErrorCode::Unavailable.with_message(error))
 }
 
 async fn list_vms(

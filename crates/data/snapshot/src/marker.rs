@@ -4,10 +4,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use sandplane_lifecycle::{SnapshotOrigin, StoreId};
+use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef, StoreId};
 use sandplane_runtime::StoreError;
 use sandplane_testpoint::record_coverage;
 
+use crate::format::manifest;
 use crate::io::Signal;
 use crate::store::requests::Operation;
 use crate::{SnapshotEngine, StallError};
@@ -83,17 +84,52 @@ impl SnapshotEngine {
         Ok(!Operation::new(&self.shared).list_objects(&prefix).await?.is_empty())
     }
 
-    /// Records that `replica_id` is configured with this store, and returns how many replicas have.
-    pub async fn claim_store(&self, replica_id: u64) -> Result<usize, StallError> {
-        let (prefix, operation) =
-            (self.shared.keys.format_claim_prefix(), Operation::new(&self.shared));
-        let key = format!("{prefix}{replica_id}");
-        let mut claims = operation.list_objects(&prefix).await?;
-        if !claims.contains_key(&key) {
-            operation.write_flag_object(&key).await?;
-            claims = operation.list_objects(&prefix).await?;
+    /// Returns whether the marker of `id` exists. It retries no request.
+    pub async fn has_marker(&self, id: StoreId) -> Result<bool, StoreError> {
+        Operation::new(&self.shared)
+            .probe_flag_object(&self.shared.keys.format_marker_key(id))
+            .await
+    }
+
+    /// Writes an object that only the nodes that use this store can find, if `nonce` is new.
+    pub async fn write_challenge(&self, nonce: u64) -> Result<(), StallError> {
+        let key = self.shared.keys.format_challenge_key(nonce);
+        Operation::new(&self.shared).write_flag_object(&key).await
+    }
+
+    /// Returns whether the object of [`Self::write_challenge`] exists. It retries no request.
+    pub async fn has_challenge(&self, nonce: u64) -> Result<bool, StoreError> {
+        let key = self.shared.keys.format_challenge_key(nonce);
+        Operation::new(&self.shared).probe_flag_object(&key).await
+    }
+
+    /// Deletes the object of [`Self::write_challenge`]. It retries no request.
+    pub async fn delete_challenge(&self, nonce: u64) -> Result<(), StoreError> {
+        let keys = [self.shared.keys.format_challenge_key(nonce)];
+        Operation::new(&self.shared).send(self.shared.store.delete(&keys)).await
+    }
+
+    /// Returns whether the cluster's store has the manifest of `snapshot`. It retries until the store
+    /// answers, and has the marker before and after that.
+    pub async fn wait_for_manifest_lookup(&self, snapshot: &SnapshotRef) -> bool {
+        let (key, operation) =
+            (self.shared.keys.format_manifest_key(snapshot), Operation::new(&self.shared));
+        // A damaged manifest may fail every read, and a listing may omit a new one.
+        let find_manifest = async || match operation.probe_listing(&key).await {
+            Ok(true) => Ok(true),
+            _ => operation.probe_contents(&key, manifest::MAGIC).await,
+        };
+        self.shared.store_binding.id_signal.wait_until_set().await;
+        let mut backoff = self.shared.create_backoff();
+        loop {
+            if operation.probe_marker().await == Ok(true)
+                && let Ok(is_present) = find_manifest().await
+                && operation.probe_marker().await == Ok(true)
+            {
+                return is_present;
+            }
+            backoff.wait(&self.shared.runtime).await;
         }
-        Ok(claims.len())
     }
 
     /// Sends one PUT if the store has the cluster's marker, and returns whether it has.
@@ -119,10 +155,14 @@ impl Operation<'_> {
         self.retry(key, || self.put(key, Bytes::copy_from_slice(key.as_bytes()))).await
     }
 
+    async fn probe_flag_object(&self, key: &str) -> Result<bool, StoreError> {
+        self.probe_contents(key, key.as_bytes()).await
+    }
+
     pub(crate) async fn probe_marker(&self) -> Result<bool, StoreError> {
         let Some(id) = *self.engine.store_binding.id.lock() else { return Ok(false) };
         let key = self.engine.keys.format_marker_key(id);
-        let is_present = self.probe_contents(&key, key.as_bytes()).await?;
+        let is_present = self.probe_flag_object(&key).await?;
         let binding = &self.engine.store_binding;
         // The answer says nothing about an id that was set meanwhile.
         let current_id = binding.id.lock();
@@ -139,14 +179,17 @@ impl Operation<'_> {
     async fn probe_contents(&self, key: &str, prefix: &[u8]) -> Result<bool, StoreError> {
         match self.send(self.engine.store.get(key, None)).await {
             Ok(data) if data.starts_with(prefix) => Ok(true),
-            Ok(_) => {
-                let directory = key.trim_end_matches(|character| character != '/');
-                let page = self.send(self.engine.store.list(directory, None)).await?;
-                Ok(page.objects.iter().any(|object| object.key == key))
-            }
+            Ok(_) => self.probe_listing(key).await,
             Err(StoreError::NotFound) => Ok(false),
             Err(error) => Err(error),
         }
+    }
+
+    /// Returns whether the first page of the listing of its directory has `key`.
+    async fn probe_listing(&self, key: &str) -> Result<bool, StoreError> {
+        let directory = key.trim_end_matches(|character| character != '/');
+        let page = self.send(self.engine.store.list(directory, None)).await?;
+        Ok(page.objects.iter().any(|object| object.key == key))
     }
 
     /// Returns whether the cluster marker exists, and logs the cause if it does not.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::c_long;
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -64,9 +65,11 @@ pub(crate) struct CoordinatorArguments {
     /// them. Unsafe if this replica's --data-dir was emptied or rolled back
     #[arg(long, env = "SANDPLANE_LOST_PEERS", value_name = "IDS", value_delimiter = ',')]
     lost_peers: Vec<u64>,
-    /// Keep using an object store that has lost its contents; sessions saved in it become dead
-    #[arg(long, env = "SANDPLANE_ACCEPT_EMPTY_STORE")]
-    accept_empty_store: bool,
+    /// Keep using an object store that has lost its contents; sessions saved in it become dead. It
+    /// works once, until a start without it or with another number N
+    #[arg(long, env = "SANDPLANE_ACCEPT_EMPTY_STORE", value_name = "N", num_args = 0..=1,
+        require_equals = true, default_missing_value = "true", value_parser = parse_acceptance_label)]
+    accept_empty_store: Option<String>,
     #[command(flatten)]
     timeouts: TimeoutArguments,
     #[command(flatten)]
@@ -75,6 +78,14 @@ pub(crate) struct CoordinatorArguments {
     tokens: CoordinatorTokenArguments,
     #[command(flatten)]
     network: NetworkArguments,
+}
+
+/// Accepts no word that could be meant to turn the setting off, except for `false`.
+fn parse_acceptance_label(text: &str) -> Result<String, &'static str> {
+    match text == "true" || text == "false" || text.parse::<NonZeroU64>().is_ok() {
+        true => Ok(text.to_owned()),
+        false => Err("expected true, false or a positive integer"),
+    }
 }
 
 /// Makes the allocator return freed memory sooner and in smaller parts, which saves a sixth of a large
@@ -119,7 +130,7 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
         timeouts: arguments.timeouts.get_timeouts()?,
         sweep_interval: arguments.sweep_interval,
         deleted_retention: arguments.deleted_retention,
-        accept_empty_store: arguments.accept_empty_store,
+        accept_empty_store: arguments.accept_empty_store.filter(|label| label != "false"),
         store_address: format!(
             "{}/{}",
             s3_config.endpoint.as_deref().unwrap_or("s3:/"),

@@ -93,9 +93,7 @@ pub(crate) async fn run_dev(arguments: DevArguments, log: &LogArguments) -> anyh
     options.host_count = arguments.hosts;
     options.port = arguments.port;
     options.keeps_vms = true;
-    if arguments.accept_empty_store {
-        options.coordinator_settings.insert("accept_empty_store".to_owned(), true.into());
-    }
+    options.accepts_empty_store = arguments.accept_empty_store;
     options.timeouts = arguments.timeouts.get_timeouts()?;
     options.store_profile = arguments.throttle.update_profile(options.store_profile);
     options

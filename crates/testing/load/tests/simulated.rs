@@ -55,7 +55,7 @@ impl Fixture {
                 timeouts: Default::default(),
                 sweep_interval: sandplane_coordinator::DEFAULT_SWEEP_INTERVAL,
                 deleted_retention: sandplane_coordinator::DEFAULT_DELETED_RETENTION,
-                accept_empty_store: false,
+                accept_empty_store: None,
                 store_address: "store".to_owned(),
                 max_requests: sandplane_coordinator::DEFAULT_MAX_REQUESTS,
             };

@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
+use std::time::SystemTime;
 
 use humantime::format_duration;
 use sandplane_runtime_tokio::S3Config;
@@ -165,6 +166,8 @@ pub(crate) fn write_configuration(
     };
     let timeouts = options.timeouts;
     let is_store_local = !has_used_external_store(root)?;
+    // Each start of the cluster accepts one store.
+    let acceptance_label = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros().max(1);
     let coordinators = (1_i64..).zip(coordinator_ports).map(|(id, port)| {
         let mut settings = toml! {
             id = (id)
@@ -175,8 +178,10 @@ pub(crate) fn write_configuration(
             suspect_timeout = (format_duration(timeouts.suspect_timeout).to_string())
             lease_duration = (format_duration(timeouts.lease_duration).to_string())
             host_lost_timeout = (format_duration(timeouts.host_lost_timeout).to_string())
-            accept_empty_store = is_store_local
         };
+        if is_store_local || options.accepts_empty_store {
+            settings.insert("accept_empty_store".to_owned(), acceptance_label.to_string().into());
+        }
         settings.extend(create_member_settings(&id.to_string())?);
         settings.extend(options.coordinator_settings.clone());
         write_node("coordinator", &id.to_string(), port, settings)

@@ -59,6 +59,8 @@ pub struct ClusterOptions {
     pub proxy_factory: Option<Arc<dyn ProxyFactory>>,
     /// Leaves the VM processes when the cluster stops or fails to start, for the next one to adopt.
     pub keeps_vms: bool,
+    /// Accepts an empty store at this start, also if the directory has used an external one.
+    pub accepts_empty_store: bool,
 }
 
 impl ClusterOptions {
@@ -81,6 +83,7 @@ impl ClusterOptions {
                 .collect(),
             proxy_factory: None,
             keeps_vms: false,
+            accepts_empty_store: false,
         }
     }
 

@@ -39,6 +39,7 @@ struct ServerState {
     coordinator: Option<Coordinator>,
     faults: Faults,
     has_wrong_store: bool,
+    store_acceptance: Option<String>,
     are_syncs_failing: bool,
     /// Whether a disk fault or a shutdown since the start of `process` explains its exit.
     may_exit: bool,
@@ -171,6 +172,13 @@ impl Cluster {
         }
     }
 
+    /// Restarts a replica with `label` as its [`CoordinatorConfig::accept_empty_store`].
+    pub fn restart_with_store_acceptance(&self, node: Node, label: Option<&str>) {
+        self.get_server(node).state.lock().store_acceptance = label.map(str::to_owned);
+        self.kill_process(node);
+        self.start_node(node);
+    }
+
     fn select_store(&self, node: Node) -> &SimStore {
         match self.get_server(node).state.lock().has_wrong_store {
             true => self.get_wrong_store(),
@@ -255,14 +263,18 @@ impl Cluster {
         let settings = self.config();
         let backup = self.monitor().state.lock().backup.clone();
         let has_wrong_store = self.get_server(node).state.lock().has_wrong_store;
+        let accept_empty_store = self.get_server(node).state.lock().store_acceptance.clone();
         let config = CoordinatorConfig {
             replica: ReplicaConfig { backup, ..self.create_replica_config(node) },
             api_tokens: ApiTokens::new(create_token("api")),
             timeouts: settings.timeouts,
             sweep_interval: settings.sweep_interval,
             deleted_retention: settings.deleted_retention,
-            accept_empty_store: false,
-            store_address: if has_wrong_store { "wrong-store" } else { "store" }.to_owned(),
+            accept_empty_store,
+            store_address: format!(
+                "{node}/{}",
+                if has_wrong_store { "wrong-store" } else { "store" }
+            ),
             max_requests: settings.max_requests,
         };
         let machine = process.machine();

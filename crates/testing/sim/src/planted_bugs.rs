@@ -37,6 +37,7 @@ const CONSENSUS_TEST: &str = "control/consensus/tests/simulated/planted.rs";
 const IO_TEST: &str = "data/snapshot/tests/engine/lazy/io_scheduler.rs";
 const PAGING_TEST: &str = "vm/vm-stand-in/src/tests/paging.rs";
 const RECOVERY_TEST: &str = "core/lifecycle/tests/machines/recovery.rs";
+const MOVES_TEST: &str = "testing/sim/tests/recovery/bucket_moves.rs";
 const BACKUPS_TEST: &str = "testing/sim/tests/recovery/backups.rs";
 const RECHECK_TEST: &str = "testing/sim/tests/recovery/integrity.rs";
 const RESTORE_TEST: &str = "testing/sim/tests/restore.rs";
@@ -121,6 +122,8 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("r15_move_keeps_store_id", BACKUPS_TEST),
     expect_test("r14_rollback_skips_unrecorded_capture", "testing/sim/tests/recovery/lost_log.rs"),
     expect_test("r15_former_store_snapshot_is_recorded", BACKUPS_TEST),
+    expect_test("r15_kept_snapshot_is_trusted", MOVES_TEST),
+    expect_test("r14_restore_ignores_hosts_store", MOVES_TEST),
     expect_test("r14_late_tombstone_applies", BACKUPS_TEST),
     expect_test("r14_lost_log_is_ignored", RECOVERY_TEST),
     expect_test("r14_resume_precedes_log_check", "testing/sim/tests/recovery/lost_log.rs"),

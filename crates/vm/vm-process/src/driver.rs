@@ -266,6 +266,7 @@ impl Host {
             .arg(&self.config.data_dir)
             .arg(name.to_string())
             .env_clear()
+            .envs([crate::wire::AGENT_REVISION])
             // The allocator's huge pages would add megabytes to each of a host's VM processes.
             .env("MIMALLOC_ALLOW_THP", "0")
             .current_dir("/")

@@ -26,6 +26,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
 
 const PROTOCOL_VERSION: u8 = 2;
+/// The environment variable by which a driver says which replies it decodes, and its value. The value
+/// rises with each release that adds one. Releases up to 9804ebf set none, and start whichever program
+/// is at their path.
+pub(crate) const AGENT_REVISION: (&str, &str) = ("VM_AGENT_REVISION", "3");
 /// Maximum length of a message and of a payload.
 const MAX_PART_BYTES: usize = 256 << 20;
 /// A buffer grows beyond this only as bytes arrive.

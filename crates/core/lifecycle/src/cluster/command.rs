@@ -137,8 +137,9 @@ pub enum Command {
         /// Whether the store has its tombstone.
         has_tombstone: bool,
     },
-    /// Binds the cluster to the store that holds this id's marker, if the id replaces the current one.
-    BindStore(crate::StoreId),
+    /// Binds the cluster to the store that holds this id's marker, if the id is or replaces the current
+    /// one. The map has the address of each replica that has proved that it uses that store.
+    BindStore(crate::StoreId, std::collections::BTreeMap<u64, String>),
     /// Makes a session active.
     FencedResume(SessionId, ResumeOptions, ResumeFence),
     /// Records what a host has said about its VMs that have no assignment.
@@ -158,8 +159,8 @@ pub enum Command {
     /// Records that a host or the store knows of commands that the log lacks. The number is the state's
     /// [`crate::ClusterState::get_counter_floor`], so that no duplicate applies after a restore.
     RecordLostLog(u64),
-    /// Records the store's address. Only an id that replaces the current one can change it.
-    RecordStoreAddress(crate::StoreId, String),
+    /// Records that a replica has used its acceptance of an empty store with this label, or has none.
+    RecordStoreAcceptance(u64, Option<String>),
     /// Notes a manifest that lost commands may have recorded, so that a rollback does not skip it.
     NoteUnrecordedCapture(SessionId, SnapshotId),
     /// Starts the retention of removable records at the given wall time in milliseconds.
@@ -206,7 +207,7 @@ impl Command {
                 phase != RecoveryPhase::Restored && rules >= RulesVersion::Version4
             }
             Self::Report { .. } => phase == RecoveryPhase::Adopting,
-            Self::UpgradeRules(_) | Self::BindStore(_) | Self::RecordStoreAddress(..) => true,
+            Self::UpgradeRules(_) | Self::BindStore(..) | Self::RecordStoreAcceptance(..) => true,
             _ => false,
         }
     }

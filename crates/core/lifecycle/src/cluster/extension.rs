@@ -43,6 +43,8 @@ pub(super) struct Version4SessionFields {
     pub(super) removable_since: Option<i64>,
     /// A capture whose manifest was in the store, but not in the log, after all replicas restarted.
     pub(super) unrecorded_capture: Option<crate::SnapshotId>,
+    /// The capture whose manifest the latest recovery has read, and found complete.
+    pub(super) read_capture: Option<crate::SnapshotId>,
     /// The latest VM that was adopted since the latest restore.
     pub(super) adopted_vm: Option<VmId>,
     /// The newest reported VM that cannot be adopted yet: it does not answer, or the VM of an earlier
@@ -82,8 +84,12 @@ pub(super) struct Version4HostFields {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Version4ClusterFields {
     pub(super) store_id: Option<super::StoreId>,
-    /// The address at which a majority of the replicas have found the marker of `store_id`.
-    pub(super) store_address: Option<Arc<str>>,
+    /// The address at which each replica has reached the store of `store_id`.
+    pub(super) store_addresses: imbl::OrdMap<u64, String>,
+    /// The `store_id` of the backup that was restored last.
+    pub(super) backup_store_id: Option<super::StoreId>,
+    /// The label of the acceptance of an empty store that each replica has used.
+    pub(super) used_store_acceptances: imbl::OrdMap<u64, String>,
     /// The log index at which a loss of committed commands was recorded, until the next restore.
     pub(super) lost_log_index: Option<LogIndex>,
     /// The name and the id of each template upload that must not be registered.

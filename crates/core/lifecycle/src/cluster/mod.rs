@@ -126,9 +126,10 @@ impl ClusterState {
                 transaction.state.id.get_or_insert(id);
                 Ok(())
             }
-            Command::BindStore(id) => transaction.state.bind_store(id),
-            Command::RecordStoreAddress(id, address) => {
-                transaction.state.record_store_address(id, address)
+            Command::BindStore(id, addresses) => transaction.state.bind_store(id, addresses),
+            Command::RecordStoreAcceptance(replica_id, label) => {
+                transaction.state.record_store_acceptance(replica_id, label);
+                Ok(())
             }
             Command::UpgradeRules(version) => {
                 transaction.upgrade_rules(version);

@@ -94,6 +94,7 @@ impl ClusterState {
     /// Marks a state that was read from a backup.
     pub fn mark_restored(&mut self) {
         self.recovery_phase = Some(RecoveryPhase::Restored);
+        self.version4.backup_store_id = self.store_id();
         for id in self.hosts.clone().keys() {
             let host = self.hosts.get_mut(id).expect("the key is from this map");
             Arc::make_mut(host).version4.inventory = None;
@@ -239,6 +240,7 @@ impl Transaction<'_> {
             (extension.idle_timeout_generation, extension.reboot_count) =
                 (Generation(floor), floor);
             (extension.version4.adopted_vm, extension.version4.awaited_vm) = (None, None);
+            extension.version4.read_capture = None;
         }
     }
 

@@ -90,7 +90,14 @@ impl Transaction<'_> {
             manifest.inspect(|manifest| self.apply_manifest(&mut session, manifest));
         }
         let usable = manifest.filter(|it| it.is_complete).map(|it| &it.found.snapshot);
-        if session.saved().is_some_and(|saved| Some(&saved.snapshot) != usable) {
+        // Several replicas may search, and one's failed read does not refute another's intact one.
+        let is_known_readable = matches!(result, SearchResult::Unreadable(_))
+            && session.extension().version4.read_capture == session.saved_id();
+        if session.saved().is_none_or(|saved| Some(&saved.snapshot) == usable) {
+            if self.state.recovery_phase.is_some() {
+                session.extension_mut().version4.read_capture = session.saved_id();
+            }
+        } else if !is_known_readable {
             record_coverage("unusable_snapshot_recovered");
             session.set_integrity(Integrity::Corrupt);
             session.request_verification(self.index());

@@ -3,11 +3,12 @@
 //! One store holds the marker that the [`StoreId`] names. A node whose store lacks that marker
 //! neither counts a snapshot as stored nor an object as missing.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterState, Refusal};
+use super::{ClusterState, RecoveryPhase, Refusal};
 use crate::Generation;
 
 /// Identifies the object store to which a cluster is bound. A later binding compares greater.
@@ -56,28 +57,55 @@ impl ClusterState {
             || self.sessions.list_after(None).any(|it| it.saved.is_some())
     }
 
-    pub(super) fn bind_store(&mut self, id: StoreId) -> Result<(), Refusal> {
-        if self.store_id() != Some(id) && id != StoreId::replace(self.store_id(), id.nonce) {
-            return Err(Refusal::StaleObservation);
+    /// Returns the id whose marker proves that a store holds this state's objects: during a recovery
+    /// that of the backup, and otherwise the current one.
+    pub fn get_source_store_id(&self) -> Option<StoreId> {
+        match self.recovery_phase {
+            Some(_) => self.version4.backup_store_id,
+            None => self.store_id(),
         }
-        if self.version4.store_id.replace(id) != Some(id) {
-            self.version4.store_address = None;
-        }
-        Ok(())
     }
 
-    /// Returns the address at which most replicas have reached the cluster's store.
-    pub fn get_store_address(&self) -> Option<&str> {
-        self.version4.store_address.as_deref()
+    /// Returns whether the id is still that of a restored backup. The lost cluster may have replaced
+    /// it, so that several stores hold its marker.
+    pub fn is_store_id_from_backup(&self) -> bool {
+        self.recovery_phase.is_some() && self.store_id() == self.version4.backup_store_id
     }
 
-    pub(super) fn record_store_address(
+    /// Returns the address at which `replica_id` has reached the store of the current id.
+    pub fn get_store_address(&self, replica_id: u64) -> Option<&str> {
+        self.version4.store_addresses.get(&replica_id).map(String::as_str)
+    }
+
+    /// Returns the label of the acceptance of an empty store that `replica_id` has used.
+    pub fn get_used_store_acceptance(&self, replica_id: u64) -> Option<&str> {
+        self.version4.used_store_acceptances.get(&replica_id).map(String::as_str)
+    }
+
+    pub(super) fn bind_store(
         &mut self,
         id: StoreId,
-        address: String,
+        addresses: BTreeMap<u64, String>,
     ) -> Result<(), Refusal> {
-        self.bind_store(id)?;
-        self.version4.store_address.get_or_insert(address.into());
+        if self.store_id() != Some(id) {
+            if id != StoreId::replace(self.store_id(), id.nonce) {
+                return Err(Refusal::StaleObservation);
+            }
+            self.version4.store_id = Some(id);
+            self.version4.store_addresses.clear();
+            // The steps of a recovery so far may have used another store.
+            self.recovery_phase = self.recovery_phase.map(|_| RecoveryPhase::Restored);
+        }
+        for (replica_id, address) in addresses {
+            self.version4.store_addresses.entry(replica_id).or_insert(address);
+        }
         Ok(())
+    }
+
+    pub(super) fn record_store_acceptance(&mut self, replica_id: u64, label: Option<String>) {
+        match label {
+            Some(label) => self.version4.used_store_acceptances.insert(replica_id, label),
+            None => self.version4.used_store_acceptances.remove(&replica_id),
+        };
     }
 }

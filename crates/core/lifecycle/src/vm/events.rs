@@ -119,7 +119,8 @@ impl VmMachine {
 
     fn get_binding_event(&self, assignment: &Assignment, host: &HostView) -> Option<VmEvent> {
         let is_running = self.is_running(host);
-        let upload = self.upload.as_ref().filter(|_| !self.is_upload_obsolete());
+        let upload = (self.upload.as_ref())
+            .filter(|_| !self.is_upload_obsolete() && self.get_unconfirmed_snapshot().is_none());
         if let Some(stored) = upload.and_then(|upload| self.describe_upload(upload)) {
             return Some(VmEvent::SnapshotStored(stored));
         }

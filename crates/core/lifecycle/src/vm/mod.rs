@@ -115,6 +115,11 @@ pub enum Observation {
     MachineRebooted,
     /// `Find` learned that an earlier agent has stored this snapshot, and continues.
     EarlierUpload(KeptSnapshot),
+    /// The cluster's store has answered about the manifest of [`VmMachine::get_unconfirmed_snapshot`].
+    EarlierUploadChecked {
+        /// Whether the store has the manifest.
+        is_present: bool,
+    },
     /// `Destroy` succeeded.
     Destroyed {
         /// Whether the driver verified that the VM's process has ended.
@@ -175,6 +180,8 @@ pub struct VmMachine {
     is_recorded_upload_running: bool,
     /// The newest upload that was completely stored, whether it has been recorded or stopped since.
     last_stored: Option<Upload>,
+    /// The snapshot of an earlier agent, until this agent has found it in the cluster's store.
+    unconfirmed_id: Option<crate::SnapshotId>,
     upload_count: u64,
     checkpoints: Checkpoints,
     /// When the accepted forced eviction closed admission.
@@ -213,6 +220,7 @@ impl VmMachine {
             upload: None,
             is_recorded_upload_running: false,
             last_stored: None,
+            unconfirmed_id: None,
             upload_count: 0,
             checkpoints: Checkpoints::new(now),
             paused_at: None,
@@ -397,6 +405,9 @@ impl VmMachine {
                 self.recover_stored_snapshot();
             }
             Observation::EarlierUpload(stored) => self.adopt_stored_snapshot(stored, now),
+            Observation::EarlierUploadChecked { is_present } => {
+                self.record_upload_check(is_present)
+            }
             Observation::Destroyed { is_exit_verified } => {
                 self.was_found |= is_exit_verified;
                 self.process = Process::Destroyed;

@@ -3,11 +3,13 @@
 //! A VM that is alive is captured again. Once it has exited, that snapshot is the only copy of its
 //! latest writes, unless an upload in flight can replace it.
 
-use sandplane_testpoint::record_coverage;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
 use serde::{Deserialize, Serialize};
 
 use super::{Process, Upload, VmMachine};
-use crate::{Incarnation, Instant, Intent, SnapshotPurpose, StoredSnapshot};
+use crate::{
+    Incarnation, Instant, Intent, SnapshotOrigin, SnapshotPurpose, SnapshotRef, StoredSnapshot,
+};
 
 /// What a later agent needs to report a VM's newest stored snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,7 +63,11 @@ impl VmMachine {
             SnapshotPurpose::Checkpoint => false,
         };
         // A repeated `Find` can follow a report of the VM, which has changed the assignment.
-        self.last_stored.get_or_insert(Upload {
+        if self.last_stored.is_some() {
+            return;
+        }
+        self.unconfirmed_id = Some(id).filter(|_| !is_bug_planted("r15_kept_snapshot_is_trusted"));
+        self.last_stored = Some(Upload {
             id,
             start_time: now,
             parent,
@@ -71,6 +77,23 @@ impl VmMachine {
             is_from_earlier_eviction_epoch: true,
             manifest: Some(manifest),
         });
+    }
+
+    /// Returns the snapshot whose report waits until the agent has found it in the cluster's store. The
+    /// earlier agent that uploaded it may have used another store.
+    pub fn get_unconfirmed_snapshot(&self) -> Option<SnapshotRef> {
+        let saved_id = self.assignment()?.saved_id();
+        let is_unconfirmed = |id| Some(id) == self.unconfirmed_id && Some(id) != saved_id;
+        let upload = self.upload.as_ref().filter(|it| is_unconfirmed(it.id))?;
+        let origin = SnapshotOrigin::Session { session: self.key.session.clone(), id: upload.id };
+        Some(SnapshotRef { origin, manifest: upload.manifest.clone()? })
+    }
+
+    pub(super) fn record_upload_check(&mut self, is_present: bool) {
+        if !is_present && self.get_unconfirmed_snapshot().is_some() {
+            self.upload = None;
+        }
+        self.unconfirmed_id = None;
     }
 
     /// Makes the newest stored snapshot the upload of a VM that has exited without one, if it can still

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sandplane_lifecycle::{DestroyPermit, Incarnation, KeptSnapshot};
+use sandplane_lifecycle::{DestroyPermit, Incarnation, KeptSnapshot, Observation, SnapshotRef};
 use sandplane_protocol::node::HostIdentity;
 use sandplane_vm::{AgentKey, VmDriver, VmError};
 
@@ -59,6 +59,19 @@ pub(crate) fn keep_stored_snapshot(host: &Host, slot: &VmSlot, snapshot: KeptSna
             tracing::debug!(%vm, %error, "the next agent will not know the stored snapshot");
         }
     });
+}
+
+/// Waits until the cluster's store has answered whether it has `snapshot`.
+pub(crate) async fn check_earlier_upload(host: Arc<Host>, snapshot: SnapshotRef) -> Observation {
+    let is_present = host.engine.wait_for_manifest_lookup(&snapshot).await;
+    if !is_present {
+        let origin = snapshot.origin;
+        tracing::warn!(
+            ?origin,
+            "the cluster's store lacks a snapshot that an earlier agent uploaded"
+        );
+    }
+    Observation::EarlierUploadChecked { is_present }
 }
 
 /// Writes the manifest of the VM's base in the background. Without it or the stored object, the next

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{self, BoxFuture, Fuse};
+use futures::future::{self, BoxFuture, Fuse, FusedFuture};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, select_biased};
 use sandplane_lifecycle::{
@@ -19,7 +19,9 @@ use crate::host::{Host, VmSlot};
 use crate::vm::access_sampler::run_sampler;
 use crate::vm::paging::start_paging;
 use crate::vm::read_back::ReadBackRunner;
-use crate::vm::records::{destroy_vm, has_rebooted, keep_stored_snapshot, verify_exit};
+use crate::vm::records::{
+    check_earlier_upload, destroy_vm, has_rebooted, keep_stored_snapshot, verify_exit,
+};
 use crate::vm::restore::restore_vm;
 use crate::vm::storage_needs::serve_storage_needs;
 use crate::vm::transfers::save_vm;
@@ -71,6 +73,7 @@ pub(crate) async fn run_vm_task(host: Arc<Host>, slot: Arc<VmSlot>) {
         task.host.changed_vms.insert(&task.slot.key);
         task.update_upload_state();
         task.update_stored_snapshot(false);
+        task.start_upload_check();
         read_backs.follow_machine(&task.host, &task.slot);
         task.perform(action).await;
     }
@@ -86,6 +89,14 @@ impl VmTask {
         self.host.engine.set_upload_priority(&self.slot.upload_handle, priority);
         if let Some(start) = pause_start {
             self.host.eviction_pauses.observe((self.host.runtime.now() - start).as_secs_f64());
+        }
+    }
+
+    /// Looks for an earlier agent's snapshot in the store, if the machine waits for that.
+    fn start_upload_check(&mut self) {
+        let snapshot = self.slot.machine.lock().get_unconfirmed_snapshot();
+        if let Some(snapshot) = snapshot.filter(|_| self.transfer.is_terminated()) {
+            self.transfer = check_earlier_upload(self.host.clone(), snapshot).boxed().fuse();
         }
     }
 

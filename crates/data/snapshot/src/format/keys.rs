@@ -82,8 +82,8 @@ impl KeySpace {
         format!("{}/cluster-marker", self.format_root(self.cluster.as_str()))
     }
 
-    pub(crate) fn format_claim_prefix(&self) -> String {
-        format!("{}/replicas/", self.format_root(self.cluster.as_str()))
+    pub(crate) fn format_challenge_key(&self, nonce: u64) -> String {
+        format!("{}/replicas/{nonce:016x}", self.format_root(self.cluster.as_str()))
     }
 
     pub(crate) fn format_write_probe_key(&self) -> String {

@@ -20,7 +20,7 @@ use super::history::{AccessHistory, MAX_PERIODS};
 use super::pack::Pack;
 use super::{FormatError, decode_value, encode_record, ensure, split_header};
 
-const MAGIC: &[u8; 4] = b"SPMF";
+pub(crate) const MAGIC: &[u8; 4] = b"SPMF";
 /// The version that appends an [`AccessHistory`] to the other fields.
 const HISTORY_VERSION: u8 = 3;
 /// The version that appends a [`SessionLineage`] to the history.

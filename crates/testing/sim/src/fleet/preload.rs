@@ -106,7 +106,7 @@ impl Preloader {
             host: host.clone(),
         };
         preloader.apply(Command::Initialize(id))?;
-        preloader.apply(Command::BindStore(StoreId::FIRST))?;
+        preloader.apply(Command::BindStore(StoreId::FIRST, Default::default()))?;
         preloader.apply(Command::RegisterHost(Registration {
             host,
             previous_incarnation: Incarnation::default(),

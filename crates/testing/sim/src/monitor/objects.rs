@@ -94,8 +94,11 @@ fn check_object_change(
         "object_overwritten",
         "{key} was replaced with different bytes"
     );
-    let is_needed =
-        || truth.is_none_or(|truth| truth.saved.as_ref().is_some_and(|it| it.keys.contains(key)));
+    let is_needed = || match truth {
+        Some(truth) => truth.saved.as_ref().is_some_and(|it| it.keys.contains(key)),
+        // A replica deletes its challenge.
+        None => key.split('/').nth(2) != Some("replicas"),
+    };
     require!(
         !matches!(event, StoreEvent::Deleted { .. }) || !is_needed(),
         P1,

@@ -73,13 +73,12 @@ fn wrong_store_fault_starts_before_the_binding_only_for_a_minority_of_replicas()
                 cluster.world().sleep(LONG_DELAY / 2).await;
                 let engine = cluster.create_client_engine().await;
                 assert_eq!(engine.has_cluster_marker().await, Ok(true));
-                // Each affected replica has written its claim, and none a marker.
                 let keys = cluster.get_wrong_store().list_keys();
-                assert_eq!(keys.len(), replica_count, "{keys:?}");
-                assert!(keys.iter().all(|key| key.contains("/replicas/")), "{keys:?}");
-                let has_claim =
-                    cluster.store().list_keys().iter().any(|it| it.ends_with("/replicas/1"));
-                assert!(replica_count > 1 || !has_claim, "the fault of one replica was delayed");
+                assert!(!keys.iter().any(|key| key.ends_with("marker")), "{keys:?}");
+                // Only a replica that has reached the cluster's store has an address.
+                let has_address =
+                    cluster.read_committed_state(|it| it.get_store_address(1).is_some());
+                assert!(replica_count > 1 || !has_address, "the fault of one replica was delayed");
             })
             .await;
         });

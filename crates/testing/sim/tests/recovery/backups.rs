@@ -147,7 +147,7 @@ fn restore_repeats_no_eviction_number() {
     assert_result(None, is_number_higher, true);
 }
 
-fn copy_store(cluster: &Cluster) {
+pub(crate) fn copy_store(cluster: &Cluster) {
     for key in cluster.store().list_keys() {
         cluster.get_wrong_store().insert_object(&key, cluster.store().get_object(&key).unwrap());
     }
@@ -201,20 +201,26 @@ fn restore_ends_although_the_leader_cannot_reach_the_store() {
     assert_result(None, read_recovered_value, 1);
 }
 
+/// Stops the replicas and copies the store. The first host then stores the idle session's next snapshot.
+pub(crate) async fn store_snapshot_after_copy(script: &Script) {
+    let (cluster, machine) = (&script.cluster, script.cluster.get_machine(Node::Host(1)));
+    let epoch = script.resume_on_host(1).await.unwrap().epoch;
+    script.write_value(2).await;
+    cluster.store().set_blocked(machine, true);
+    script.client.evict_session(&script.id, epoch).await.unwrap();
+    cluster.world().sleep(Duration::from_secs(1)).await;
+    cluster.list_replicas().for_each(|node| cluster.kill_node(node));
+    copy_store(cluster);
+    cluster.store().set_blocked(machine, false);
+    cluster.world().sleep(Duration::from_secs(40)).await;
+}
+
 #[test]
 fn snapshot_that_a_running_host_stored_after_the_copy_is_not_recorded() {
     let is_first_snapshot_kept = async |script: &Script| {
-        let (cluster, machine) = (&script.cluster, script.cluster.get_machine(Node::Host(1)));
+        let cluster = &script.cluster;
         script.create_idle_session(1).await;
-        let epoch = script.resume_on_host(1).await.unwrap().epoch;
-        script.write_value(2).await;
-        cluster.store().set_blocked(machine, true);
-        script.client.evict_session(&script.id, epoch).await.unwrap();
-        cluster.world().sleep(Duration::from_secs(1)).await;
-        cluster.list_replicas().for_each(|node| cluster.kill_node(node));
-        copy_store(cluster);
-        cluster.store().set_blocked(machine, false);
-        cluster.world().sleep(Duration::from_secs(40)).await;
+        store_snapshot_after_copy(script).await;
         for node in cluster.list_replicas() {
             cluster.set_wrong_store(node, true);
             cluster.start_node(node);

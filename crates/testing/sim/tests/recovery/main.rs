@@ -4,6 +4,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod backups;
+mod bucket_moves;
 mod integrity;
 mod lost_log;
 mod removals;

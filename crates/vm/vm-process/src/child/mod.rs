@@ -28,7 +28,7 @@ use self::storage::{FileStorage, MemoryBacking};
 use crate::directory::VmDirectory;
 use crate::identity::{Service, VmName, require_same_user};
 use crate::shared_page::SharedPage;
-use crate::wire::{CommandMessage, Reply, receive_frame, send_frame};
+use crate::wire::{AGENT_REVISION, CommandMessage, Reply, receive_frame, send_frame};
 
 const BACKGROUND_WRITE_INTERVAL: Duration = Duration::from_millis(100);
 /// Without it, background installs would take most of the thread from a long request.
@@ -176,6 +176,13 @@ fn start_server(
     memory_backing: MemoryBacking,
     start_monitor: impl FnOnce(MonitoredVm) -> io::Result<Option<Arc<dyn Monitor>>>,
 ) -> io::Result<Arc<VmServer>> {
+    // Such an agent could run this VM, but never capture it.
+    if std::env::var(AGENT_REVISION.0).as_deref() != Ok(AGENT_REVISION.1) {
+        return Err(io::Error::other(
+            "the agent is of another release than the installed executable; restart the agent with \
+             that executable, or put the agent's own back",
+        ));
+    }
     // Binding fails if another process is this VM.
     let control_listener = bind_service(name, Service::Control)?;
     let guest_listener = bind_service(name, Service::Guest)?;

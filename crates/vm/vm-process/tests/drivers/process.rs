@@ -37,6 +37,19 @@ async fn run_as_agent() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn vm_refuses_an_agent_of_an_earlier_release() {
+    let machine = ProcessMachine::default();
+    let mut config = create_driver_config(&machine.data_dir);
+    // Those agents start a VM without this variable.
+    let program = std::mem::replace(&mut config.program, "/usr/bin/env".into());
+    let arguments = ["--unset=VM_AGENT_REVISION".into(), program.into_os_string()];
+    config.leading_arguments.splice(..0, arguments);
+    let driver = ProcessDriver::open(config).await.unwrap();
+    let error = driver.create_vm(&create_key(1), SMALL).await.err().unwrap();
+    assert!(error.to_string().contains("restart the agent"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn vm_survives_its_agent_and_inherits_nothing() {
     let machine = ProcessMachine::default();
     let mut agent = Command::new(std::env::current_exe().unwrap())
@@ -54,7 +67,10 @@ async fn vm_survives_its_agent_and_inherits_nothing() {
     assert_eq!(output.count(), 0, "the VM does not hold the agent's standard output open");
 
     let pid = machine.find_pid(&create_key(1)).unwrap().as_raw_pid();
-    assert_eq!(fs::read(format!("/proc/{pid}/environ")).unwrap(), b"MIMALLOC_ALLOW_THP=0\0");
+    assert_eq!(
+        fs::read(format!("/proc/{pid}/environ")).unwrap(),
+        b"MIMALLOC_ALLOW_THP=0\0VM_AGENT_REVISION=3\0"
+    );
     for entry in fs::read_dir(format!("/proc/{pid}/fd")).unwrap() {
         assert_ne!(fs::read_link(entry.unwrap().path()).ok(), Some("/dev/zero".into()));
     }

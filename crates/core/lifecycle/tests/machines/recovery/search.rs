@@ -113,6 +113,32 @@ fn unreadable_manifest_is_recorded_and_completed_by_a_later_read() {
 }
 
 #[test]
+fn failed_read_of_a_manifest_counts_unless_the_same_recovery_has_read_it() {
+    let create_unreadable = |vm| {
+        let manifest = ManifestDigest::from_truncated_hash(1, [1; 16]);
+        SearchResult::Unreadable(SnapshotRef { manifest, ..create_manifest(vm).found.snapshot })
+    };
+    let mut fixture = Fixture::with_saved_session();
+    for (read_vm, unreadable_vm, expected_state) in [
+        (Some(5), 5, SessionState::Idle),
+        (Some(5), 5, SessionState::Idle),
+        (None, 5, SessionState::Dead),
+        (Some(6), 7, SessionState::Dead),
+    ] {
+        fixture.begin_recovery(UNIX_MICROS);
+        let read = read_vm.and_then(|vm| find_manifest(create_manifest(vm)));
+        for result in read.into_iter().chain([create_unreadable(unreadable_vm)]) {
+            let sessions = vec![(get_session_id(), result)];
+            fixture
+                .commit(Command::Recover(RecoveryStep::RecordSearch { unix_millis: 0, sessions }));
+        }
+        fixture.commit(Command::Recover(RecoveryStep::StartAdoption));
+        fixture.commit(Command::Recover(RecoveryStep::Finish));
+        assert_eq!(fixture.get_session().state(), expected_state, "{read_vm:?}, {unreadable_vm}");
+    }
+}
+
+#[test]
 fn snapshot_of_an_earlier_session_with_the_id_is_ignored() {
     let mut fixture = Fixture::new();
     fixture.recover(None);

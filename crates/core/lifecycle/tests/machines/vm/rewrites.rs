@@ -262,6 +262,8 @@ fn snapshot_of_an_earlier_agent_is_final_at_an_exit_unless_the_vm_has_run_since(
         }
         agent.observe(Observation::UploadFailed);
         agent.observe(Observation::Exited);
+        assert!(agent.machine.get_unconfirmed_snapshot().is_some());
+        agent.observe(Observation::EarlierUploadChecked { is_present: true });
         while agent.cluster.get_session().state() != SessionState::Idle {
             agent.send_report();
         }
