@@ -318,7 +318,16 @@ fn report_has_the_intervals_of_faults_and_the_phases_of_the_slowest_resumes() {
     let [start, .., outage] = &intervals[..] else { unreachable!() };
     assert_eq!(report.measurements["host_fault_p99_seconds"], start.latency_seconds[1]);
     assert!((0.1..0.6).contains(&start.latency_seconds[2]), "{start:?}");
-    assert!(outage.latency_seconds[2] > 3.0 && outage.recovery_seconds < Some(2.0), "{outage:?}");
+    assert!(outage.latency_seconds[2] > 3.0, "{outage:?}");
+    // A resume waits for an election, each host's next heartbeat and the store. That takes 2.0 to 2.1 s
+    // in about one seed of 50.
+    let measure_recovery = |seed| {
+        let report = text.parse::<Scenario>().unwrap().run(seed, &RunOptions::default(), None);
+        report.fault_intervals.last().unwrap().recovery_seconds.unwrap()
+    };
+    let mut recovery_seconds: Vec<_> = (1..=8).map(measure_recovery).collect();
+    recovery_seconds.sort_by(f64::total_cmp);
+    assert!(recovery_seconds[6] < 2.0 && recovery_seconds[7] < 2.2, "{recovery_seconds:?}");
 
     let cause = report.tail_causes.iter().find(|cause| cause.class == "cold_resume").unwrap();
     assert_eq!((cause.phase, cause.max_seconds), (ReturnPhase::Request, outage.latency_seconds[2]));
