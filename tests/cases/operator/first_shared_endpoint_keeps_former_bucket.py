@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """A move to one shared endpoint must refuse the former bucket, also if each replica had its own address for that.
 
-Steps: each replica reaches the store at its own address, as with a local gateway. Move the bucket as documented, with one
-new endpoint for all replicas. host-2 is restarted with its former setting. Write to a session there, and evict it.
-Expected: "When a majority of the replicas have the same new endpoint and bucket, and find the marker there, they replace
-the id, so the former bucket is refused". The session does not die, and has its write once host-2 is corrected.
+Steps: each replica reaches the store at its own address, as with a local gateway. Move the bucket as documented, with
+one new endpoint for all replicas. host-2 is restarted with its former setting. Write to a session there, and evict it.
+Expected: "When a majority of the replicas have the same new endpoint and bucket, and find the marker there, they
+replace the id, so the former bucket is refused". The session does not die, and has its write once host-2 is corrected.
 With --control the replicas share the former address too.
 """
 

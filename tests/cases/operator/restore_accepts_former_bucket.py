@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """The restore of a backup from before a move must not accept the former bucket while the hosts use the new one.
 
-Steps: save "old", take a backup, and move the bucket as documented. Save "new" at another offset. Restore the backup on replicas that have
-the configuration of the backup's time, with the former endpoint. If they become ready, a client accepts the rollback and
-evicts the session. Then correct the replicas' endpoint.
+Steps: save "old", take a backup, and move the bucket as documented. Save "new" at another offset. Restore the backup on
+replicas that have the configuration of the backup's time, with the former endpoint. If they become ready, a client
+accepts the rollback and evicts the session. Then correct the replicas' endpoint.
 Expected: "the former bucket is refused from then on", and a restore recovers "every write that reached the store".
 With --control the replicas are restored with the new endpoint.
 """
@@ -47,7 +47,9 @@ def check_restore():
     if cluster.get_session("work")["rollback_required"]:
         cluster.accept_rollback("work")
     check_equal(cluster.read_disk("work", 3, MIB).body, b"new", "the saved write")
-    return f"manifests in the new bucket: {[it.name.split('%2F')[-2] for it in store.data_directory.rglob('*.manifest')]}"
+    return (
+        f"manifests in the new bucket: {[it.name.split('%2F')[-2] for it in store.data_directory.rglob('*.manifest')]}"
+    )
 
 
 run_case(check_restore)

@@ -5,8 +5,8 @@ Needs RELEASED_PROGRAM, the binary of 9804ebf. With --qemu, RELEASED_GUEST names
 Steps: run the released binary from an installed path. Follow steps 1 to 3 of the changelog, and after steps 1 and 3
 resume a session, write to it, checkpoint it and evict it.
 Expected: each request succeeds, and the session has the latest write.
-With --install-first step 1 replaces the installed binary. The resume after it must then fail and name the cause, because
-the running agent could not save that VM. The rest is the same.
+With --install-first step 1 replaces the installed binary. The resume after it must then fail and name the cause,
+because the running agent could not save that VM. The rest is the same.
 """
 
 import os
