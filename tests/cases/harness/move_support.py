@@ -7,15 +7,21 @@ import time
 from .cluster import Node
 
 
-def move_bucket(cluster, overlooked_names=()):
-    """Stop all nodes, copy all objects, and start the nodes with the new store, except for overlooked_names."""
-    for node in cluster.nodes[1:]:
-        node.stop_process(signal.SIGTERM)
+def copy_store(cluster):
+    """Return a store that has a copy of all objects, and is not started yet."""
     store = Node(cluster.directory, "new-store")
     shutil.copytree(cluster.store.data_directory, store.data_directory, dirs_exist_ok=True)
     store.arguments = list(cluster.store.arguments)
     store.set_flag("--listen", f"127.0.0.1:{store.port}")
     store.set_flag("--data-dir", store.data_directory)
+    return store
+
+
+def move_bucket(cluster, overlooked_names=()):
+    """Stop all nodes, copy all objects, and start the nodes with the new store, except for overlooked_names."""
+    for node in cluster.nodes[1:]:
+        node.stop_process(signal.SIGTERM)
+    store = copy_store(cluster)
     store.start_process()
     time.sleep(1)
     for node in cluster.nodes[1:]:

@@ -9,7 +9,6 @@ Expected: "a wrong bucket [...] only delays work": the session is not idle until
 With --control host-2 has the new endpoint too.
 """
 
-import shutil
 import signal
 import sys
 import time
@@ -17,7 +16,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import Cluster, check_equal, run_case, wait_until
-from harness.cluster import Node
+from harness.move_support import copy_store
 
 
 def check_move():
@@ -25,11 +24,7 @@ def check_move():
     cluster.create_idle_session("work", b"old")
     for node in cluster.nodes[1:]:
         node.stop_process(signal.SIGTERM)
-    new_store = Node(cluster.directory, "new-store")
-    shutil.copytree(cluster.store.data_directory, new_store.data_directory, dirs_exist_ok=True)
-    new_store.arguments = list(cluster.store.arguments)
-    new_store.set_flag("--listen", f"127.0.0.1:{new_store.port}")
-    new_store.set_flag("--data-dir", new_store.data_directory)
+    new_store = copy_store(cluster)
     new_store.start_process()
     time.sleep(1)
     for node in cluster.nodes[1:]:

@@ -9,7 +9,6 @@ Expected: "a wrong bucket [...] only delays work", so the session resumes with a
 With --control host-2 is stopped with the other nodes.
 """
 
-import shutil
 import signal
 import sys
 import time
@@ -17,7 +16,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import Cluster, check_that, run_case, wait_until
-from harness.cluster import Node
+from harness.move_support import copy_store
 
 IS_CONTROL = "--control" in sys.argv
 
@@ -35,15 +34,11 @@ def check_move():
     moved_nodes = [*cluster.coordinators, cluster.hosts["host-1"]]
     for node in [*moved_nodes, *[host] * IS_CONTROL]:
         node.stop_process(signal.SIGTERM)
-    new_store = Node(cluster.directory, "new-store")
-    shutil.copytree(cluster.store.data_directory, new_store.data_directory, dirs_exist_ok=True)
+    new_store = copy_store(cluster)
     host.store_proxy.is_blocked = False
     if not IS_CONTROL:
         assert wait_until(lambda: set(cluster.list_objects(".manifest")) - old_paths, 40), "host-2 stored no snapshot"
         time.sleep(2)
-    new_store.arguments = list(cluster.store.arguments)
-    new_store.set_flag("--listen", f"127.0.0.1:{new_store.port}")
-    new_store.set_flag("--data-dir", new_store.data_directory)
     new_store.start_process()
     time.sleep(1)
     for node in moved_nodes:

@@ -18,7 +18,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import Cluster, check_equal, run_case, wait_until
-from harness.cluster import Node
+from harness.move_support import copy_store
 
 IS_EVICTION = "--evict" in sys.argv
 
@@ -38,16 +38,12 @@ def check_move():
     stopped_nodes = [*cluster.coordinators, cluster.hosts["host-1"]]
     for node in stopped_nodes:
         node.stop_process(signal.SIGTERM)
-    new_store = Node(cluster.directory, "new-store")
-    shutil.copytree(cluster.store.data_directory, new_store.data_directory, dirs_exist_ok=True)
+    new_store = copy_store(cluster)
     host.store_proxy.is_blocked = False
     assert wait_until(lambda: set(cluster.list_objects(".manifest")) - old_paths, 40), "host-2 stored no snapshot"
     time.sleep(2)
     if "--control" in sys.argv:
         shutil.copytree(cluster.store.data_directory, new_store.data_directory, dirs_exist_ok=True)
-    new_store.arguments = list(cluster.store.arguments)
-    new_store.set_flag("--listen", f"127.0.0.1:{new_store.port}")
-    new_store.set_flag("--data-dir", new_store.data_directory)
     new_store.start_process()
     time.sleep(1)
     for node in stopped_nodes:
