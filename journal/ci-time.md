@@ -35,7 +35,7 @@ directory, because it would hold the lock that the test steps need. A machine wi
 
 ## The full size
 
-`.ci/fleet` runs three scenarios at 800 hosts. On a machine with a load of 50 to 70 they took 9 to 12 minutes and 5.0 to 6.2 GiB each.
+`.ci/fleet` runs three scenarios at 800 hosts. On a machine with a load of 50 to 70 they took 9 to 12 minutes and 5.0 to 6.2 GiB each, and the script 730 s with a development build.
 The builds end after 3 minutes, and the other steps after 16, so it starts after the builds and runs beside both later groups.
 
 | Option | Verdict |

@@ -56,13 +56,13 @@ restores remove the rest, and `heartbeat-partition-store-eager` shows their pric
 
 ## Returns to a VM that is being evicted
 
-The first full-size runs of the partitions since the read-back missed 19 to 21 returns, where 9804ebf missed up to 6. All but one were returns during
+The first full-size runs of the partitions since the read-back missed 12 to 21 returns, where 9804ebf missed up to 6. All but at most one in a run were returns during
 an upload. A VM that is frozen for its eviction serves again only once its host has applied a new epoch (R25), which a partitioned host cannot do, and the
 read-back keeps a VM in that state for longer. The promises allow the delay. Resuming elsewhere from the final snapshot would
 skip the read-back that protects the only good copy, so the bounds are expected failures.
 
 ## `coordinator-faults`
 
-Reduced seed 4 misses two requests, and one at the detailed size. The latter belongs to a session that was resumed for the first time during the forced wave.
+Seed 0 misses one request at full size, which was not traced. Seed 4 misses two at the reduced size, and one at the detailed size. The last belongs to a session that was resumed for the first time during the forced wave.
 Its host installed pages at least every 80 ms throughout, so it is slow and does not hang. With coarse pages one fault took 12 s, because the model charges the
 read-back of a pack up to 16 connections for one slot of the window. One connection would understate its speed as much, so the model was left.
