@@ -17,8 +17,9 @@ regression still fails. [Benchmarks](../docs/benchmarks.md#expected-failures) ha
 | The two long partitions bounded missed resumes and requests by their former classes | A return to an unreachable session was a request, and is now a resume. Reduced `-past-lease`, seeds 0 to 2: 55 + 4,148 on 3d6628c, 117 + 3,964 on d7dbb1a. | The sum of both bounds is at most the former one, at both sizes |
 | `outage_recovery_seconds` counted every miss | A resume that waits for a partitioned host counted for each later outage | It counts every other miss |
 
-`hosts-return-empty` keeps its hosts off for 30 s again, with the former times relative to the end of its drain, which comes 150 s later.
-That timeline needs a drain of 120 to 180 s, which `wave_seconds` now checks: 145 to 166 s on four reduced seeds, and 134 s at full size.
+`hosts-return-empty` keeps its hosts off for 30 s again, with the former times relative to the end of its drain, which comes 190 s later.
+The hosts must be seen drained by one given poll, and `wave_seconds` now checks that. With polls 60 s apart the drain had to take 120 to 180 s, and
+the new check failed on one of seven reduced runs, which took 136 to 200 s; the full size took 134 s. The polls are now 110 s apart, which allows 110 to 220 s.
 
 ## Blocked requests in `heartbeat-partition-store`
 
