@@ -17,4 +17,4 @@ across a rotation makes a second sandbox.
 
 ## Tests
 
-`sighup_replaces_the_api_key`, and the case `e2b/adapter_ignores_token_reload`.
+`sighup_replaces_the_api_key_and_keeps_the_cached_bindings`, and the case `e2b/adapter_ignores_token_reload`.

@@ -43,7 +43,14 @@ struct Adapter {
     domain: String,
     /// A cache. A template never changes.
     cpu_counts: Mutex<BTreeMap<TemplateName, u32>>,
-    sessions: SessionCache,
+    sessions: Arc<SessionCache>,
+    confirmations: PendingConfirmations,
+}
+
+/// What an adapter keeps when a reload replaces its router. Clones share it.
+#[derive(Clone, Default)]
+pub struct AdapterState {
+    sessions: Arc<SessionCache>,
     confirmations: PendingConfirmations,
 }
 
@@ -53,6 +60,7 @@ pub fn create_router(
     runtime: Runtime,
     config: ClientConfig,
     domain: String,
+    state: AdapterState,
 ) -> Result<Router, InvalidConfig> {
     let adapter = Arc::new(Adapter {
         credentials: Credentials::new(config.api_token.clone()),
@@ -60,8 +68,8 @@ pub fn create_router(
         runtime: runtime.clone(),
         domain,
         cpu_counts: Mutex::default(),
-        sessions: SessionCache::default(),
-        confirmations: PendingConfirmations::default(),
+        sessions: state.sessions,
+        confirmations: state.confirmations,
     });
     let router = Router::new()
         .route("/sandboxes", post(lifecycle::create_sandbox))

@@ -39,9 +39,11 @@ pub(crate) async fn run_adapter(arguments: E2bArguments) -> anyhow::Result<()> {
     let port = process.get_address()?.port();
     let domain = arguments.domain.unwrap_or_else(|| format!("localhost:{port}"));
     let runtime = process.get_runtime();
-    let create_router =
-        move |config| sandplane_e2b::create_router(runtime.clone(), config, domain.clone());
-    // A reload replaces the whole adapter. Requests in progress finish on the previous one.
+    let state = sandplane_e2b::AdapterState::default();
+    let create_router = move |config| {
+        sandplane_e2b::create_router(runtime.clone(), config, domain.clone(), state.clone())
+    };
+    // A reload replaces all but `state`. Requests in progress finish on the previous router.
     let current_router = Arc::new(Mutex::new(create_router(config)?));
     let reloaded_router = current_router.clone();
     let process = process.with_reload(move || {

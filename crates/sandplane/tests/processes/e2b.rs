@@ -70,7 +70,13 @@ impl Adapter {
             .expect_text();
         let description = cluster.get_description();
         let config = create_adapter_config(&cluster);
-        let router = sandplane_e2b::create_router(create_runtime(), config, "test".into()).unwrap();
+        let router = sandplane_e2b::create_router(
+            create_runtime(),
+            config,
+            "test".into(),
+            Default::default(),
+        )
+        .unwrap();
         Self { cluster, router, api_key: description.client_token.expose_secret().to_owned() }
     }
 
@@ -123,8 +129,13 @@ impl Adapter {
         tokio::spawn(axum::serve(listener, routes).into_future());
         let config =
             ClientConfig { coordinator_urls: vec![url], ..create_adapter_config(&self.cluster) };
-        self.router =
-            sandplane_e2b::create_router(create_runtime(), config, "test".into()).unwrap();
+        self.router = sandplane_e2b::create_router(
+            create_runtime(),
+            config,
+            "test".into(),
+            Default::default(),
+        )
+        .unwrap();
     }
 
     /// Returns a listener, and a copy of `sandbox`'s binding that names it.
@@ -596,16 +607,31 @@ async fn guest_path_that_is_not_utf8_reaches_the_guest() {
 }
 
 #[tokio::test]
-async fn sighup_replaces_the_api_key() {
+async fn sighup_replaces_the_api_key_and_keeps_the_cached_bindings() {
     let directory = tempfile::tempdir().unwrap();
     let (key_path, log_path) = (directory.path().join("key"), directory.path().join("log"));
     let keys = ["a", "b"].map(|letter| letter.repeat(32));
     std::fs::write(&key_path, &keys[0]).unwrap();
-    // No request of this test reaches a coordinator.
-    let unused_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    // The mock is the host, and a coordinator that answers only until the reload.
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let session = json!({
+        "id": "s", "state": "active", "epoch": 1, "rollback_required": false, "rollback_count": 0,
+        "binding": { "host": "h", "url": url, "token": keys[0] },
+        "memory_bytes": 0, "disk_bytes": 0, "metadata": { "e2b.public_ports": "true" },
+    });
+    let quorum_lock = Arc::new(tokio::sync::Mutex::new(()));
+    let route_lock = quorum_lock.clone();
+    let get_session = async move || {
+        drop(route_lock.lock().await);
+        Json(session)
+    };
+    let routes = Router::new()
+        .route("/v1/sessions/s", get(get_session))
+        .route("/ports/8000/", get([AGENT_HEADER]));
+    tokio::spawn(axum::serve(listener, routes).into_future());
     let mut command = create_command(&format!(
-        "e2b --listen 127.0.0.1:0 --api-token-file key --coordinators http://{}",
-        unused_listener.local_addr().unwrap()
+        "e2b --listen 127.0.0.1:0 --api-token-file key --coordinators {url}"
     ));
     command.current_dir(&directory).stderr(std::fs::File::create(&log_path).unwrap());
     let child = tokio::process::Command::from(command).kill_on_drop(true).spawn().unwrap();
@@ -613,6 +639,16 @@ async fn sighup_replaces_the_api_key() {
     wait_until("the adapter listens", async || read_log().contains("address=")).await;
     let log = read_log();
     let address = log.split_once("address=").unwrap().1.split_whitespace().next().unwrap();
+    let request_port = async || {
+        let request = Request::get(format!("http://{address}/"))
+            .header("e2b-sandbox-id", "s")
+            .header("e2b-sandbox-port", "8000");
+        let runtime = create_runtime();
+        let response = runtime.send(request.body(Body::empty()).unwrap());
+        tokio::time::timeout(WAIT_TIMEOUT, response).await.unwrap().unwrap().status()
+    };
+    assert_eq!(request_port().await, 200);
+    let _quorum_loss = quorum_lock.lock().await;
 
     std::fs::write(&key_path, &keys[1]).unwrap();
     let pid = Pid::from_raw(child.id().unwrap().cast_signed()).unwrap();
@@ -623,6 +659,7 @@ async fn sighup_replaces_the_api_key() {
         let request = request.header("x-api-key", key).body(Body::empty()).unwrap();
         assert_eq!(create_runtime().send(request).await.unwrap().status(), expected_status);
     }
+    assert_eq!(request_port().await, 200);
 }
 
 #[tokio::test]
@@ -783,7 +820,9 @@ async fn idempotency_key_outlives_a_rotation_of_the_api_key() {
     let api_token = adapter.cluster.get_description().api_token;
     adapter.api_key = api_token.expose_secret().to_owned();
     let config = ClientConfig { api_token, ..create_adapter_config(&adapter.cluster) };
-    adapter.router = sandplane_e2b::create_router(create_runtime(), config, "test".into()).unwrap();
+    adapter.router =
+        sandplane_e2b::create_router(create_runtime(), config, "test".into(), Default::default())
+            .unwrap();
     assert_eq!(get_id(&create(&adapter, "key", 600).await.expect_status(201)), id);
     create(&adapter, "key", 601).await.expect_error(412, "other options");
 }
