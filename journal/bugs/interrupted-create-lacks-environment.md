@@ -18,7 +18,7 @@ The steps run in a task of their own. Until the timeout is set, `list` omits the
 `set_timeout` refuse it. Only sessions with the new label `e2b.staged` are treated so, which keeps older sandboxes usable.
 Variables are validated before the session is created.
 
-A session whose adapter died, and which has no key, stays until it is deleted through the native API.
+A session whose adapter died, and which has no key, [is listed later](killed-adapter-leaks-session.md).
 
 ## Tests
 

@@ -211,7 +211,8 @@ impl Adapter {
         let mut metadata = options.metadata.clone();
         metadata.insert(STARTED_AT_KEY.into(), self.get_time().to_string());
         metadata.insert(OPTIONS_HASH_KEY.into(), options_hash.clone());
-        metadata.insert(STAGED_CREATE_KEY.into(), String::new());
+        let Timeout(seconds) = options.timeout.unwrap_or(Timeout::DEFAULT);
+        metadata.insert(STAGED_CREATE_KEY.into(), seconds.to_string());
         if options.has_public_ports() {
             metadata.insert(PUBLIC_PORTS_KEY.into(), true.to_string());
         }

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 
 use crate::Adapter;
 use crate::error::E2bError;
-use crate::sandbox::{SandboxState, get_start_time, get_state, is_incomplete};
+use crate::sandbox::{SandboxState, get_start_time, get_state, get_visible_metadata, is_unlisted};
 
 const MAX_PAGE_SIZE: usize = 100;
 const SCAN_PAGE_SIZE: u32 = 1000;
@@ -43,7 +43,7 @@ fn parse_query<T: DeserializeOwned>(text: &str) -> Result<T, ApiError> {
     serde_urlencoded::from_str(text).map_err(reject_query)
 }
 
-fn create_filter(query: &ListQuery) -> Result<impl Fn(&Session) -> bool, ApiError> {
+fn create_filter(query: &ListQuery, now: Timestamp) -> Result<impl Fn(&Session) -> bool, ApiError> {
     let decode = |text: &str| percent_decode_str(text).decode_utf8_lossy().into_owned();
     let labels: Vec<(String, String)> = parse_query(&query.metadata)?;
     let labels: Vec<_> = labels.iter().map(|(key, value)| (decode(key), decode(value))).collect();
@@ -52,10 +52,12 @@ fn create_filter(query: &ListQuery) -> Result<impl Fn(&Session) -> bool, ApiErro
             .map_err(reject_query)?;
     Ok(move |session: &Session| {
         get_state(session).is_some_and(|state| states.is_empty() || states.contains(&state))
-            && !is_incomplete(session)
+            && !is_unlisted(session, now)
             && (query.template.is_none() || query.template == session.template)
             && query.started_after.is_none_or(|time| get_start_time(session) >= time)
-            && labels.iter().all(|(key, value)| session.metadata.get(key) == Some(value))
+            && labels.iter().all(|(key, value)| {
+                get_visible_metadata(session).get(key.as_str()) == Some(&value.as_str())
+            })
     })
 }
 
@@ -68,7 +70,7 @@ pub(crate) async fn list_sandboxes(
         return Err(E2bError::Unsupported("the option order; sandboxes are listed by id".into()));
     }
     let limit = query.limit.unwrap_or(MAX_PAGE_SIZE).clamp(1, MAX_PAGE_SIZE);
-    let is_match = create_filter(&query)?;
+    let is_match = create_filter(&query, adapter.get_time())?;
     let mut scan = ListSessions {
         limit: Some(SCAN_PAGE_SIZE),
         cursor: query.next_token.clone(),

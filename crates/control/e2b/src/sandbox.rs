@@ -22,8 +22,13 @@ pub(crate) const STARTED_AT_KEY: &str = "e2b.started_at";
 pub(crate) const PUBLIC_PORTS_KEY: &str = "e2b.public_ports";
 pub(crate) const OPTIONS_HASH_KEY: &str = "e2b.options_hash";
 pub(crate) const MANUAL_RESUME_KEY: &str = "e2b.manual_resume";
-/// Marks a session whose create is complete once its idle timeout has been set.
+/// Marks a session whose create is complete once its idle timeout has been set. The value is that
+/// timeout in seconds.
 pub(crate) const STAGED_CREATE_KEY: &str = "e2b.staged";
+/// Marks a listed sandbox whose create has not finished. It is reported, and never stored.
+const INCOMPLETE_KEY: &str = "e2b.incomplete";
+/// The longest time for which `list` omits a sandbox whose create has not finished.
+const MAX_UNLISTED_SECONDS: i64 = 60;
 /// Reported for a stand-in VM, which has no virtual CPU.
 const DEFAULT_CPU_COUNT: u32 = 1;
 
@@ -51,10 +56,29 @@ pub(crate) fn get_start_time(session: &Session) -> Timestamp {
 }
 
 /// Returns whether the create of `session` has yet to apply its environment and its timeout.
-pub(crate) fn is_incomplete(session: &Session) -> bool {
+fn is_incomplete(session: &Session) -> bool {
     session.metadata.contains_key(STAGED_CREATE_KEY)
         && session.idle_timeout_seconds.is_none()
         && session.idle_timeout_generation == Generation::default()
+}
+
+/// Returns whether `list` omits `session` at the time `now`, because its create is probably in
+/// progress. After that, the listing is the only way to learn the id of an interrupted create.
+pub(crate) fn is_unlisted(session: &Session, now: Timestamp) -> bool {
+    let timeout_seconds = session.metadata.get(STAGED_CREATE_KEY).and_then(|it| it.parse().ok());
+    is_incomplete(session)
+        && now.duration_since(get_start_time(session)).as_secs()
+            < timeout_seconds.unwrap_or(i64::MAX).min(MAX_UNLISTED_SECONDS)
+}
+
+/// Returns the metadata that callers see. An incomplete sandbox has none of its own, so that a search
+/// by metadata does not select it.
+pub(crate) fn get_visible_metadata(session: &Session) -> BTreeMap<&str, &str> {
+    if is_incomplete(session) {
+        return [(INCOMPLETE_KEY, "true")].into();
+    }
+    let labels = session.metadata.iter().map(|(key, value)| (key.as_str(), value.as_str()));
+    labels.filter(|(key, _)| !key.starts_with(RESERVED_PREFIX)).collect()
 }
 
 /// Fails if the create of `session` is incomplete.
@@ -166,8 +190,6 @@ impl Adapter {
                     + Duration::from_secs(session.idle_timeout_seconds.unwrap_or_default())
             }
         };
-        let metadata: BTreeMap<_, _> =
-            session.metadata.iter().filter(|(key, _)| !key.starts_with(RESERVED_PREFIX)).collect();
         Ok(json!({
             "sandboxID": session.id,
             "templateID": session.template.as_ref().map_or("", |name| name.as_str()),
@@ -182,7 +204,7 @@ impl Adapter {
             "cpuCount": cpu_count,
             "memoryMB": session.memory_bytes >> 20,
             "diskSizeMB": session.disk_bytes >> 20,
-            "metadata": metadata,
+            "metadata": get_visible_metadata(session),
             "lifecycle": { "onTimeout": "pause", "autoResume": has_auto_resume(session) },
         }))
     }

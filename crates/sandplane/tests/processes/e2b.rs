@@ -958,3 +958,23 @@ async fn small_upload_without_a_length_is_sent_again_after_a_refusal() {
         assert!(body == "data".repeat(chunk_count), "{:.200}", String::from_utf8_lossy(&body));
     }
 }
+
+#[tokio::test]
+async fn interrupted_create_is_listed_after_its_timeout_and_can_be_killed() {
+    let adapter = Adapter::start().await;
+    let headers = [("x-api-key", adapter.api_key.as_str()), ("idempotency-key", "key")];
+    // A stand-in VM has no guest agent, so the environment is never set.
+    let options = json!({
+        "templateID": "base", "envVars": { "A": "b" }, "timeout": 1, "metadata": { "task": "a" },
+    });
+    adapter.send_request("POST /v2/sandboxes", &headers, options).await.expect_status(502);
+    let list_sandboxes = async |query: &str| {
+        adapter.call_api(&format!("GET /v2/sandboxes?{query}"), json!({})).await.expect_status(200)
+    };
+    wait_until("the sandbox is listed", async || list_sandboxes("").await != json!([])).await;
+    let sandbox = list_sandboxes("").await[0].take();
+    assert_eq!(sandbox["metadata"], json!({ "e2b.incomplete": "true" }));
+    assert_eq!(list_sandboxes("metadata=task%3Da").await, json!([]));
+    adapter.call_sandbox("DELETE", &sandbox, "").await.expect_status(204);
+    assert_eq!(list_sandboxes("").await, json!([]));
+}
