@@ -211,12 +211,12 @@ impl Adapter {
         Ok(Delivery::Answered(rewrite_response(response)))
     }
 
-    /// Fails if the host of an active `session` is down, which the coordinators report only after
-    /// its lease. It does not involve the guest, so it is not activity.
+    /// Fails if the host of an active or evicting `session` is down, which the coordinators report
+    /// only after its lease. It does not involve the guest, so it is not activity.
     pub(crate) async fn require_reachable_host(&self, session: &Session) -> Result<(), E2bError> {
-        let Some(binding) = &session.binding else { return Ok(()) };
-        let origin =
-            binding.url.split_once("/v1/").map_or(binding.url.as_str(), |(origin, _)| origin);
+        let binding_url = session.binding.as_ref().map(|binding| &binding.url);
+        let Some(url) = binding_url.or(session.host_url.as_ref()) else { return Ok(()) };
+        let origin = url.split_once("/v1/").map_or(url.as_str(), |(origin, _)| origin);
         let probe = async {
             let mut backoff = Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY);
             while let Ok(request) =

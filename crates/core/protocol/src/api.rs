@@ -43,6 +43,9 @@ pub struct Session {
     /// The host that holds or restores the session's VM.
     #[schema(value_type = Option<String>)]
     pub host: Option<HostId>,
+    /// Base URL of `host`. Present only while `evicting`, when no binding names it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub host_url: Option<String>,
     /// The base image.
     #[schema(value_type = Option<String>)]
     pub template: Option<TemplateName>,

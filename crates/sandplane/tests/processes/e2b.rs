@@ -978,3 +978,25 @@ async fn interrupted_create_is_listed_after_its_timeout_and_can_be_killed() {
     adapter.call_sandbox("DELETE", &sandbox, "").await.expect_status(204);
     assert_eq!(list_sandboxes("").await, json!([]));
 }
+
+#[tokio::test]
+async fn evicting_sandbox_of_a_stopped_host_is_not_reported_as_running() {
+    let adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let (id, client) = (get_id(&sandbox), &adapter.cluster.client);
+    let session = client.get_session(&id).await.unwrap();
+    let host = session.host.unwrap();
+    adapter.cluster.pause_node(host.as_str()).unwrap();
+    let session = client.evict_session(&id, session.epoch).await.unwrap();
+    let replies = futures::join!(
+        adapter.call_sandbox("GET", &sandbox, ""),
+        adapter.call_agent("GET /health", &sandbox),
+    );
+    adapter.cluster.continue_node(host.as_str()).unwrap();
+    assert_eq!(session.state, SessionState::Evicting);
+    for reply in <[Reply; 2]>::from(replies) {
+        assert!(matches!(reply.status, 412 | 502), "{reply:?}");
+    }
+    let probe = Request::get(format!("{}/healthz", session.host_url.unwrap()));
+    create_runtime().send(probe.body(Body::empty()).unwrap()).await.unwrap();
+}

@@ -72,6 +72,10 @@ pub(super) fn to_api_session(node: &Node, state: &ClusterState, session: &Sessio
         dead_reason: state.get_dead_reason(session),
         exit_reason: session.exit_reason().map(str::to_owned),
         host: session.host().cloned(),
+        host_url: session
+            .host()
+            .filter(|_| session.state() == SessionState::Evicting)
+            .and_then(|id| Some(state.get_host(id)?.url().to_string())),
         template: spec.template.as_ref().map(|template| template.name.clone()),
         memory_bytes: spec.size.memory_bytes,
         disk_bytes: spec.size.disk_bytes,
