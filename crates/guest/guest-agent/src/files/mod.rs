@@ -13,7 +13,7 @@ mod upload;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::chown;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -147,13 +147,26 @@ fn make_directory(
     create_entry_response(accounts, &path)
 }
 
+/// Resolves the path of an entry that a call removes or replaces. A `text` that ends in `/` or `/.`
+/// selects only a directory.
+fn resolve_changed_path(account: &Account, text: &str) -> Result<PathBuf, AgentError> {
+    let path = account.resolve_path(text);
+    if (text.ends_with('/') || text.ends_with("/.")) && path.metadata().is_ok_and(|it| !it.is_dir())
+    {
+        return Err(reject_argument(format_args!("{text} is not a directory")));
+    }
+    Ok(path)
+}
+
 fn move_entry(
     accounts: &Accounts,
     account: &Account,
     request: MoveRequest,
 ) -> Result<Value, AgentError> {
-    let (source, destination) =
-        (account.resolve_path(&request.source), account.resolve_path(&request.destination));
+    let (source, destination) = (
+        resolve_changed_path(account, &request.source)?,
+        resolve_changed_path(account, &request.destination)?,
+    );
     source.symlink_metadata().with_path("move", &source)?;
     create_parent_directories(account, &destination)?;
     fs::rename(&source, &destination)
@@ -172,7 +185,7 @@ fn remove_entry(
     if request.path.is_empty() {
         return Err(reject_argument("the path to remove is empty"));
     }
-    let path = account.resolve_path(&request.path);
+    let path = resolve_changed_path(account, &request.path)?;
     // Removing the entries of such a directory would also remove a component of its path.
     if path.ends_with("..") {
         return Err(reject_argument(format_args!(

@@ -141,3 +141,24 @@ async fn removal_through_a_child_removes_the_directory() {
     assert_eq!(call_with_path(&agent, "Remove", "a/b/../../a").await, json!({}));
     assert!(!agent.home.join("a").exists());
 }
+
+#[tokio::test]
+async fn path_of_a_directory_does_not_select_a_regular_file() {
+    let agent = TestAgent::new();
+    for name in ["file", "other"] {
+        std::fs::write(agent.home.join(name), name).unwrap();
+    }
+    for path in ["file/", "file/."] {
+        assert_eq!(call_with_path(&agent, "Remove", path).await["code"], "invalid_argument");
+        for (source, destination) in [(path, "other"), ("other", path)] {
+            let request = json!({ "source": source, "destination": destination });
+            let error = agent.call_method("filesystem.Filesystem/Move", request).await;
+            assert_eq!(error["code"], "invalid_argument");
+        }
+        assert_eq!(
+            agent.send_request(Request::post(format!("/files?path={path}")), "").await.0,
+            400
+        );
+    }
+    assert_eq!(std::fs::read_to_string(agent.home.join("file")).unwrap(), "file");
+}
