@@ -12,7 +12,8 @@ use parking_lot::Mutex;
 use rustix::io::retry_on_intr;
 use rustix::net::{AddressFamily, RecvFlags, SocketFlags, SocketType, recv, socketpair};
 use rustix::process::{
-    Pid, Resource, Rlimit, WaitId, WaitIdOptions, WaitOptions, getrlimit, setrlimit, wait, waitid,
+    Pid, Resource, Rlimit, WaitId, WaitIdOptions, WaitOptions, WaitStatus, getrlimit, setrlimit,
+    wait, waitid,
 };
 
 use crate::command_store::Message;
@@ -67,30 +68,49 @@ impl Supervisor {
         Ok(Self { entries: Mutex::default(), agent_descriptor_limit: limit })
     }
 
-    /// Runs `command` as the agent until it exits, and reaps every other child in the meantime.
-    pub fn run_agent(&self, mut command: Command) -> io::Result<()> {
+    /// Runs `command` as the agent until it exits, and reaps every other child in the meantime. After
+    /// an error, such as at the limit on threads, it can be called again.
+    pub fn run_agent(&self, command: Command) -> io::Result<()> {
+        // Zombies count towards the limit on threads.
+        while let Ok(Some((pid, status))) = wait(WaitOptions::NOHANG) {
+            self.record_exit(pid, status);
+        }
         let (socket, agent_socket) =
             socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
-        let (socket, limit) = (UnixStream::from(socket), self.agent_descriptor_limit);
+        let socket = UnixStream::from(socket);
+        std::thread::scope(|scope| {
+            // This thread is created first, because an agent cannot start commands without it.
+            std::thread::Builder::new().spawn_scoped(scope, || {
+                while let Ok((1.., _)) = retry_on_intr(|| recv(&socket, &mut [0], RecvFlags::PEEK))
+                {
+                    self.apply_messages(&socket);
+                }
+            })?;
+            let result = self
+                .start_agent(command, agent_socket, &socket)
+                .and_then(|agent_pid| self.reap_children(agent_pid, &socket));
+            result.and(socket.shutdown(Shutdown::Read))
+        })
+    }
+
+    /// Returns the process id of the agent.
+    fn start_agent(
+        &self,
+        mut command: Command,
+        agent_socket: OwnedFd,
+        socket: &UnixStream,
+    ) -> io::Result<u32> {
+        let limit = self.agent_descriptor_limit;
         // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
         unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Nofile, limit)?)) };
         let agent_pid = command.stdin(agent_socket).spawn()?.id();
         // This closes `agent_socket`, so that a send fails instead of blocking if the agent exits.
         drop(command);
-        if let Err(error) = self.send_commands(&socket) {
+        if let Err(error) = self.send_commands(socket) {
             eprintln!("cannot pass the running commands to the guest agent: {error}");
         }
         socket.shutdown(Shutdown::Write)?;
-        std::thread::scope(|scope| {
-            scope.spawn(|| {
-                while let Ok((1.., _)) = retry_on_intr(|| recv(&socket, &mut [0], RecvFlags::PEEK))
-                {
-                    self.apply_messages(&socket);
-                }
-            });
-            let result = self.reap_children(agent_pid, &socket);
-            result.and(socket.shutdown(Shutdown::Read))
-        })
+        Ok(agent_pid)
     }
 
     fn send_commands(&self, socket: &UnixStream) -> io::Result<()> {
@@ -132,16 +152,20 @@ impl Supervisor {
             let Some((pid, status)) = retry_on_intr(|| wait(WaitOptions::empty()))? else {
                 continue;
             };
-            let pid = pid.as_raw_pid().cast_unsigned();
-            if pid == agent_pid {
+            if pid.as_raw_pid().cast_unsigned() == agent_pid {
                 return Ok(());
             }
             // A short command can be reaped before the other thread has read its message.
             self.apply_messages(socket);
-            for entry in self.entries.lock().values_mut().filter(|entry| entry.pid == pid) {
-                entry.wait_status.get_or_insert(status.as_raw());
-                entry.deliver_status();
-            }
+            self.record_exit(pid, status);
+        }
+    }
+
+    fn record_exit(&self, pid: Pid, status: WaitStatus) {
+        let pid = pid.as_raw_pid().cast_unsigned();
+        for entry in self.entries.lock().values_mut().filter(|entry| entry.pid == pid) {
+            entry.wait_status.get_or_insert(status.as_raw());
+            entry.deliver_status();
         }
     }
 }

@@ -258,3 +258,72 @@ async fn ended_command_keeps_its_tag_and_exit_code_but_not_its_request() {
     })
     .await;
 }
+
+/// Makes the calling thread's `pthread_create` fail as it does at the limit on threads. `fork` uses
+/// another system call, and still succeeds.
+fn refuse_new_threads() {
+    let create_instruction =
+        |code: u32, jf, k| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+    let mut filter = [
+        create_instruction(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0),
+        create_instruction(libc::BPF_JMP | libc::BPF_JEQ, 1, libc::SYS_clone3 as u32),
+        create_instruction(libc::BPF_RET, 0, libc::SECCOMP_RET_ERRNO | libc::EAGAIN as u32),
+        create_instruction(libc::BPF_RET, 0, libc::SECCOMP_RET_ALLOW),
+    ];
+    let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
+    // SAFETY: the second call reads `program` and `filter`, which outlive it.
+    unsafe {
+        assert_eq!(libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1_u64, 0_u64, 0_u64, 0_u64), 0);
+        let mode = u64::from(libc::SECCOMP_MODE_FILTER);
+        assert_eq!(libc::prctl(libc::PR_SET_SECCOMP, mode, &raw const program), 0);
+    }
+}
+
+#[tokio::test]
+async fn supervisor_without_a_free_thread_reaps_orphans_and_keeps_their_exit_codes() {
+    run_supervised(async |mut agent| {
+        let script = "until [ -e trigger ]; do sleep 0.01; done; exit 7";
+        let process = agent.start_script(script, json!({})).await;
+        agent.kill_agent().await;
+        std::fs::write(agent.client.home.join("trigger"), "").unwrap();
+        let status_path = format!("/proc/{}/stat", process["pid"]);
+        wait_until(async || std::fs::read_to_string(&status_path).unwrap().contains(") Z ")).await;
+
+        let supervisor = agent.supervisor.clone();
+        let attempt = std::thread::spawn(move || {
+            refuse_new_threads();
+            supervisor.run_agent(Command::new("true"))
+        });
+        assert_eq!(attempt.join().unwrap().unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+        assert!(!std::fs::exists(status_path).unwrap(), "the zombie still occupies a thread slot");
+
+        agent.start_agent().await;
+        let output = agent.client.connect_process(&process).await.read_to_end().await;
+        assert_eq!(output.end["exitCode"], 7);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn file_calls_succeed_while_the_agent_cannot_create_a_thread() {
+    run_supervised(async |agent| {
+        let pid = agent.run.as_ref().unwrap().0;
+        // A thread that is still starting would map memory after the measurement.
+        wait_until(async || {
+            let mut tasks = std::fs::read_dir(format!("/proc/{}/task", pid.as_raw_pid())).unwrap();
+            tasks.all(|task| {
+                std::fs::read_to_string(task.unwrap().path().join("stat")).unwrap().contains(") S ")
+            })
+        })
+        .await;
+        let sizes = std::fs::read_to_string(format!("/proc/{}/statm", pid.as_raw_pid())).unwrap();
+        let page_count: u64 = sizes.split(' ').next().unwrap().parse().unwrap();
+        // A thread's stack needs 2 MiB.
+        let current = Some(page_count * 4096 + (3 << 19));
+        process::prlimit(Some(pid), Resource::As, Rlimit { current, maximum: current }).unwrap();
+        let client = &agent.client;
+        assert_eq!(client.send_request(Request::post("/files?path=a"), "text").await.0, 200);
+        assert_eq!(client.send_request(Request::get("/files?path=a"), "").await.1, "text");
+    })
+    .await;
+}

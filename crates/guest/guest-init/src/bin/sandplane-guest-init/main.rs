@@ -7,18 +7,20 @@
     reason = "this program runs inside a real guest"
 )]
 
+mod agent_executable;
 mod boot;
 mod channel;
 mod kernel;
 mod process_ids;
 mod serial_port;
 
-use std::process::Command;
 use std::time::Duration;
 
 use anyhow::ensure;
 use rustix::process::getpid;
 use sandplane_guest_init::Supervisor;
+
+use crate::agent_executable::AgentExecutable;
 
 const AGENT_RESTART_DELAY: Duration = Duration::from_millis(200);
 
@@ -29,15 +31,16 @@ fn main() -> anyhow::Result<()> {
         eprintln!("cannot raise the limit on process ids: {error}");
     }
     let supervisor = Supervisor::new()?;
-    std::thread::spawn(move || supervise_agent(&supervisor));
+    let executable = AgentExecutable::open(boot::INSTALLED_AGENT_PATH.into())?;
+    std::thread::Builder::new().spawn(move || supervise_agent(&supervisor, &executable))?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(channel::serve_host())
 }
 
 /// Restarts the agent whenever it exits, and reaps every other child.
-fn supervise_agent(supervisor: &Supervisor) {
+fn supervise_agent(supervisor: &Supervisor, executable: &AgentExecutable) {
     loop {
-        let mut command = Command::new(boot::INSTALLED_AGENT_PATH);
+        let mut command = executable.create_command();
         command.env("PATH", "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin");
         if let Err(error) = supervisor.run_agent(command) {
             eprintln!("cannot run the guest agent: {error}");
