@@ -11,6 +11,9 @@ use tokio::process::Command;
 ///
 /// `tar` only warns about an attribute that it cannot set. Under `fakeroot` it sets no ACL, and a
 /// file with attributes loses its type. The labels of SELinux and of other systems are left out.
+///
+/// `mke2fs` 1.47.0 stores only 32 bits of a time. `debugfs` sets the later times, with one process for
+/// each file because a name can contain a newline. It exits with 0 after a failed command.
 const SCRIPT: &str = r#"
 set -e
 PATH=$PATH:/usr/sbin:/sbin
@@ -37,6 +40,12 @@ if [ ! -d "$1" ]; then
 fi
 mke2fs -q -F -t ext4 -b 4096 -O has_journal \
   -E lazy_itable_init=0,lazy_journal_init=1,root_owner=0:0 -d "$root" "$3" "$4"
+if find -H "$root" -newermt @2147483647 -printf '%Ts /%P\0' |
+  LC_ALL=C sed -zE 's/"/""/g; s/^([0-9]+) (.*)/set_inode_field "\2" mtime @\1/' |
+  xargs -0 -r -n 1 debugfs -w "$3" -R 2>&1 | grep -av '^debugfs [0-9]' >&2; then
+  echo 'cannot set a modification time after the year 2038' >&2
+  exit 1
+fi
 "#;
 
 /// Fills the first `size_bytes` of `image`, which are zeros, from the directory or archive `rootfs`.
@@ -60,5 +69,29 @@ pub(super) async fn create_file_system(
     match output.status.success() {
         true => Ok(()),
         false => Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim().to_owned())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::time::{Duration, SystemTime};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn modification_time_after_2038_is_kept() {
+        let directory = tempfile::tempdir().unwrap();
+        let (rootfs, image) = (directory.path().join("rootfs"), directory.path().join("image"));
+        std::fs::create_dir(&rootfs).unwrap();
+        let time = SystemTime::UNIX_EPOCH + Duration::from_secs(2_540_000_000);
+        File::create(rootfs.join("a \"b\"\n")).unwrap().set_modified(time).unwrap();
+        File::create(&image).unwrap().set_len(16 << 20).unwrap();
+        create_file_system(&rootfs, directory.path(), &image, 16 << 20).await.unwrap();
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"PATH=$PATH:/usr/sbin:/sbin debugfs -R "stat <12>" "$0""#]);
+        let report = String::from_utf8(command.arg(image).output().await.unwrap().stdout).unwrap();
+        let line = report.lines().find(|line| line.contains("mtime:"));
+        assert!(line.is_some_and(|line| line.ends_with(" 2050")), "{report}");
     }
 }
