@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Commands must work again after the guest agent was restarted while the guest was at its limit on threads.
 
-Steps: start a background command. As root, create threads until the kernel refuses one, and kill the agent. Keep the guest
-one thread below its limit for 3 s, and exit, which frees all threads. Run a command, also after a pause and a resume on
-another host, and list the commands.
+Steps: start a background command. As root, create threads until the kernel refuses one, and kill the agent. Keep the
+guest one thread below its limit for 3 s, and exit, which frees all threads. Run a command, also after a pause and a
+resume on another host, and list the commands.
 Expected: both commands succeed, and the background command is still listed (docs/e2b.md, "Restarts").
 Options: --control kills the agent without creating threads.
 """
