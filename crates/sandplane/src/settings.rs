@@ -9,10 +9,11 @@ use std::ffi::{OsStr, OsString};
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use clap::builder::Resettable;
 use clap::error::ErrorKind;
-use clap::{Arg, Command, Error, Parser};
+use clap::parser::ValueSource;
+use clap::{Arg, ArgMatches, Command, Error, Parser};
 use sandplane_local_cluster::read_text_file;
 use serde::de::DeserializeOwned;
 
@@ -49,12 +50,44 @@ pub(crate) fn parse_arguments<T: Parser>() -> Result<T, Error> {
             });
         }
     }
-    T::from_arg_matches(&command.try_get_matches()?)
+    T::from_arg_matches(&match_arguments(command)?)
+}
+
+/// Applies the precedence to `cluster` and `coordinators`, which are two settings for one choice.
+fn match_arguments(command: Command) -> Result<ArgMatches, Error> {
+    let matches = command.clone().try_get_matches()?;
+    // The innermost subcommand has the values of all global flags.
+    let subcommands = std::iter::successors(Some(&matches), |it| Some(it.subcommand()?.1));
+    let innermost = subcommands.last().unwrap_or(&matches);
+    let get_source =
+        |id| innermost.try_contains_id(id).ok().and_then(|_| innermost.value_source(id));
+    use ValueSource::{CommandLine, DefaultValue, EnvVariable};
+    match (get_source("cluster"), get_source("coordinators")) {
+        (Some(CommandLine), Some(EnvVariable | DefaultValue)) => {
+            let reset_coordinators = |arg: Arg| match arg.get_id() == "coordinators" {
+                true => arg.env(Resettable::Reset).default_value(Resettable::Reset),
+                false => arg,
+            };
+            map_arguments(command, &reset_coordinators).try_get_matches()
+        }
+        // A flag can name the file, so neither source is clearly the intended one.
+        (Some(EnvVariable), Some(DefaultValue)) => Err(create_error(
+            "SANDPLANE_CLUSTER and the key `coordinators` of the configuration file both select a \
+             cluster; unset one, or pass --cluster or --coordinators",
+        )),
+        _ => Ok(matches),
+    }
 }
 
 /// Reads a TOML file. The error names the file, the line and the cause.
 pub(crate) fn read_toml_file<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
     let text = read_text_file(path, MAX_FILE_BYTES)?;
+    // The error's own text quotes the line. In a malformed or mistaken file that can be a secret.
+    if let Err(error) = text.parse::<toml::Table>() {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line_number = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+        bail!("invalid file {}: line {line_number}: {}", path.display(), error.message());
+    }
     toml::from_str(&text).with_context(|| format!("invalid file {}", path.display()))
 }
 

@@ -30,6 +30,9 @@ pub enum InvalidDuration {
     /// The duration exceeds [`MAX_TIMEOUT`].
     #[error("expected at most 365 days")]
     TooLong,
+    /// The text has the unit `M`, which `humantime` reads as months.
+    #[error("the unit M is ambiguous; write m for minutes, or months")]
+    AmbiguousUnit,
 }
 
 /// Parses a duration such as `26ms` or `6m 24s`, of at most [`MAX_TIMEOUT`].
@@ -45,6 +48,9 @@ pub fn parse_duration(text: &str) -> Result<Duration, InvalidDuration> {
     while let Some(unit_index) = remainder.find(char::is_alphabetic) {
         let later_terms = remainder[unit_index..].trim_start_matches(char::is_alphabetic);
         let term = &remainder[..remainder.len() - later_terms.len()];
+        if &term[unit_index..] == "M" {
+            return Err(InvalidDuration::AmbiguousUnit);
+        }
         if parse(term) == Err(InvalidDuration::TooLong) {
             return Err(InvalidDuration::TooLong);
         }

@@ -23,7 +23,7 @@ pub(crate) const NODE_PROTOCOL: &[u8] = b"sandplane-node";
 #[derive(Debug, thiserror::Error)]
 pub enum TlsError {
     /// A file is missing or lacks the expected PEM section.
-    #[error("cannot read {expected} in PEM format from {path}: {cause}")]
+    #[error("cannot read {expected} in PEM format from {path}: {}", describe_pem_error(.cause))]
     File {
         /// What the file must hold.
         expected: &'static str,
@@ -38,6 +38,17 @@ pub enum TlsError {
     /// The system has no CA certificates.
     #[error("cannot load the system's CA certificates: {0}")]
     SystemRoots(io::Error),
+}
+
+/// Omits the bytes that `error` quotes from the file, which can be a whole private key.
+fn describe_pem_error(error: &pem::Error) -> String {
+    match error {
+        pem::Error::Io(_) | pem::Error::NoItemsFound => error.to_string(),
+        pem::Error::MissingSectionEnd { .. } | pem::Error::IllegalSectionStart { .. } => {
+            "a BEGIN or END line is missing or malformed; check the file's line breaks".to_owned()
+        }
+        _ => "a section is not valid base64, or is too large".to_owned(),
+    }
 }
 
 /// The certificates against which a client verifies servers.
@@ -157,4 +168,22 @@ pub(crate) fn find_tls_error<'a>(
         Some(error) => find_tls_error(error.get_ref()?),
         None => cause.downcast_ref(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn error_of_a_malformed_key_omits_its_bytes() {
+        for text in [
+            "-----BEGIN PRIVATE KEY----- QUJD -----END PRIVATE KEY-----\n",
+            "-----BEGIN PRIVATE KEY----- QUJD\n",
+        ] {
+            let cause = PrivateKeyDer::from_pem_slice(text.as_bytes()).unwrap_err();
+            let error = TlsError::File { expected: "a private key", path: "key".into(), cause };
+            let message = error.to_string();
+            assert!(!message.contains("QUJD") && !message.contains("81, 85"), "{message}");
+        }
+    }
 }

@@ -73,6 +73,7 @@ fn bad_flags_and_variables_are_named_before_anything_starts() {
     let cases: [(_, _, _, &[&str]); _] = [
         ("dev --port 0 --hosts 0", None, 2, &["--hosts"]),
         ("dev --port 0 --idle-timeout soon", None, 2, &["--idle-timeout", "soon"]),
+        ("coordinator --lease-duration 1M", None, 2, &["--lease-duration", "ambiguous"]),
         ("dev --port 0 --lease-duration 0s", None, 1, &["lease_duration"]),
         ("coordinator --client-timeout 366d", None, 2, &["--client-timeout", "365 days"]),
         (host, Some(("SANDPLANE_CLIENT_TIMEOUT", "366d")), 2, &["CLIENT_TIMEOUT", "365 days"]),
@@ -93,4 +94,30 @@ fn bad_flags_and_variables_are_named_before_anything_starts() {
         run_command(command.envs(variable)).expect_failure(code, expected);
         assert_eq!(fs::read_dir(&directory).unwrap().count(), 1, "{arguments} created a file");
     }
+}
+
+#[test]
+fn cluster_flag_overrides_the_coordinators_of_the_environment_and_the_file() {
+    let url = "http://127.0.0.1:1";
+    let (coordinators, cluster) =
+        (("SANDPLANE_COORDINATORS", url), ("SANDPLANE_CLUSTER", "absent"));
+    for (arguments, variable, code, expected) in [
+        ("session delete s --cluster absent", Some(coordinators), 1, "no cluster found"),
+        ("fleet --cluster absent hosts", Some(coordinators), 1, "no cluster found"),
+        ("session delete s --cluster absent --config node.toml", None, 1, "no cluster found"),
+        ("session delete s --config node.toml", Some(cluster), 2, "both select a cluster"),
+        (&format!("session delete s --coordinators {url}"), Some(cluster), 1, "--api-token-file"),
+    ] {
+        let settings = format!("coordinators = [{url:?}]");
+        let (_directory, mut command) = create_configured_command(arguments, &settings);
+        run_command(command.envs(variable)).expect_failure(code, &[expected]);
+    }
+}
+
+#[test]
+fn syntax_error_does_not_quote_the_file() {
+    let (_directory, mut command) =
+        create_configured_command("store --config node.toml", "\nstore_admin_token = s3cr3t\n");
+    let message = String::from_utf8(command.output().unwrap().stderr).unwrap();
+    assert!(message.contains("line 2") && !message.contains("s3cr3t"), "{message}");
 }

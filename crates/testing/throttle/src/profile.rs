@@ -170,7 +170,7 @@ impl<'de> de::Visitor<'de> for LatencyVisitor {
     fn visit_str<E: de::Error>(self, text: &str) -> Result<Latency, E> {
         parse_duration(text).map(Latency::Constant).map_err(|error| match error {
             InvalidDuration::Malformed(_) => E::invalid_value(de::Unexpected::Str(text), &self),
-            InvalidDuration::TooLong => E::custom(error),
+            InvalidDuration::TooLong | InvalidDuration::AmbiguousUnit => E::custom(error),
         })
     }
 
