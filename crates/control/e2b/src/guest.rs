@@ -55,7 +55,9 @@ fn find_target<'a>(headers: &'a HeaderMap, domain: &str) -> Option<(Option<&'a s
     if let Some(id) = get_header_text(headers, "e2b-sandbox-id") {
         return Some((get_header_text(headers, "e2b-sandbox-port"), id));
     }
-    let label = get_header_text(headers, "host")?.strip_suffix(domain)?.strip_suffix('.')?;
+    let host = get_header_text(headers, "host")?;
+    let (prefix, suffix) = host.split_at_checked(host.len().checked_sub(domain.len())?)?;
+    let label = prefix.strip_suffix('.').filter(|_| suffix.eq_ignore_ascii_case(domain))?;
     label.split_once('-').map(|(port, id)| (Some(port), id))
 }
 
@@ -133,5 +135,23 @@ impl Adapter {
         }
         let message = format!("the guest refused envVars: {}", describe_response(response).await);
         Err(ErrorCode::InvalidRequest.with_message(message).into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn domain_matches_in_any_letter_case_and_the_id_keeps_its_case() {
+        for (host, expected) in [
+            ("80-Id.example.test", Some((Some("80"), "Id"))),
+            ("80-Id.EXAMPLE.test", Some((Some("80"), "Id"))),
+            ("80-Id.another.test", None),
+            ("test", None),
+        ] {
+            let headers = HeaderMap::from_iter([(header::HOST, host.parse().unwrap())]);
+            assert_eq!(find_target(&headers, "Example.test"), expected, "{host}");
+        }
     }
 }
