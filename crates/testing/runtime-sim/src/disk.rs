@@ -83,6 +83,7 @@ struct DiskState {
     is_at_file_limit: bool,
     are_syncs_failing: bool,
     are_truncations_failing: bool,
+    unreadable_offset: Option<usize>,
     busy_until_nanos: u64,
     stalled_until_nanos: u64,
 }
@@ -99,6 +100,7 @@ impl SimDisk {
             is_at_file_limit: false,
             are_syncs_failing: false,
             are_truncations_failing: false,
+            unreadable_offset: None,
             busy_until_nanos: 0,
             stalled_until_nanos: 0,
         };
@@ -124,6 +126,11 @@ impl SimDisk {
     /// Makes each change of a file's length fail, as on a file system that has become read-only.
     pub fn set_truncations_failing(&self, are_truncations_failing: bool) {
         self.state.lock().are_truncations_failing = are_truncations_failing;
+    }
+
+    /// Makes each read fail that covers a byte at or after `offset`, in any file.
+    pub fn set_unreadable_offset(&self, offset: Option<usize>) {
+        self.state.lock().unreadable_offset = offset;
     }
 
     /// Makes syncs that start within `duration` from now wait until its end.
@@ -290,6 +297,9 @@ impl File for SimFile {
 
     async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let range = offset as usize..(offset as usize).saturating_add(length);
+        if self.disk.state.lock().unreadable_offset.is_some_and(|offset| range.end > offset) {
+            return Err(io::Error::other("the blocks are unreadable"));
+        }
         let data = self.inode.lock().cached.get(range).map(Bytes::copy_from_slice);
         self.disk.wait_for_transfer(data.as_ref().map_or(0, Bytes::len)).await;
         data.ok_or_else(|| io::ErrorKind::UnexpectedEof.into())

@@ -126,13 +126,20 @@ impl SegmentFiles {
             if number - numbers[0] != ordinal as u64 {
                 return Err(to_error(FormatError::Malformed("its predecessor is missing".into())));
             }
-            let mut bytes = read_file(&*disk.open(&name).await?).await?;
-            if ordinal + 1 == numbers.len() && names.iter().any(|it| it == FRAME_COPY_FILE_NAME) {
+            let file = disk.open(&name).await?;
+            let bytes = if ordinal + 1 == numbers.len()
+                && names.iter().any(|it| it == FRAME_COPY_FILE_NAME)
+            {
                 let copy = read_file(&*disk.open(FRAME_COPY_FILE_NAME).await?).await?;
                 let to_error =
                     |cause| StartError::Corrupt { file: FRAME_COPY_FILE_NAME.into(), cause };
-                bytes = segment::apply_frame_copy(number, &bytes, &copy).map_err(to_error)?.into();
-            }
+                // After a failed rewrite, the blocks from the copy's offset on can be unreadable.
+                let length = file.get_length().await?.min(segment::decode_copy_offset(&copy));
+                let prefix = file.read_at(0, length.try_into().map_err(io::Error::other)?).await?;
+                segment::apply_frame_copy(number, &prefix, &copy).map_err(to_error)?.into()
+            } else {
+                read_file(&*file).await?
+            };
             let segment = segment::decode_segment(number, &bytes).map_err(to_error)?;
             if let Some(owner) = segment.replica_id.filter(|&owner| owner != replica_id) {
                 let message = format!("id is {replica_id}, but replica {owner} wrote {name}");

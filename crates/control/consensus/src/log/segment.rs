@@ -139,6 +139,11 @@ pub(super) fn encode_frame_copy(bytes: &[u8], offset: usize) -> Vec<u8> {
     [&(offset as u64).to_le_bytes(), &bytes[offset..]].concat()
 }
 
+/// Returns the offset of the frame in `copy`, or 0 if `copy` is too short to have one.
+pub(super) fn decode_copy_offset(copy: &[u8]) -> u64 {
+    copy.first_chunk().map_or(0, |offset| u64::from_le_bytes(*offset))
+}
+
 /// Returns the `bytes` of segment `number` up to the offset of `copy`, followed by its frame.
 pub(super) fn apply_frame_copy(
     number: u64,

@@ -13,7 +13,10 @@ use tokio::sync::oneshot;
 
 use super::contents::Contents;
 use super::files::SegmentFiles;
-use super::segment::{Record, StoredVote, decode_segment, encode_first_frame, encode_frame};
+use super::segment::{
+    Record, StoredVote, decode_segment, encode_first_frame, encode_frame, encode_frame_copy,
+    format_name,
+};
 use super::{Change, Log};
 use crate::FormatError;
 use crate::image::append_encoded;
@@ -195,4 +198,27 @@ fn interrupted_recovery_keeps_every_frame_and_needs_space_for_only_one() {
             assert!(disk.take_image().files == image.files, "{:?}", disk.list_file_names());
         }
     });
+}
+
+#[test]
+fn recovery_does_not_read_the_blocks_that_a_frame_copy_replaces() {
+    let mut bytes = encode_first_frame(0, 1, &[Record::Purge(Position::default())]);
+    let mut offset = 0;
+    for index in 1..=10 {
+        let mut payload = Vec::new();
+        append_encoded(&mut payload, &Record::Append(Position { term: 1, index }, None));
+        offset = bytes.len();
+        bytes.extend(encode_frame(0, offset as u64, &payload));
+    }
+    let simulation = Simulation::new(0);
+    let machine = simulation.add_machine("replica", MachineConfig::default());
+    let (disk, mut image) = (machine.disk(), machine.disk().take_image());
+    image.files.insert("last-frame".to_owned(), encode_frame_copy(&bytes, offset));
+    image.files.insert(format_name(0), bytes.clone());
+    disk.restore_image(image);
+    disk.set_unreadable_offset(Some(offset));
+    let runtime = machine.start_process().runtime();
+    let recovery = SegmentFiles::recover(runtime, Arc::new(disk.clone()), 1, 1 << 20);
+    assert_eq!(simulation.block_on(recovery).unwrap().1.entries.len(), 10);
+    assert_eq!(Vec::from_iter(disk.take_image().files), [(format_name(0), bytes)]);
 }
