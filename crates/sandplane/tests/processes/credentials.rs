@@ -199,11 +199,15 @@ async fn client_tokens_reload_and_an_invalid_file_changes_nothing() {
     let url = cluster.get_node("1").unwrap().url;
     let (old_token, new_token) = (read_token(&cluster, "client-token"), "the-new-client-token");
     let operator_token = read_token(&cluster, "api-token");
+    let node_token: sandplane_protocol::Token = read_token(&cluster, "node-token").parse().unwrap();
+    let host_token = node_token.derive_host_token(&"host-1".parse().unwrap());
+    let host_token = host_token.expose_secret();
     let steps = [
         (format!("{old_token}\n{new_token}"), "credentials reloaded", [200, 200]),
         (new_token.to_owned(), "credentials reloaded", [401, 200]),
         (format!("{old_token}\nshort"), "invalid token in", [401, 200]),
         (format!("{old_token}\n{operator_token}"), "client tokens must differ", [401, 200]),
+        (format!("{old_token}\n{host_token}"), "host tokens and the client tokens", [401, 200]),
     ];
     for (text, log_message, expected_statuses) in steps {
         write_tokens(&cluster, "client-token", &text);

@@ -68,6 +68,12 @@ impl ApiTokens {
             if let Some((name, _)) = checked_sets.iter().find(|(_, it)| it.intersects(tokens)) {
                 return Err(SharedToken(name, role.get_name()));
             }
+            let is_host_token = |it: &sandplane_protocol::Token| {
+                node_tokens.find_host_token(it.expose_secret()).is_some()
+            };
+            if tokens.to_vec().iter().any(is_host_token) {
+                return Err(SharedToken("host", role.get_name()));
+            }
             checked_sets.push((role.get_name(), tokens));
         }
         Ok(())
