@@ -37,6 +37,11 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Exit code of a request that may have been applied. 1 is any other failure, and 2 a usage error.
 const EXIT_OUTCOME_UNKNOWN: u8 = 3;
 
+/// The cause of a failure that follows an applied request, and so must not exit as a refusal.
+#[derive(Debug, thiserror::Error)]
+#[error("the request was applied")]
+struct RequestApplied;
+
 /// Long-lived sandboxes that are evicted when idle and resume on any host.
 #[derive(Parser)]
 #[command(name = "sandplane", version)]
@@ -174,6 +179,7 @@ fn report_error(error: &anyhow::Error) -> ExitCode {
     output::print_diagnostic(format_args!("error: {error:#}"));
     match error.downcast_ref::<ClientError>() {
         Some(ClientError { outcome: Outcome::Unknown, .. }) => EXIT_OUTCOME_UNKNOWN.into(),
+        _ if error.is::<RequestApplied>() => EXIT_OUTCOME_UNKNOWN.into(),
         _ => ExitCode::FAILURE,
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::{Child, Stdio};
+use std::time::Duration;
 
 use sandplane_lifecycle::{HostId, HostState};
 
@@ -170,4 +171,35 @@ async fn roll_that_fails_at_its_first_step_writes_the_state_file() {
     let state: serde_json::Value =
         serde_json::from_str(&read_file(&cluster, "sandplane-roll.json")).unwrap();
     assert_eq!(state["hosts"]["host-1"]["step"], "start");
+}
+
+#[tokio::test]
+async fn roll_stops_at_a_host_that_cannot_reach_the_store() {
+    let cluster = TestCluster::start().await;
+    cluster.kill_node("host-1").await.unwrap();
+    cluster.pause_node("store").unwrap();
+    cluster.restart_node("host-1").unwrap();
+    wait_until("host-1 reports the fault", async || {
+        let host = cluster.client.list_hosts().await.unwrap().remove(0);
+        host.state == HostState::Ready && host.health.is_store_fault()
+    })
+    .await;
+    let mut roll = start_roll(&cluster, "--no-restart --step-timeout 10s");
+    assert_eq!(wait_for_exit_code(&mut roll).await, Some(1));
+    assert_eq!(read_file(&cluster, "rolled"), "host-1\n");
+    assert_eq!(list_states(&cluster).await, [HostState::Drained, HostState::Ready]);
+}
+
+#[tokio::test]
+async fn applied_drain_of_a_lost_host_does_not_exit_as_a_refusal() {
+    let cluster = TestCluster::start_with(|options| {
+        options.host_count = 1;
+        options.timeouts.suspect_timeout = Duration::from_secs(3);
+        options.timeouts.lease_duration = Duration::from_secs(6);
+        options.timeouts.host_lost_timeout = Duration::from_secs(6);
+    })
+    .await;
+    cluster.kill_node("host-1").await.unwrap();
+    wait_until("the host is lost", async || list_states(&cluster).await == [HostState::Lost]).await;
+    cluster.run_cli("fleet drain host-1 --wait").expect_failure(3, &["host-1 is lost"]);
 }

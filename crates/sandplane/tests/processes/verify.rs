@@ -113,3 +113,20 @@ async fn verify_has_no_finding_while_snapshots_and_vms_are_replaced() {
     join_all(sandboxes.iter_mut().map(evict_repeatedly)).await;
     assert!(runs.join().unwrap(), "no run met a collected snapshot");
 }
+
+#[tokio::test]
+async fn verify_prints_its_findings_if_the_store_stalls() {
+    let cluster = TestCluster::start_with(|options| options.host_count = 1).await;
+    for id in ["damaged", "stalled"] {
+        Sandbox::create(&cluster.client, id).await.evict().await;
+    }
+    fs::remove_file(find_object(&cluster, "/damaged/", "pack").await).unwrap();
+    // The store answers each read of a symbolic link to itself with a server error.
+    let path = find_object(&cluster, "/stalled/", "manifest").await;
+    fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    assert_eq!(
+        list_findings(&cluster.run_cli("fleet verify --json --concurrency 1")),
+        ["snapshot_corrupt session damaged", "snapshot_unchecked cluster"]
+    );
+}

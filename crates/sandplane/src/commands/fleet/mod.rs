@@ -169,13 +169,12 @@ async fn wait_for_drain(client: &Client, draining: &Host) -> anyhow::Result<Host
         .await
         .map_err(mark_outcome_unknown)
         .context("the drain continues")?;
-    ensure!(
-        host.state == HostState::Drained,
-        "the drain did not finish: host {} is {} at generation {}",
-        host.id,
-        host.state,
-        host.generation
-    );
+    if host.state != HostState::Drained {
+        let Host { id, state, generation, .. } = host;
+        let message =
+            format!("the drain did not finish: host {id} is {state} at generation {generation}");
+        return Err(anyhow::Error::new(crate::RequestApplied).context(message));
+    }
     Ok(host)
 }
 

@@ -50,7 +50,7 @@ enum FindingKind {
 #[derive(Serialize)]
 struct Finding {
     kind: FindingKind,
-    /// `session ID`, `template NAME` or `host ID`.
+    /// `session ID`, `template NAME`, `host ID` or `cluster`.
     subject: String,
     message: String,
 }
@@ -91,10 +91,18 @@ pub(super) async fn verify_fleet(
         let message = "a host has a newer epoch than the coordinators";
         report.add_finding(FindingKind::EpochAlarm, format!("session {}", session.id()), message);
     }
-    report.verify_snapshots(client, &engine, &state, arguments.concurrency.into()).await?;
-    report.record_results(client).await?;
+    let verification = async {
+        report.verify_snapshots(client, &engine, &state, arguments.concurrency.into()).await?;
+        report.record_results(client).await
+    };
+    let result = verification.await;
+    if let Err(error) = &result {
+        let message = format_args!("the verification is incomplete: {error:#}");
+        report.add_finding(FindingKind::SnapshotUnchecked, "cluster".to_owned(), message);
+    }
     // A finding outranks a closed standard output, which exits with 0.
     let printed = format.print_result(&report, &report);
+    result?;
     ensure!(report.findings.is_empty(), "verification failed; findings: {}", report.findings.len());
     printed
 }
@@ -154,9 +162,10 @@ impl Report {
         let sessions = state.list_sessions(None, None, None);
         pending.extend(sessions.filter_map(|session| Some(session.saved()?.snapshot.clone())));
         for _ in 0..MAX_ROUND_COUNT {
-            let failures = self.read_snapshots(engine, pending.split_off(0), concurrency).await?;
+            let (failures, result) =
+                self.read_snapshots(engine, pending.split_off(0), concurrency).await;
             if failures.is_empty() {
-                return Ok(());
+                return result;
             }
             let state = fetch_state(client).await?;
             for (snapshot, error) in failures {
@@ -178,6 +187,7 @@ impl Report {
                 };
                 self.add_finding(kind, describe_owner(&snapshot), error);
             }
+            result?;
         }
         for snapshot in pending {
             let message = format!("{MAX_ROUND_COUNT} snapshots were replaced while they were read");
@@ -220,13 +230,13 @@ impl Report {
         Ok(())
     }
 
-    /// Returns the snapshots that could not be read. Fails if the store stops answering.
+    /// Returns the snapshots that could not be read, and an error if the store has stopped answering.
     async fn read_snapshots(
         &mut self,
         engine: &SnapshotEngine,
         snapshots: Vec<SnapshotRef>,
         concurrency: usize,
-    ) -> anyhow::Result<Vec<(SnapshotRef, RestoreError)>> {
+    ) -> (Vec<(SnapshotRef, RestoreError)>, anyhow::Result<()>) {
         let bar = create_progress_bar(snapshots.len() as u64, "{pos}/{len} snapshots");
         let mut results = stream::iter(snapshots)
             .map(async |snapshot| {
@@ -235,14 +245,17 @@ impl Report {
                 (verification.with_subscriber(NoSubscriber::new()).await, snapshot)
             })
             .buffer_unordered(concurrency);
-        let mut failures = Vec::new();
+        let (mut failures, mut store_result) = (Vec::new(), Ok(()));
         while let Some((result, snapshot)) = results.next().await {
             match result {
                 Ok(length) => {
                     self.snapshot_count += 1;
                     self.verified_bytes += length;
                 }
-                Err(RestoreError::Stalled(error)) => return Err(error.into()),
+                Err(RestoreError::Stalled(error)) => {
+                    store_result = Err(error.into());
+                    break;
+                }
                 Err(error) => failures.push((snapshot, error)),
             }
             bar.set_message(ByteSize(self.verified_bytes).to_string());
@@ -250,7 +263,7 @@ impl Report {
         }
         bar.finish_and_clear();
         failures.sort_by(|(left, _), (right, _)| left.cmp(right));
-        Ok(failures)
+        (failures, store_result)
     }
 }
 

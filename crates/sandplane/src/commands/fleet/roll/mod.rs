@@ -27,6 +27,8 @@ use crate::arguments::{format_duration, parse_duration};
 use crate::output::{OutputFormat, create_progress_bar, print_diagnostic};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Covers a new agent's first check of the store, which ends within 4 s, and the commit of its result.
+const HEALTH_REPORT_DELAY: Duration = Duration::from_secs(6);
 const FOREIGN_DRAIN_MESSAGE: &str = "another client drained or undrained the host; to start it anew, \
     set its step to \"start\" in the state file, and undrain it if it should return to service";
 
@@ -158,6 +160,11 @@ impl Roll<'_> {
                         && (self.arguments.no_restart || host.incarnation > previous_incarnation)
                 };
                 self.wait_for_host(id, drain, "the agent's restart", has_returned).await?;
+                if !self.arguments.no_restart {
+                    // A registration resets the health to `healthy`.
+                    tokio::time::sleep(HEALTH_REPORT_DELAY).await;
+                }
+                self.wait_for_store_access(id, drain).await?;
                 Step::Undrain { drain }
             }
             Step::Undrain { drain } => {
@@ -173,6 +180,17 @@ impl Roll<'_> {
             }
             Step::Done => Step::Done,
         })
+    }
+
+    /// Waits while the host cannot save sessions. The same command would break each further host.
+    async fn wait_for_store_access(&self, id: &HostId, drain: Drain) -> anyhow::Result<()> {
+        let health = self.get_host_under(id, drain).await?.health;
+        if health.is_store_fault() {
+            self.report(id, &format!("waiting for the end of {health}"));
+            let description = format!("the recovery from {health}");
+            self.wait_for_host(id, drain, &description, |it| !it.health.is_store_fault()).await?;
+        }
+        Ok(())
     }
 
     /// Drains the host, also if it is drained already: the new generation voids the undrain of any
