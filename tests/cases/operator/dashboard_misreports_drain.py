@@ -21,21 +21,23 @@ IS_CONTROL = "--control" in sys.argv
 
 
 def check_drain_figures():
-    cluster = Cluster(2)
-    session = cluster.create_session("s", os.urandom(24 * MIB), memory_bytes=4 * MIB, disk_bytes=32 * MIB)
-    if not IS_CONTROL:
-        cluster.set_store_profile(upload_bandwidth="1500kB")
-    cluster.set_draining(session["host"], True)
+    cluster = Cluster(2, host_flags="--precopy-rounds 0")
+    session = cluster.create_session("s", memory_bytes=4 * MIB, disk_bytes=32 * MIB)
+    if IS_CONTROL:
+        cluster.write_disk(session, os.urandom(24 * MIB))
+        cluster.set_draining(session["host"], True)
+    else:
+        cluster.start_slow_drain(session["host"], ["s"], os.urandom(24 * MIB), "1500kB")
     assert not IS_CONTROL or cluster.wait_for_state("s", ["idle"]), "the drain did not end"
     resume_task, progress_samples = start_task(cluster.send_command, "s", "resume", {}, timeout=60), []
     deadline = time.monotonic() + 90
-    # The resume returns to the draining host, so the upload outlasts it.
     while not resume_task.done() or cluster.get_host(session["host"])["state"] != "drained":
         assert time.monotonic() < deadline, "the drain did not end"
         progress_samples += [upload["done_bytes"] for upload in cluster.call_api("GET", "uploads").json["uploads"]]
         time.sleep(0.5)
     response = resume_task.result()
     assert response.status == 200, f"resume: {response}"
+    assert IS_CONTROL or response.elapsed > 5, f"the resume did not wait for the drain: {response}"
     max_seconds = cluster.call_api("GET", "overview").json["resumes"]["max_seconds"]
     causes = [event["cause"] for event in cluster.call_api("GET", "sessions/s/history").json["events"]]
     stalled_seconds = max(Counter(sample // MIB for sample in progress_samples).values(), default=0) / 2
