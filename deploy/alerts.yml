@@ -33,6 +33,30 @@ groups:
         annotations:
           summary: "The coordinators' state is older than a host's"
           runbook: docs/production.md#sandplaneepochalarm
+      - alert: SandplaneRecoverySlow
+        expr: max(sandplane_recovery_in_progress) > 0
+        for: 10m
+        labels:
+          severity: page
+        annotations:
+          summary: "The recovery from a backup has not ended, and session requests get 503"
+          runbook: docs/production.md#sandplanerecoveryslow
+      - alert: SandplaneReplicaStoreErrors
+        expr: sandplane_replica_store_is_failing > 0
+        for: 2m
+        labels:
+          severity: page
+        annotations:
+          summary: "Replica {{ $labels.instance }} cannot use the object store"
+          runbook: docs/production.md#sandplanereplicastoreerrors
+      - alert: SandplaneHostsUnhealthy
+        expr: max(sandplane_unhealthy_hosts) > 0
+        for: 5m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "{{ $value }} hosts send heartbeats but are not healthy"
+          runbook: docs/production.md#sandplanehostsunhealthy
       - alert: SandplaneHostsSilent
         expr: max(sum without (state) (sandplane_hosts{state=~"suspect|expired"}) + sandplane_undrained_lost_hosts) > 0
         for: 1m

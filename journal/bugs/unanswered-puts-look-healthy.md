@@ -1,13 +1,14 @@
-# A store that answers no PUT looks healthy
+# A store that answers no PUT looked healthy
 
 **Found by** the model that fixed `stalled-store-raises-no-alert.md`. Another model then showed it on real processes.
 
 **How it showed.** With a PUT latency of 600 s, a session was `evicting` for 65 s. Its host was `healthy`, `fleet status` exited
 with 0, and the dashboard did not mention the store.
 
-**Cause.** A host is `store_unreachable` only if it cannot read the cluster marker, and `write_denied` only after a denial. Only
-the alert `SandplaneStoreErrors` reads the age of an open PUT.
+**Cause.** A host was `store_unreachable` only if it could not read the cluster marker, and `write_denied` only after a denial. Only
+the alert `SandplaneStoreErrors` read the age of an open PUT.
 
-**Open.** No fix was tried.
+**Fix.** A host is also `store_unreachable` while a PUT has been open for 55 s and none has succeeded in that time. A link
+that is too slow for one pack in that time counts too.
 
-**Test.** The case `operator/unanswered_puts_look_healthy`, an expected failure.
+**Tests.** `store_that_answers_no_read_or_no_write_shows_in_the_metrics`, and the case `operator/unanswered_puts_look_healthy`.

@@ -12,10 +12,18 @@ export interface Host {
 export interface Replica {
   id: number;
   error: string | null;
-  status: { is_leader: boolean; is_ready: boolean; term: number; applied_index: number } | null;
+  status: {
+    is_leader: boolean;
+    is_ready: boolean;
+    is_store_failing: boolean;
+    term: number;
+    applied_index: number;
+  } | null;
 }
 export interface Overview {
   is_stale: boolean;
+  is_log_lost: boolean;
+  is_recovering: boolean;
   sessions: Record<string, number>;
   deleted_count: number;
   are_resumes_partial: boolean;

@@ -147,3 +147,15 @@ test("the page shows each outage", async (context) => {
     assert.equal(await page.textContent("#host-error"), "");
   });
 });
+
+test("the page names a lost log, a recovery and replicas without the store", async (context) => {
+  const { cluster, page, waitForText, submitInput } = await openDashboard(context);
+  await page.route("**/v1/overview", async (route) => {
+    const overview = await (await route.fetch()).json();
+    overview.replicas[0].status.is_store_failing = true;
+    await route.fulfill({ json: { ...overview, is_log_lost: true, is_recovering: true } });
+  });
+  await submitInput("#token", cluster.api_token);
+  await waitForText("#problems", /commands are lost.*recovering.*cannot use the store: 1/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});

@@ -74,11 +74,15 @@ function isUnhealthy({ state, health }) {
 }
 
 /** @param {Overview} overview */
-function listProblems({ is_stale, replicas, hosts }) {
+function listProblems({ is_stale, is_log_lost, is_recovering, replicas, hosts }) {
   const readyCount = replicas.filter((replica) => replica.status?.is_ready).length;
   const problems = [];
   if (2 * readyCount <= replicas.length) problems.push("This replica finds no quorum.");
   if (is_stale) problems.push("It is not ready, so its sessions and hosts may be outdated.");
+  if (is_log_lost) problems.push("Committed commands are lost; restore a backup.");
+  if (is_recovering) problems.push("The cluster is recovering from a backup.");
+  const failingCount = replicas.filter((replica) => replica.status?.is_store_failing).length;
+  if (failingCount > 0) problems.push(`Replicas that cannot use the store: ${failingCount}.`);
   const healths = hosts.filter(isUnhealthy).map((host) => host.health);
   for (const health of new Set(healths)) {
     const count = healths.filter((other) => other === health).length;

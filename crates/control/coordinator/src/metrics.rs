@@ -1,11 +1,14 @@
 //! The coordinator's metrics, read at the time of each scrape.
 
+use std::sync::atomic::Ordering;
+
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use sandplane_lifecycle::{Host, HostHealth, HostState, SessionState};
 
 use crate::node::Node;
+use crate::placement::list_live_hosts;
 use crate::resume_times::ResumeTimes;
 
 type StateGauges = Family<[(&'static str, &'static str); 1], Gauge>;
@@ -93,6 +96,16 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
             "replica_is_ready",
             "1 if this replica has caught up, reaches a quorum and is not stalled",
             node.can_commit().into(),
+        ),
+        (
+            "replica_store_is_failing",
+            "1 while this replica cannot read the cluster's marker in its object store",
+            node.is_store_failing.load(Ordering::Relaxed).into(),
+        ),
+        (
+            "unhealthy_hosts",
+            "Hosts that send heartbeats and are not healthy",
+            list_live_hosts(&cluster, false).count() as u64,
         ),
         (
             "waiting_requests",

@@ -88,6 +88,8 @@ pub(crate) struct Node {
     pub(crate) collection_failure_count: Counter,
     /// Whether this replica has found that its store address begins no move, or has committed that move.
     pub(crate) is_store_move_checked: AtomicBool,
+    /// Whether this replica's latest two checks of its object store have failed, or one gets no answer.
+    pub(crate) is_store_failing: AtomicBool,
     /// The latest store id whose marker most of the hosts that were asked have found.
     pub(crate) host_confirmed_store_id: Mutex<Option<sandplane_lifecycle::StoreId>>,
     pub(crate) log_check: LogCheck,
@@ -127,6 +129,7 @@ impl Node {
             relayed_streams: RelayedStreams::default(),
             collection_failure_count: Counter::default(),
             is_store_move_checked: AtomicBool::new(false),
+            is_store_failing: AtomicBool::new(false),
             host_confirmed_store_id: Mutex::default(),
             log_check: LogCheck::new(had_stored_state),
             resume_times,
@@ -182,9 +185,10 @@ impl Node {
         )))
     }
 
-    /// Returns the readiness that operators see. A stalled replica still renews leases.
+    /// Returns the readiness that operators see. A stalled replica still renews leases, and a
+    /// recovering one commits.
     pub(crate) fn can_commit(&self) -> bool {
-        self.is_ready() && !self.replica.is_stalled()
+        self.replica.is_ready() && !self.replica.is_stalled() && self.read(|it| it.id().is_some())
     }
 
     pub(crate) fn is_ready(&self) -> bool {

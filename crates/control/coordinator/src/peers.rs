@@ -1,6 +1,7 @@
 //! Reading what each replica keeps only in its own memory.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::Router;
@@ -52,7 +53,7 @@ impl PeerQuery for ListEvents {
 pub(crate) struct GetStatus;
 
 impl Rpc for GetStatus {
-    const PATH: &'static str = "/node/v2/status";
+    const PATH: &'static str = "/node/v4/status";
     type Reply = (ReplicaStatus, RecentResumes);
 }
 
@@ -62,6 +63,7 @@ impl PeerQuery for GetStatus {
         let status = ReplicaStatus {
             is_leader: node.replica.leader_term().is_some(),
             is_ready: node.can_commit(),
+            is_store_failing: node.is_store_failing.load(Ordering::Relaxed),
             term: progress.term.0,
             applied_index: progress.applied_index.0,
         };

@@ -23,6 +23,8 @@ use crate::store_move::{is_address_changed, may_majority_have_moved};
 use crate::store_witnesses::find_replica_witnesses;
 
 const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// A check that lasts this long is reported as a failure while it continues.
+const SLOW_CHECK_DURATION: Duration = Duration::from_secs(15);
 const MARKER_RETRY_DELAY: Duration = Duration::from_secs(1);
 const UNBOUND_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const BOUND_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -86,7 +88,15 @@ pub(crate) async fn follow_store_id(node: &Node, engines: &[&SnapshotEngine]) {
 pub(crate) async fn maintain_store_binding(node: &Node, engine: &SnapshotEngine) {
     let (mut has_failed, mut has_had_marker) = (false, false);
     loop {
-        let result = ensure_store_binding(node, engine, &mut has_had_marker).await;
+        let mut check = Box::pin(ensure_store_binding(node, engine, &mut has_had_marker));
+        let result = match node.runtime.timeout(SLOW_CHECK_DURATION, &mut check).await {
+            Ok(result) => result,
+            Err(_) => {
+                node.is_store_failing.store(true, Ordering::Relaxed);
+                has_failed = true;
+                check.await
+            }
+        };
         let delay = match &result {
             Ok(()) => MARKER_CHECK_INTERVAL,
             Err(BindingError::State(error)) => {
@@ -100,6 +110,10 @@ pub(crate) async fn maintain_store_binding(node: &Node, engine: &SnapshotEngine)
                 MARKER_RETRY_DELAY
             }
         };
+        let is_store_fault = result.as_ref().is_err_and(|error| {
+            !matches!(error, BindingError::State(_) | BindingError::NoMajority { .. })
+        });
+        node.is_store_failing.store(has_failed && is_store_fault, Ordering::Relaxed);
         has_failed = result.is_err();
         node.runtime.sleep(delay).await;
     }

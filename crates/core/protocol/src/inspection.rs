@@ -48,6 +48,12 @@ pub struct Overview {
     /// Whether the answering replica is not ready, so that `sessions` and `hosts` may be outdated.
     #[serde(default)]
     pub is_stale: bool,
+    /// Whether committed commands are lost, so that session commands are refused until a restore.
+    #[serde(default)]
+    pub is_log_lost: bool,
+    /// Whether the cluster is recovering from a backup, so that session requests get 503.
+    #[serde(default)]
+    pub is_recovering: bool,
     /// The number of sessions in each state.
     #[schema(value_type = BTreeMap<String, u64>)]
     pub sessions: BTreeMap<SessionState, u64>,
@@ -91,6 +97,9 @@ pub struct ReplicaStatus {
     pub is_leader: bool,
     /// Whether it has caught up, reaches a quorum, and neither its disk nor its commits are stalled.
     pub is_ready: bool,
+    /// Whether it cannot read the cluster's marker in its object store.
+    #[serde(default)]
+    pub is_store_failing: bool,
     /// The highest Raft term that it has seen.
     pub term: u64,
     /// The last log index that it has applied.

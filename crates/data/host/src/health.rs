@@ -124,6 +124,7 @@ impl Host {
             _ if monitor.is_disk_stalled(self.runtime.now()) => HostHealth::DiskStalled,
             (false, false) => HostHealth::StoreUnreachable,
             _ if monitor.write_access.get_denial().is_some() => HostHealth::WriteDenied,
+            _ if monitor.write_access.are_puts_stalled() => HostHealth::StoreUnreachable,
             (false, true) => HostHealth::Healthy,
         };
         let mut recorded_health = monitor.health.lock();

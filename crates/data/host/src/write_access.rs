@@ -18,6 +18,8 @@ use crate::host::Host;
 /// A probe needs the store's id, which arrives with the first heartbeat reply.
 const INITIAL_PROBE_DELAY: Duration = Duration::from_millis(20);
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(2);
+/// Writes are stalled if a PUT has been open for this long, and none has succeeded in that time.
+const PUT_STALL_TIMEOUT: Duration = Duration::from_secs(55);
 
 /// A store that remembers the latest verdict on a PUT, and the PUTs that await one.
 pub(crate) struct WriteAccess {
@@ -27,6 +29,7 @@ pub(crate) struct WriteAccess {
     runtime: Runtime,
     /// The start times of the open PUTs, by ascending numbers.
     put_starts: Mutex<BTreeMap<u64, Instant>>,
+    last_success_time: Mutex<Instant>,
 }
 
 /// Removes a PUT from [`WriteAccess::put_starts`] when it completes or is dropped.
@@ -40,7 +43,14 @@ impl Drop for OpenPut<'_> {
 
 impl WriteAccess {
     pub(crate) fn new(store: Arc<dyn ObjectStore>, runtime: Runtime) -> Self {
-        Self { store, verdict: Mutex::default(), runtime, put_starts: Mutex::default() }
+        let last_success_time = Mutex::new(runtime.now());
+        Self {
+            store,
+            verdict: Mutex::default(),
+            runtime,
+            put_starts: Mutex::default(),
+            last_success_time,
+        }
     }
 
     fn record_put_start(&self) -> OpenPut<'_> {
@@ -56,6 +66,11 @@ impl WriteAccess {
         starts.values().next().map_or(Duration::ZERO, |&start| self.runtime.now() - start)
     }
 
+    pub(crate) fn are_puts_stalled(&self) -> bool {
+        let last_success_time = *self.last_success_time.lock();
+        self.get_oldest_put_age().min(self.runtime.now() - last_success_time) > PUT_STALL_TIMEOUT
+    }
+
     /// Returns the store's answer if the latest verdict is a denial.
     pub(crate) fn get_denial(&self) -> Option<StoreError> {
         self.verdict.lock().clone()?.err()
@@ -67,6 +82,9 @@ impl ObjectStore for WriteAccess {
     async fn put(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
         let _open_put = self.record_put_start();
         let result = self.store.put(key, data).await;
+        if result.is_ok() {
+            *self.last_success_time.lock() = self.runtime.now();
+        }
         if let Ok(()) | Err(StoreError::Denied(_)) = result {
             let previous = self.verdict.lock().replace(result.clone());
             if let (Err(error), None | Some(Ok(()))) = (&result, previous) {

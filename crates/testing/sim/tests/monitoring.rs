@@ -7,12 +7,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use http::{Method, StatusCode};
 use sandplane_client::{Client, ClientConfig, Device};
-use sandplane_lifecycle::{EventCause, HostState, SessionId, SessionState};
+use sandplane_lifecycle::{EventCause, HostHealth, HostState, SessionId, SessionState};
 use sandplane_protocol::api::{CreateSession, ResumeSession};
 use sandplane_protocol::json::read_body;
 use sandplane_protocol::{ErrorCode, Token};
 use sandplane_runtime::Body;
-use sandplane_runtime_sim::TransferCost;
+use sandplane_runtime_sim::{MessageAction, TransferCost};
 use sandplane_sim::{Cluster, ClusterConfig, ClusterSimulation, Node, RunOptions, create_token};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -20,7 +20,11 @@ const HOST: Node = Node::Host(1);
 
 /// Runs `steps` on a cluster of one host, with an active session that has an unsaved write.
 fn run_cluster(steps: impl AsyncFnOnce(&Cluster, &Client, &SessionId)) {
-    let mut config = ClusterConfig { host_count: 1, max_requests: 8, ..ClusterConfig::default() };
+    run_cluster_of(1, steps);
+}
+
+fn run_cluster_of(host_count: usize, steps: impl AsyncFnOnce(&Cluster, &Client, &SessionId)) {
+    let mut config = ClusterConfig { host_count, max_requests: 8, ..ClusterConfig::default() };
     config.deleted_retention = 10 * SECOND;
     config.timeouts.idle_timeout = 3600 * SECOND;
     config.timeouts.lease_duration = 30 * SECOND;
@@ -182,10 +186,13 @@ fn store_that_answers_no_read_or_no_write_shows_in_the_metrics() {
         let check = async {
             cluster.world().sleep(90 * SECOND).await;
             assert!(read_metric(cluster, HOST, "host_oldest_put_age_seconds").await > 60.0);
+            assert!(client.list_hosts().await.unwrap()[0].health.is_store_fault());
             delay_store_transfers(cluster, Duration::ZERO);
         };
         futures::join!(evict_session(client, id), check);
         assert_eq!(read_metric(cluster, HOST, "host_oldest_put_age_seconds").await, 0.0);
+        // The host checks its health every 2 s.
+        cluster.world().sleep(3 * SECOND).await;
         assert_eq!(read_metric(cluster, HOST, "host_store_is_failing").await, 0.0);
         client.open_guest(id).write(Device::Disk, 0, "second".into()).await.unwrap();
         cluster.store().set_available(false);
@@ -334,6 +341,43 @@ fn node_and_host_tokens_are_forbidden_and_not_unknown() {
                 let (status, _) = send_request(cluster, node, (Method::GET, path), &token).await;
                 assert_eq!(status, expected, "{path}");
             }
+        }
+    });
+}
+
+#[test]
+fn replicas_report_a_store_that_they_cannot_read() {
+    run_cluster(async |cluster, client, _| {
+        for is_available in [false, true] {
+            cluster.store().set_available(is_available);
+            // Covers the interval between checks, and two checks that stall for up to 15 s each.
+            cluster.world().sleep(45 * SECOND).await;
+            for replica in client.get_overview().await.unwrap().replicas {
+                assert_eq!(replica.status.unwrap().is_store_failing, !is_available);
+            }
+        }
+    });
+}
+
+#[test]
+fn host_whose_url_does_not_work_is_unresponsive_and_keeps_its_lease() {
+    run_cluster_of(2, async |cluster, client, _| {
+        for expected in [HostHealth::Unresponsive, HostHealth::Healthy] {
+            let name = cluster.get_machine(Node::Host(2)).name().to_owned();
+            cluster.world().network().set_filter(move |message| {
+                // Only the host's server sends responses.
+                let is_blocked = expected != HostHealth::Healthy && message.is_response;
+                (is_blocked && message.source.name() == name).then_some(MessageAction::Drop)
+            });
+            cluster.world().sleep(30 * SECOND).await;
+            let hosts = client.list_hosts().await.unwrap();
+            let conditions: Vec<_> = hosts.iter().map(|host| (host.state, host.health)).collect();
+            assert_eq!(
+                conditions,
+                [HostHealth::Healthy, expected].map(|it| (HostState::Ready, it))
+            );
+            let count = read_metric(cluster, cluster.resolve_node(Node::Leader), "unhealthy_hosts");
+            assert_eq!(count.await, f64::from(expected != HostHealth::Healthy));
         }
     });
 }

@@ -86,7 +86,7 @@ pub(super) async fn get_metrics(State(node): State<Arc<Node>>) -> Result<Respons
 }
 
 pub(super) async fn check_ready(State(node): State<Arc<Node>>) -> Result<&'static str, ApiError> {
-    node.can_commit().then_some("ok\n").ok_or_else(|| {
+    (node.can_commit() && node.is_ready()).then_some("ok\n").ok_or_else(|| {
         ErrorCode::Unavailable.with_message(
             "the replica is catching up, recovering from a backup, without a quorum or waiting for a stalled disk",
         )

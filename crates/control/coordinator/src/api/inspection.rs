@@ -80,6 +80,9 @@ pub(super) async fn get_overview(
     let count_sessions = |&state| (state, cluster.count_sessions(state) as u64);
     Ok(Json(Overview {
         is_stale: !node.can_commit(),
+        // A backup keeps the mark until its recovery removes it.
+        is_log_lost: cluster.is_log_lost() && cluster.recovery_phase().is_none(),
+        is_recovering: cluster.recovery_phase().is_some(),
         deleted_count: cluster.count_deleted_sessions() as u64,
         are_resumes_partial: complete_count < node.config.replica.peers.len(),
         sessions: SessionState::ALL.iter().map(count_sessions).collect(),

@@ -51,7 +51,10 @@ async fn record_stream_states(node: &Node) {
 }
 
 /// Returns the hosts that send heartbeats and are healthy, or are not.
-fn list_live_hosts(state: &ClusterState, is_healthy: bool) -> impl Iterator<Item = &Host> {
+pub(crate) fn list_live_hosts(
+    state: &ClusterState,
+    is_healthy: bool,
+) -> impl Iterator<Item = &Host> {
     state.hosts().filter(move |host| {
         (host.health() == HostHealth::Healthy) == is_healthy
             && host.lease().state == LeaseState::Live

@@ -6,6 +6,7 @@
 mod adaptive_delay;
 mod health;
 mod moves;
+mod reachability;
 pub(crate) mod relay;
 mod search;
 
@@ -15,6 +16,7 @@ use std::time::Duration;
 use sandplane_lifecycle::{Command, Host, HostHealth, HostId, SessionId, VmId};
 use sandplane_protocol::node::ProbeHost;
 
+pub(crate) use self::health::list_live_hosts;
 use crate::hosts::{HostContact, get_identity};
 use crate::node::Node;
 
@@ -24,9 +26,13 @@ const MIN_VERDICT_DELAY: Duration = Duration::from_millis(100);
 /// A host is unhealthy if its probe takes this many times as long as the fastest of other hosts.
 const SLOWNESS_FACTOR: u32 = 4;
 
-/// Runs both observers. They act only while this replica leads.
+/// Runs the observers. They act only while this replica leads.
 pub(crate) async fn observe_hosts(node: Arc<Node>) {
-    futures::join!(moves::move_stalled_restores(&node), health::update_host_health(&node));
+    futures::join!(
+        moves::move_stalled_restores(&node),
+        health::update_host_health(&node),
+        reachability::check_host_urls(&node)
+    );
 }
 
 /// Returns the state of `host`'s stream, if that is open and the host reports no problem on it.

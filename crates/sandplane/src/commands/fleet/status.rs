@@ -16,11 +16,25 @@ pub(super) async fn show_status(client: &Client, format: OutputFormat) -> anyhow
         overview.has_quorum(),
         "the coordinators have no quorum, and VMs freeze when their leases end; start the missing replicas, and check the disks and the network of those that are not ready"
     );
+    ensure!(
+        !overview.is_log_lost,
+        "the coordinators have lost committed commands, so session commands are refused and the counts are unreliable; restore a backup"
+    );
+    let is_store_failing = |it: &&Replica| it.status.is_some_and(|status| status.is_store_failing);
+    let replica_count = overview.replicas.iter().filter(is_store_failing).count();
+    let store_fault =
+        format!("{replica_count} replicas cannot use the object store; their logs give the cause");
+    ensure!(
+        !overview.is_recovering,
+        "the cluster is recovering from a backup, and session requests get 503 until that ends{}",
+        if replica_count > 0 { format!("; {store_fault}") } else { String::new() }
+    );
     let host_count = list_live_hosts(&overview).filter(|host| host.health.is_store_fault()).count();
     ensure!(
         host_count == 0,
         "the object store is unreachable or denies writes on {host_count} hosts"
     );
+    ensure!(replica_count == 0, store_fault);
     printed
 }
 
@@ -71,10 +85,11 @@ fn format_replica(Replica { id, status, error }: &Replica) -> [String; 4] {
         Some(_) => "follower".to_owned(),
         None => format!("unreachable: {}", format_optional(error.as_ref())),
     };
+    let is_store_failing = status.is_some_and(|status| status.is_store_failing);
     [
         id.to_string(),
         format_optional(status.map(|status| status.term)),
         format_optional(status.map(|status| status.applied_index)),
-        state,
+        if is_store_failing { state + ", cannot use the store" } else { state },
     ]
 }

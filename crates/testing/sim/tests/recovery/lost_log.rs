@@ -249,3 +249,29 @@ fn capture_that_a_rollback_has_discarded_never_returns() {
         assert_result(Some("r14_discarded_capture_returns"), read_value, 2);
     }
 }
+
+#[test]
+fn overview_shows_a_lost_log_and_a_recovery_that_has_a_quorum() {
+    let list_conditions = async |script: &Script| {
+        let get_conditions = async || {
+            let overview = script.client.get_overview().await.unwrap();
+            (overview.has_quorum(), overview.is_log_lost, overview.is_recovering)
+        };
+        let images = write_after_copy(script).await;
+        restart_replicas(script, images).await;
+        script.wait_for_state(ClusterState::is_log_lost).await;
+        let after_loss = get_conditions().await;
+        let backup = script.client.export_backup().await.unwrap();
+        script.cluster.store().set_available(false);
+        let inspect_recovery = async {
+            script.cluster.world().sleep(Duration::from_secs(15)).await;
+            let conditions = get_conditions().await;
+            script.cluster.store().set_available(true);
+            conditions
+        };
+        let during_recovery = futures::join!(script.restore_backup(backup), inspect_recovery).1;
+        [after_loss, during_recovery, get_conditions().await]
+    };
+    let expected = [(true, true, false), (true, false, true), (true, false, false)];
+    assert_result(None, list_conditions, expected);
+}

@@ -1,0 +1,78 @@
+//! Finding the hosts whose advertised URL does not work, such as after the expiry of a certificate.
+//! Their streams still work, because a host opens its stream itself.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use sandplane_lifecycle::{Host, HostHealth, LeaseState};
+use sandplane_protocol::rpc::RpcError;
+use sandplane_runtime::{Body, TransportError};
+
+use super::health::list_live_hosts;
+use super::{PROBE_TIMEOUT, is_stream_working, record_health};
+use crate::node::Node;
+
+const BATCH_INTERVAL: Duration = Duration::from_secs(10);
+/// Limits the TLS handshakes of the leader. A larger fleet takes several intervals.
+const MAX_BATCH_LENGTH: usize = 256;
+const ATTEMPT_COUNT: usize = 3;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Checks the URLs of the healthy hosts in batches, while this replica leads.
+pub(super) async fn check_host_urls(node: &Node) {
+    let mut start_index = 0;
+    loop {
+        node.runtime.sleep(BATCH_INTERVAL).await;
+        if node.replica.leader_term().is_none() {
+            continue;
+        }
+        let state = node.read(Clone::clone);
+        let hosts: Vec<_> = list_live_hosts(&state, true).collect();
+        // The batch wraps around, so that the last host is not compared only with itself.
+        let batch = hosts.iter().cycle().skip(start_index % hosts.len().max(1));
+        let batch: Vec<Host> =
+            batch.take(hosts.len().min(MAX_BATCH_LENGTH)).map(|&it| it.clone()).collect();
+        start_index = start_index % hosts.len().max(1) + batch.len();
+        drop(state);
+        check_batch(node, &batch).await;
+    }
+}
+
+async fn check_batch(node: &Node, hosts: &[Host]) {
+    let results = join_all(hosts.iter().map(|host| check_url(node, host))).await;
+    let has_any_answered = results.iter().any(Result::is_ok);
+    let record_result = async |(host, result): (&Host, Result<(), RpcError>)| {
+        let Err(error) = result else { return };
+        // If no host answers, the leader's network may be at fault. But certificates expire together.
+        let is_insecure = matches!(error, RpcError::Transport(TransportError::Insecure(_)));
+        let is_live = node.read(|state| {
+            state.get_host(host.id()).is_some_and(|it| it.lease().state == LeaseState::Live)
+        });
+        if (has_any_answered || is_insecure) && is_live && is_stream_working(node, host) {
+            tracing::warn!(host = %host.id(), url = host.url(), %error, "the host's URL does not work");
+            record_health(node, host, HostHealth::Unresponsive).await;
+        }
+    };
+    join_all(hosts.iter().zip(results).map(record_result)).await;
+}
+
+/// Fails if no attempt gets a response, of any status.
+async fn check_url(node: &Node, host: &Host) -> Result<(), RpcError> {
+    for _ in 1..ATTEMPT_COUNT {
+        if send_health_request(node, host).await.is_ok() {
+            return Ok(());
+        }
+        node.runtime.sleep(RETRY_DELAY).await;
+    }
+    send_health_request(node, host).await
+}
+
+async fn send_health_request(node: &Node, host: &Host) -> Result<(), RpcError> {
+    // A connection that these requests kept open would hide the expiry of the certificate.
+    let request = http::Request::get(format!("{}/healthz", host.url()))
+        .header(http::header::CONNECTION, "close")
+        .body(Body::empty())
+        .map_err(|error| TransportError::NotSent(error.to_string()))?;
+    let result = node.runtime.timeout(PROBE_TIMEOUT, node.runtime.send(request)).await;
+    Ok(result.map_err(|_| RpcError::Timeout(PROBE_TIMEOUT))?.map(drop)?)
+}
