@@ -11,6 +11,6 @@ Found by a model that wrote none of the code, testing disk faults on loop device
 
 **Cost.** An agent creates its first VM only after one file and its directory are synced.
 
-**Tests.** `agent_record_of_another_scope_proves_an_exit_only_after_a_reboot`,
+**Tests.** `agent_record_of_another_scope_proves_no_exit_and_shows_a_reboot`,
 `an_exit_is_reported_although_the_disk_has_lost_the_files_of_the_vm`, and the case
 `disk/power_loss_drops_vm_record`.

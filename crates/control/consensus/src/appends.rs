@@ -18,7 +18,7 @@ use crate::messages::{Append, AppendStream, Envelope};
 use crate::node::{Node, run_until, to_unavailable};
 use crate::server::open_envelope;
 use crate::slowdown::CallTimer;
-use crate::types::{Types, get_max_entry_length};
+use crate::types::{Position, Types, get_max_entry_length};
 
 /// Entries that arrive while this many appends to a peer are unanswered form the next append.
 const MAX_APPENDS_IN_FLIGHT: usize = 8;
@@ -190,6 +190,9 @@ impl<M: StateMachine> Node<M> {
             });
             let append = |envelope| async move {
                 let Append(request) = open_envelope(node, envelope)?;
+                if let Some(position) = request.leader_commit.map(Position::from) {
+                    node.log.record_leader_commit(position.index);
+                }
                 let result = node.get_raft()?.append_entries(request).await;
                 Ok(result.map_err(to_unavailable)?.map_err(Into::into))
             };

@@ -136,6 +136,14 @@ impl SnapshotStore {
     }
 }
 
+/// Removes the file of an interrupted write, which can hold the space that the log's recovery needs.
+pub(crate) async fn remove_partial_snapshot(disk: &dyn Disk) -> io::Result<()> {
+    match disk.remove(TEMPORARY_FILE_NAME).await {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
 /// Returns whether `disk` has the state of a cluster, so that no backup can initialize one.
 pub async fn has_stored_state(disk: &dyn Disk) -> io::Result<bool> {
     Ok(disk.list().await?.iter().any(|name| name == FILE_NAME))

@@ -20,7 +20,7 @@ use crate::node::{Node, Raft, StopReason};
 use crate::proposals::Proposals;
 use crate::reads::Reads;
 use crate::slowdown::Slowdown;
-use crate::snapshots::{self, SnapshotStore};
+use crate::snapshots::{self, SnapshotStore, remove_partial_snapshot};
 use crate::state_lock::StateLock;
 use crate::types::Position;
 use crate::{Applied, Backup, FormatError, OnApply, ReplicaConfig, StartError, StateMachine};
@@ -37,6 +37,7 @@ pub(crate) async fn start_node<M: StateMachine>(
     let slowdown = Slowdown::new(runtime, config.tuning.election_timeout, peer_ids);
     let runtime = slowdown.create_runtime();
     let (initial_state, backup_hash) = load_initial_state(&mut config, &runtime).await?;
+    remove_partial_snapshot(&*disk).await?;
     // The log is decoded while a compute thread decodes the snapshot.
     let (store_result, log_result) = futures::join!(
         SnapshotStore::open(runtime.clone(), disk.clone()),

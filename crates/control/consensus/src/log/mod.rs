@@ -104,7 +104,17 @@ impl Log {
     /// Records that the state includes the entries up to `index`.
     pub(crate) fn record_apply(&self, index: u64) {
         let contents = self.contents.lock();
-        self.progress.record_apply(contents.get_last_position().is_some_and(|it| it.index > index));
+        let has_unapplied_entries = contents.get_last_position().is_some_and(|it| it.index > index);
+        self.progress.record_apply(index, has_unapplied_entries);
+    }
+
+    /// Records that a leader has committed the entries up to `index`, which this log may lack.
+    pub(crate) fn record_leader_commit(&self, index: u64) {
+        // The lock orders this with `record_apply`.
+        let contents = self.contents.lock();
+        if index > contents.get_last_position().unwrap_or_default().index {
+            self.progress.record_missing_entry(index);
+        }
     }
 
     /// Returns the highest term in the vote and the entries.

@@ -391,3 +391,24 @@ fn late_duplicates_from_a_dead_leader_do_not_postpone_the_election() {
     let stall = measure(&cluster, || cluster.append(follower, 1));
     assert!(stall < 2 * SECOND, "{stall:?}");
 }
+
+#[test]
+fn follower_that_receives_heartbeats_but_no_entries_is_stalled() {
+    let cluster = Cluster::start_three(1, &Tuning::default());
+    let [leader, follower, _] = cluster.get_roles();
+    let name = cluster.machines[follower].name().to_owned();
+    cluster.simulation.network().set_filter(move |message| {
+        let exceeds_mtu = message.destination.name() == name && message.body.len() > 1500;
+        exceeds_mtu.then_some(MessageAction::Drop)
+    });
+    let command = (u64::MAX, "x".repeat(4000));
+    cluster.simulation.block_on(cluster.get_replica(leader).propose(command)).unwrap();
+    let list_stalled_ids =
+        || Vec::from_iter((0..3).filter(|&id| cluster.get_replica(id).is_stalled()));
+    cluster.simulation.run_for(10 * SECOND);
+    assert!(cluster.get_replica(follower).is_ready(), "the follower receives no heartbeats");
+    assert_eq!(list_stalled_ids(), [follower]);
+    cluster.simulation.network().set_filter(|_| None);
+    cluster.simulation.run_for(30 * SECOND);
+    assert!(list_stalled_ids().is_empty());
+}

@@ -158,3 +158,18 @@ fn a_power_loss_at_any_time_leaves_a_readable_disk() {
     cluster.check_convergence();
     assert!(cluster.history.lock().acknowledged_count > 300);
 }
+
+#[test]
+fn a_start_removes_the_partial_snapshot_of_a_crash() {
+    let (mut cluster, mut image) = create_stopped_cluster(69);
+    image.files.insert("snapshot.tmp".to_owned(), vec![1; 1000]);
+    let disk = cluster.machines[0].disk();
+    disk.restore_image(image);
+    // The file can be what has filled the disk, so its removal must precede the first write.
+    disk.set_full(true);
+    assert!(cluster.try_start(0).is_err());
+    assert!(!disk.take_image().files.contains_key("snapshot.tmp"));
+    disk.set_full(false);
+    cluster.start(0);
+    cluster.check_convergence();
+}
