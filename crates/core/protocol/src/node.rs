@@ -151,7 +151,8 @@ pub struct UploadProgress {
     pub session: SessionId,
     /// Uncompressed size of the capture.
     pub total_bytes: u64,
-    /// The part of `total_bytes` that is stored or was found redundant.
+    /// The part of `total_bytes` that has reached the store or was found redundant. It falls if a
+    /// PUT fails.
     pub done_bytes: u64,
     /// Time since the capture.
     pub age: Duration,

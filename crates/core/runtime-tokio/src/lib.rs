@@ -16,6 +16,7 @@ mod request_body;
 mod s3;
 mod s3_http;
 mod s3_listing;
+mod s3_progress;
 mod s3_response;
 mod s3_upload;
 mod scheduler;

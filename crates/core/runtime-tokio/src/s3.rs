@@ -15,7 +15,8 @@ use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore as _, PutOptions, RetryConfig};
-use sandplane_runtime::{ObjectBody, ObjectInfo, ObjectPage, ObjectStore, StoreError};
+use parking_lot::Mutex;
+use sandplane_runtime::{ObjectBody, ObjectInfo, ObjectPage, ObjectStore, PutObserver, StoreError};
 use url::Url;
 
 use crate::s3_http::S3HttpClient;
@@ -171,11 +172,30 @@ impl S3Store {
 #[async_trait]
 impl ObjectStore for S3Store {
     async fn put(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
+        self.put_with_observer(key, data, Arc::new(drop)).await
+    }
+
+    async fn put_with_observer(
+        &self,
+        key: &str,
+        data: Bytes,
+        observer: PutObserver,
+    ) -> Result<(), StoreError> {
         let path = parse_key(key)?;
+        // Repeats run concurrently, so only the furthest attempt counts.
+        let (length, max_bytes) = (data.len() as u64, Mutex::new(0));
+        let observer: PutObserver = Arc::new(move |byte_count| {
+            let mut max_bytes = max_bytes.lock();
+            if byte_count.min(length) > *max_bytes {
+                *max_bytes = byte_count.min(length);
+                observer(*max_bytes);
+            }
+        });
         let create_attempt = |watch| {
             let (bucket, path, data) = (self.bucket.clone(), path.clone(), data.clone());
             let mut options = PutOptions::default();
             options.extensions.insert(watch);
+            options.extensions.insert(observer.clone());
             let attempt = async move { bucket.put_opts(&path, data.into(), options).await };
             attempt.map_ok(drop).map_err(convert_error).boxed()
         };

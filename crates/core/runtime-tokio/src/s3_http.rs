@@ -30,6 +30,7 @@ use sandplane_runtime::StoreError;
 use crate::S3Config;
 use crate::body_buffer::copy_body;
 use crate::s3_listing::remove_foreign_keys;
+use crate::s3_progress::report_put_progress;
 use crate::s3_response::{check_content_range, check_response, classify_error_response};
 use crate::server::PROGRESS_HEADER;
 use crate::spare_connections::SpareConnector;
@@ -150,7 +151,13 @@ impl S3HttpClient {
         request.headers_mut().insert(PROGRESS_HEADER, HeaderValue::from(1));
         let watch: StallWatch = request.extensions_mut().remove().unwrap_or_default();
         watch.0.uri.get_or_init(|| request.uri().clone());
-        let result = self.send_until_stalled(request, &watch).await;
+        let connection = capture_connection(&mut request);
+        let reports = report_put_progress(&mut request, connection.clone());
+        let result = tokio::select! {
+            biased;
+            result = self.read_response(request, &connection, &watch) => result,
+            never = reports => match never {},
+        };
         if !result.as_ref().is_ok_and(|response| response.status().is_success()) {
             watch.0.idle_samples.store(u32::MAX, Ordering::Relaxed);
         }
@@ -173,11 +180,20 @@ impl S3HttpClient {
         watch: &StallWatch,
     ) -> Result<Response<Bytes>, StoreError> {
         let connection = capture_connection(&mut request);
+        self.read_response(request, &connection, watch).await
+    }
+
+    async fn read_response(
+        &self,
+        request: HttpRequest,
+        connection: &CaptureConnection,
+        watch: &StallWatch,
+    ) -> Result<Response<Bytes>, StoreError> {
         let response = async {
-            let (parts, body) = self.read_head(request, &connection).await?.into_parts();
+            let (parts, body) = self.read_head(request, connection).await?.into_parts();
             Ok(Response::from_parts(parts, read_body(body).await?))
         };
-        self.await_progress(response, &connection, watch).await
+        self.await_progress(response, connection, watch).await
     }
 
     /// Awaits `response` while `connection` makes progress.

@@ -314,10 +314,12 @@ impl Connection {
 pub struct ProgressReporter(SocketHandle);
 
 impl ProgressReporter {
-    /// Sends `102 Processing`. Call it only from the request's handler, before that returns, and
-    /// abandon the request after an error.
-    pub fn report_progress(&self) -> io::Result<()> {
+    /// Sends `102 Processing` with the body's `consumed_bytes`. Call it only from the request's
+    /// handler, before that returns, and abandon the request after an error.
+    pub fn report_progress(&self, consumed_bytes: u64) -> io::Result<()> {
         // hyper has no API for interim responses. It writes nothing while it polls the handler.
-        self.0.write_now(b"HTTP/1.1 102 Processing\r\n\r\n")
+        let head =
+            format!("HTTP/1.1 102 Processing\r\n{PROGRESS_HEADER}: {consumed_bytes}\r\n\r\n");
+        self.0.write_now(head.as_bytes())
     }
 }

@@ -21,6 +21,8 @@ struct Socket {
     stream: TcpStream,
     /// Bytes read plus bytes written.
     byte_count: u64,
+    /// Bytes written since the last read. On a client, they all belong to the open request.
+    unanswered_bytes: u64,
     /// See [`SocketHandle::require_shutdown`].
     is_shutdown_required: bool,
     pooling: Pooling,
@@ -55,7 +57,13 @@ impl SharedStream {
     }
 
     pub(crate) fn with_pooling(stream: TcpStream, pooling: Pooling) -> Self {
-        let socket = Socket { stream, byte_count: 0, is_shutdown_required: false, pooling };
+        let socket = Socket {
+            stream,
+            byte_count: 0,
+            unanswered_bytes: 0,
+            is_shutdown_required: false,
+            pooling,
+        };
         Self(Arc::new(Mutex::new(socket)))
     }
 
@@ -86,6 +94,14 @@ impl SocketHandle {
         let socket = socket.lock();
         let unacknowledged_bytes = count_unacknowledged_bytes(&socket.stream);
         Some(SocketProgress { byte_count: socket.byte_count, unacknowledged_bytes })
+    }
+
+    /// Returns how many of the bytes written since the last read the peer has acknowledged.
+    pub(crate) fn count_delivered_bytes(&self) -> Option<u64> {
+        let socket = self.0.upgrade()?;
+        let socket = socket.lock();
+        let unacknowledged_bytes = count_unacknowledged_bytes(&socket.stream).try_into().ok()?;
+        socket.unanswered_bytes.checked_sub(unacknowledged_bytes)
     }
 
     /// Returns whether sent data is being retransmitted. A peer that only does not read causes none.
@@ -159,6 +175,7 @@ impl AsyncRead for SharedStream {
         let filled_before = buffer.filled().len();
         ready!(Pin::new(&mut socket.stream).poll_read(context, buffer))?;
         socket.byte_count += (buffer.filled().len() - filled_before) as u64;
+        socket.unanswered_bytes = 0;
         Poll::Ready(Ok(()))
     }
 }
@@ -180,6 +197,7 @@ impl AsyncWrite for SharedStream {
         let mut socket = self.0.lock();
         let written = ready!(Pin::new(&mut socket.stream).poll_write_vectored(context, slices))?;
         socket.byte_count += written as u64;
+        socket.unanswered_bytes += written as u64;
         Poll::Ready(Ok(written))
     }
 

@@ -253,3 +253,35 @@ async fn request_takes_a_spare_connection_and_spares_are_replaced() {
     drop(client);
     assert!(!has_request(&replacement).await, "a dropped client closes its spare connections");
 }
+
+#[tokio::test]
+async fn open_put_reports_only_its_own_acknowledged_bytes() {
+    const READ_BYTES: u64 = 1 << 20;
+    const OBJECT_BYTES: usize = 96 << 20;
+    let read_prefix = async |body: Body| {
+        let (mut chunks, mut byte_count) = (body.into_data_stream(), 0);
+        while byte_count < READ_BYTES {
+            byte_count += chunks.next().await.unwrap().unwrap().len() as u64;
+        }
+        pending::<()>().await;
+    };
+    let read_body = async |body: Body| {
+        body.into_data_stream().count().await;
+        [(header::ETAG, "\"1\"")]
+    };
+    let router = Router::new().route("/bucket/partial", put(read_prefix)).fallback(read_body);
+    let client = start_server(router, Duration::from_secs(600));
+    // The next PUT reuses the connection of this one.
+    upload_object(&client, OBJECT_BYTES).await;
+    let (sender, mut receiver) = tokio::sync::mpsc::channel(1024);
+    let observer = Arc::new(move |byte_count| sender.try_send(byte_count).unwrap());
+    tokio::spawn(async move {
+        client.put_with_observer("partial", vec![0; OBJECT_BYTES].into(), observer).await
+    });
+    let mut byte_count = 0;
+    while byte_count < READ_BYTES {
+        let report = tokio::time::timeout(Duration::from_secs(60), receiver.recv());
+        byte_count = report.await.unwrap().unwrap();
+    }
+    assert!(byte_count < OBJECT_BYTES as u64, "{byte_count}");
+}

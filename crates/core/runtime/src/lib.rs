@@ -12,7 +12,8 @@ mod transport;
 
 pub use disk::{Disk, DiskSpace, File};
 pub use object_store::{
-    DEFAULT_SPARE_CONNECTIONS, ObjectBody, ObjectInfo, ObjectPage, ObjectStore, StoreError,
+    DEFAULT_SPARE_CONNECTIONS, ObjectBody, ObjectInfo, ObjectPage, ObjectStore, PutObserver,
+    StoreError,
 };
 pub use retry::{Backoff, HedgeConfig, HedgePolicy, HedgedCall};
 pub use sandplane_lifecycle::Instant;

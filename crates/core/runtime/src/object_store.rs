@@ -1,6 +1,7 @@
 //! The subset of S3 that snapshots use.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -54,12 +55,25 @@ pub struct ObjectPage {
 /// it before its end closes its connection.
 pub type ObjectBody = BoxFuture<'static, Result<Bytes, StoreError>>;
 
+/// Receives estimates of how many bytes of an open PUT have reached the store. Each is higher than
+/// the previous one, and at most the object's length.
+pub type PutObserver = Arc<dyn Fn(u64) + Send + Sync>;
+
 /// One bucket. Each call is one request: it is not retried, and it fails when it stalls, never
 /// because of its age, so callers add no timeout.
 #[async_trait]
 pub trait ObjectStore: Send + Sync {
     /// Atomically and durably stores `data` under `key`.
     async fn put(&self, key: &str, data: Bytes) -> Result<(), StoreError>;
+    /// Like [`Self::put`], and reports the progress to the observer if this store can measure it.
+    async fn put_with_observer(
+        &self,
+        key: &str,
+        data: Bytes,
+        _: PutObserver,
+    ) -> Result<(), StoreError> {
+        self.put(key, data).await
+    }
     /// Requests the non-empty `range` of an object, or all of it, and returns at the first byte of
     /// the response. A range is cut at the object's end. The body is unverified: it can be corrupt
     /// or truncated, and it fails only with [`StoreError::Failed`].

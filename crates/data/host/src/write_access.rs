@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sandplane_runtime::{
-    Backoff, Instant, ObjectBody, ObjectPage, ObjectStore, Runtime, StoreError,
+    Backoff, Instant, ObjectBody, ObjectPage, ObjectStore, PutObserver, Runtime, StoreError,
 };
 
 use crate::host::Host;
@@ -18,8 +18,11 @@ use crate::host::Host;
 /// A probe needs the store's id, which arrives with the first heartbeat reply.
 const INITIAL_PROBE_DELAY: Duration = Duration::from_millis(20);
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(2);
-/// Writes are stalled if a PUT has been open for this long, and none has succeeded in that time.
+/// Writes are stalled if a PUT has made no progress for this long, and none has succeeded in that time.
 const PUT_STALL_TIMEOUT: Duration = Duration::from_secs(55);
+
+/// The time of a PUT's latest progress, shared with its observer.
+type ProgressTime = Arc<Mutex<Instant>>;
 
 /// A store that remembers the latest verdict on a PUT, and the PUTs that await one.
 pub(crate) struct WriteAccess {
@@ -27,8 +30,8 @@ pub(crate) struct WriteAccess {
     /// `None` until a PUT has succeeded or was denied.
     verdict: Mutex<Option<Result<(), StoreError>>>,
     runtime: Runtime,
-    /// The start times of the open PUTs, by ascending numbers.
-    put_starts: Mutex<BTreeMap<u64, Instant>>,
+    /// The times of each open PUT's start and latest progress, by ascending numbers.
+    put_starts: Mutex<BTreeMap<u64, (Instant, ProgressTime)>>,
     last_success_time: Mutex<Instant>,
 }
 
@@ -53,22 +56,24 @@ impl WriteAccess {
         }
     }
 
-    fn record_put_start(&self) -> OpenPut<'_> {
+    fn record_put_start(&self, progress_time: ProgressTime) -> OpenPut<'_> {
         let mut starts = self.put_starts.lock();
         let number = starts.last_key_value().map_or(0, |(number, _)| number + 1);
-        starts.insert(number, self.runtime.now());
+        starts.insert(number, (self.runtime.now(), progress_time));
         OpenPut(self, number)
     }
 
     /// Returns the age of the oldest open PUT, or zero. A store that swallows PUTs fails none of them.
     pub(crate) fn get_oldest_put_age(&self) -> Duration {
         let starts = self.put_starts.lock();
-        starts.values().next().map_or(Duration::ZERO, |&start| self.runtime.now() - start)
+        starts.values().next().map_or(Duration::ZERO, |&(start, _)| self.runtime.now() - start)
     }
 
     pub(crate) fn are_puts_stalled(&self) -> bool {
-        let last_success_time = *self.last_success_time.lock();
-        self.get_oldest_put_age().min(self.runtime.now() - last_success_time) > PUT_STALL_TIMEOUT
+        let is_expired =
+            |time: &Mutex<Instant>| *time.lock() + PUT_STALL_TIMEOUT < self.runtime.now();
+        is_expired(&self.last_success_time)
+            && self.put_starts.lock().values().any(|(_, progress_time)| is_expired(progress_time))
     }
 
     /// Returns the store's answer if the latest verdict is a denial.
@@ -80,8 +85,23 @@ impl WriteAccess {
 #[async_trait]
 impl ObjectStore for WriteAccess {
     async fn put(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
-        let _open_put = self.record_put_start();
-        let result = self.store.put(key, data).await;
+        self.put_with_observer(key, data, Arc::new(drop)).await
+    }
+
+    async fn put_with_observer(
+        &self,
+        key: &str,
+        data: Bytes,
+        observer: PutObserver,
+    ) -> Result<(), StoreError> {
+        let (runtime, progress_time) =
+            (self.runtime.clone(), Arc::new(Mutex::new(self.runtime.now())));
+        let _open_put = self.record_put_start(progress_time.clone());
+        let record_progress = move |byte_count| {
+            *progress_time.lock() = runtime.now();
+            observer(byte_count);
+        };
+        let result = self.store.put_with_observer(key, data, Arc::new(record_progress)).await;
         if result.is_ok() {
             *self.last_success_time.lock() = self.runtime.now();
         }

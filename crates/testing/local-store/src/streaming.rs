@@ -124,7 +124,8 @@ impl UploadPacer<'_> {
             self.counted_bytes = passed_bytes;
             if Instant::now() >= self.next_report_time {
                 self.next_report_time = Instant::now() + PROGRESS_INTERVAL;
-                let report = self.reporter.iter().try_for_each(ProgressReporter::report_progress);
+                let report =
+                    self.reporter.iter().try_for_each(|it| it.report_progress(passed_bytes));
                 report.map_err(|error| s3_error!(IncompleteBody, "client is gone: {error}"))?;
             }
             if is_reached {

@@ -15,10 +15,12 @@ pub(crate) fn create_pause_histogram() -> Histogram {
 }
 
 pub(crate) fn register_upload_metrics(registry: &mut Registry, host: &Host, state: &HostState) {
-    let now = host.runtime.now();
     let unsaved_age = compute_max_age(host, state, VmMachine::get_unsaved_since);
-    let pending_bytes: u64 =
-        describe_uploads(state, now).map(|it| it.total_bytes - it.done_bytes).sum();
+    let pending_bytes: u64 = (state.vms.values())
+        .filter(|slot| slot.machine.lock().get_upload_start().is_some())
+        .map(|slot| slot.upload_handle.get_status())
+        .map(|status| status.captured_bytes - status.stored_bytes)
+        .sum();
     registry.register(
         "upload_pending_bytes",
         "Uncompressed bytes that the uploads in flight have yet to store",
@@ -49,7 +51,9 @@ fn describe_uploads(state: &HostState, now: Instant) -> impl Iterator<Item = Upl
     state.vms.values().filter_map(move |slot| {
         let age = now - slot.machine.lock().get_upload_start()?;
         let status = slot.upload_handle.get_status();
-        let (total_bytes, done_bytes) = (status.captured_bytes, status.stored_bytes);
+        let total_bytes = status.captured_bytes;
+        let done_bytes =
+            total_bytes.min(status.stored_bytes + slot.upload_handle.estimate_sent_bytes());
         Some(UploadProgress { session: slot.key.session.clone(), total_bytes, done_bytes, age })
     })
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use sandplane_runtime::{ObjectBody, ObjectPage, ObjectStore, StoreError};
+use sandplane_runtime::{ObjectBody, ObjectPage, ObjectStore, PutObserver, StoreError};
 
 use crate::check_listable_name;
 
@@ -56,7 +56,16 @@ impl EscapingStore {
 #[async_trait]
 impl ObjectStore for EscapingStore {
     async fn put(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
-        self.0.put(escape_key(key).as_deref().unwrap_or(key), data).await
+        self.put_with_observer(key, data, Arc::new(drop)).await
+    }
+
+    async fn put_with_observer(
+        &self,
+        key: &str,
+        data: Bytes,
+        observer: PutObserver,
+    ) -> Result<(), StoreError> {
+        self.0.put_with_observer(escape_key(key).as_deref().unwrap_or(key), data, observer).await
     }
 
     async fn start_get(

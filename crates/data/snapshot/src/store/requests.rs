@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, Either, select};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use sandplane_runtime::{Backoff, CpuWork, Instant, StoreError};
+use sandplane_runtime::{Backoff, CpuWork, Instant, PutObserver, StoreError};
 use sandplane_testpoint::record_coverage;
 
 use crate::engine::Shared;
@@ -192,8 +192,17 @@ impl<'a> Operation<'a> {
 
     /// Sends one PUT request.
     pub(crate) async fn put(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
+        self.put_with_observer(key, data, Arc::new(drop)).await
+    }
+
+    pub(crate) async fn put_with_observer(
+        &self,
+        key: &str,
+        data: Bytes,
+        observer: PutObserver,
+    ) -> Result<(), StoreError> {
         let length = data.len() as u64;
-        self.send(self.engine.store.put(key, data.clone())).await?;
+        self.send(self.engine.store.put_with_observer(key, data.clone(), observer)).await?;
         self.engine.stats.lock().uploaded_bytes += length;
         if let Some(cache) = &self.engine.cache {
             cache.write_range(key, 0, data);

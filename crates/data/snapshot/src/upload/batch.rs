@@ -129,7 +129,7 @@ impl Upload<'_> {
             let (outcome, data, permit) =
                 self.operation.compute(CpuWork::Compress(batch_bytes), job).await;
             if let Some(pack) = &outcome.new_pack
-                && !self.put_pack(pack, data, permit, &mut backoff).await?
+                && !self.put_pack(pack, data, batch_bytes, permit, &mut backoff).await?
             {
                 record_coverage("snapshot_pack_rebuilt");
                 continue;
@@ -150,6 +150,7 @@ impl Upload<'_> {
         &self,
         pack: &PackPages,
         data: Bytes,
+        batch_bytes: u64,
         permit: Permit,
         backoff: &mut Backoff,
     ) -> Result<bool, AttemptError> {
@@ -160,7 +161,8 @@ impl Upload<'_> {
         while let Some((data, mut permit)) = buffer.take() {
             permit.acquire_slot().await;
             let start_time = engine.runtime.now();
-            match self.operation.put(&key, data.clone()).await {
+            let observer = self.queued.handle.create_put_observer(batch_bytes, data.len() as u64);
+            match self.operation.put_with_observer(&key, data.clone(), observer).await {
                 Err(error) if !is_bug_planted("r8_failed_put_counts_as_stored") => {
                     failure_count += 1;
                     permit.record_failure();

@@ -1,9 +1,11 @@
 //! The priority and the progress of one upload, shared with the code that started it.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use sandplane_lifecycle::UploadPriority;
+use sandplane_runtime::PutObserver;
 use sandplane_vm::VmError;
 use tokio::sync::Notify;
 
@@ -25,6 +27,8 @@ pub struct UploadHandle(Arc<State>);
 #[derive(Debug, Default)]
 struct State {
     status: Mutex<UploadStatus>,
+    /// For each open PUT, the uncompressed size of the part that has reached the store.
+    sent_bytes: Mutex<Vec<Weak<AtomicU64>>>,
     /// The latest error of a capture whose reads keep failing.
     capture_error: Mutex<Option<VmError>>,
     capture_error_signal: Notify,
@@ -34,6 +38,23 @@ impl UploadHandle {
     /// Returns the upload's current state.
     pub fn get_status(&self) -> UploadStatus {
         *self.0.status.lock()
+    }
+
+    /// Estimates the part of the capture that open PUTs have sent. It falls when one of them ends.
+    pub fn estimate_sent_bytes(&self) -> u64 {
+        let counters = self.0.sent_bytes.lock();
+        counters.iter().filter_map(Weak::upgrade).map(|it| it.load(Ordering::Relaxed)).sum()
+    }
+
+    /// Counts the PUT of a pack that encodes `batch_bytes`, until the observer is dropped.
+    pub(super) fn create_put_observer(&self, batch_bytes: u64, pack_bytes: u64) -> PutObserver {
+        let counter = Arc::new(AtomicU64::new(0));
+        let mut counters = self.0.sent_bytes.lock();
+        counters.retain(|it| it.strong_count() > 0);
+        counters.push(Arc::downgrade(&counter));
+        Arc::new(move |byte_count| {
+            counter.store(byte_count * batch_bytes / pack_bytes, Ordering::Relaxed)
+        })
     }
 
     /// Returns the next error of a capture whose reads keep failing. The upload retries them without
