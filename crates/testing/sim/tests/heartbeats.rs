@@ -175,7 +175,12 @@ fn restarted_host_is_not_drained_before_its_first_grant() {
 }
 
 /// Returns whether a guest answers throughout a partition that ends 0.2 s within the stated margin.
-fn does_guest_outlast_partition(seed: u64, planted_bug: Option<&'static str>) -> bool {
+/// With `has_silent_replica`, one replica is cut off from every node, also after the partition.
+fn does_guest_outlast_partition(
+    seed: u64,
+    has_silent_replica: bool,
+    planted_bug: Option<&'static str>,
+) -> bool {
     run_test(seed, planted_bug, async |cluster| {
         let (world, timeouts) = (cluster.world(), Timeouts::default());
         let client = cluster.create_client(cluster.client_runtime());
@@ -184,6 +189,8 @@ fn does_guest_outlast_partition(seed: u64, planted_bug: Option<&'static str>) ->
         world.sleep(5 * SECOND + SECOND / 8 * seed as u32).await;
         let host = cluster.get_machine(Node::Host(1));
         cluster.allow_lease_expiry();
+        let replica = cluster.get_machine(Node::Replica(seed as usize % 3 + 1));
+        world.network().set_isolated(replica, has_silent_replica);
         world.network().set_isolated(host, true);
         world.sleep(timeouts.lease_duration - timeouts.heartbeat_interval() - SECOND / 5).await;
         world.network().set_isolated(host, false);
@@ -200,7 +207,14 @@ fn does_guest_outlast_partition(seed: u64, planted_bug: Option<&'static str>) ->
 #[test]
 fn partition_within_the_margin_of_the_lease_freezes_no_vm() {
     let count_freezes =
-        |bug| (0..20).filter(|&seed| !does_guest_outlast_partition(seed, bug)).count();
+        |bug| (0..20).filter(|&seed| !does_guest_outlast_partition(seed, false, bug)).count();
     assert_eq!(count_freezes(None), 0);
     assert_ne!(count_freezes(Some("r21_waits_for_next_heartbeat")), 0);
+}
+
+#[test]
+fn silent_replica_does_not_delay_the_grant_after_a_partition() {
+    let failed_seeds: Vec<_> =
+        (0..60).filter(|&seed| !does_guest_outlast_partition(seed, true, None)).collect();
+    assert_eq!(failed_seeds, [0; 0]);
 }

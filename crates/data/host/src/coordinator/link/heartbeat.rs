@@ -37,6 +37,8 @@ pub(super) async fn send_heartbeats(link: Arc<CoordinatorLink>) -> Fenced {
     let mut first_share = Some(runtime.random_u64() as f64 / u64::MAX as f64);
     // Ends any wait for the next heartbeat, once for each grant.
     let mut reconnection = pin!(Fuse::terminated());
+    // The replica that has just ended a silence. Any other may still be unreachable.
+    let mut reachable_index = None;
     loop {
         let (timeouts, retry_interval) = {
             let state = link.state.lock();
@@ -47,7 +49,9 @@ pub(super) async fn send_heartbeats(link: Arc<CoordinatorLink>) -> Fenced {
         let wall_times = link.read_wall_times().await;
         let last_sent_at = runtime.now();
         let silence = last_sent_at - last_reply_at;
-        let index = *unanswered_index.insert(select_replica(link, unanswered_index));
+        let index =
+            reachable_index.take().unwrap_or_else(|| select_replica(link, unanswered_index));
+        unanswered_index = Some(index);
         // An earlier request may have been lost in a partition that has since ended, and would hold
         // this heartbeat back for another interval.
         if silence > timeouts.heartbeat_interval() * 3 / 2
@@ -59,7 +63,7 @@ pub(super) async fn send_heartbeats(link: Arc<CoordinatorLink>) -> Fenced {
             match link.call_or_leave(index, HostRequest::Heartbeat { silence }, timeout).await? {
                 HostReply::Heartbeat(reply) => {
                     link.locate_leader(index);
-                    Ok((reply, wall_times))
+                    Ok((index, reply, wall_times))
                 }
                 reply => Err(reject_reply(&reply)),
             }
@@ -71,10 +75,13 @@ pub(super) async fn send_heartbeats(link: Arc<CoordinatorLink>) -> Fenced {
             let wait = runtime.timeout(next_send_at - runtime.now(), calls.wait_for_result());
             let result = select_biased! {
                 result = wait.fuse() => result,
-                () = reconnection => break,
+                index = reconnection => {
+                    reachable_index = Some(index);
+                    break;
+                }
             };
             match result {
-                Ok((sent_at, Ok((reply, wall_times)))) => {
+                Ok((sent_at, Ok((reply_index, reply, wall_times)))) => {
                     (backoff, is_failing, last_reply_at) = (None, false, runtime.now());
                     unanswered_index.take_if(|_| sent_at == last_sent_at);
                     let granted_timeouts = reply.timeouts;
@@ -85,10 +92,12 @@ pub(super) async fn send_heartbeats(link: Arc<CoordinatorLink>) -> Fenced {
                         link.grant_signal.notify_one();
                         calls.cancel_before(sent_at);
                     } else if sent_at == last_sent_at {
+                        reachable_index = Some(reply_index);
                         break;
                     }
                     // The newest heartbeat will get no grant, but one that is sent now can.
                     if silence >= timeouts.silence_before(LeaseState::Suspect) {
+                        reachable_index = Some(reply_index);
                         break;
                     }
                 }
@@ -105,7 +114,7 @@ pub(super) async fn send_heartbeats(link: Arc<CoordinatorLink>) -> Fenced {
                         backoff.get_or_insert_with(|| Backoff::new(INITIAL_RETRY_DELAY, max_delay));
                     select_biased! {
                         () = backoff.wait(runtime).fuse() => {}
-                        () = reconnection => {}
+                        index = reconnection => reachable_index = Some(index),
                     }
                     break;
                 }
@@ -146,8 +155,8 @@ fn apply_reply(link: &CoordinatorLink, reply: HeartbeatReply, sent_at: Instant) 
     is_granted
 }
 
-/// A reply, with the wall times of its heartbeat.
-type HeartbeatResult = Result<(HeartbeatReply, WallTimes), RequestFailure>;
+/// A replica's index and its reply, with the wall times of the heartbeat.
+type HeartbeatResult = Result<(usize, HeartbeatReply, WallTimes), RequestFailure>;
 
 /// The heartbeats that still wait for their replies, oldest first, with the times of their sending.
 #[derive(Default)]
