@@ -16,5 +16,7 @@ heartbeats would load the replicas, most of all during a quorum loss, and a long
 **What remains.** A grant takes up to 80 ms and a few round trips after the partition's end, which the margin
 does not cover if the partition also began just before a heartbeat.
 
+One further cause is fixed: see `heartbeat-after-partition-goes-to-silent-replica.md`.
+
 **Tests.** `partition_within_the_margin_of_the_lease_freezes_no_vm`, and the cases `core/partition_below_lease_freezes_vms` and
 `core/partition_within_lease_freezes_vm`.

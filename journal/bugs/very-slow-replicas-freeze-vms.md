@@ -7,6 +7,18 @@ Found by a model that wrote none of the code, testing the fixes for slow links.
 **Likely cause, from reading.** The connector's measurement, two measurements by the replica, the pre-vote, the vote and
 the first append run in sequence, and most need a new connection, which takes three round trips with TLS.
 
+**Measured.** In two failing runs the replicas slowed their clocks 60 to 70 s after the rise, and the leader began to renew the
+lease after about 145 s.
+
+**Failed attempt.** Three changes together:
+
+1. The second measurement used a query that was already open, not a new connection.
+2. After a sudden rise, a follower withheld its pre-votes for two election timeouts, so that the leader could reconnect.
+3. Replies to pings from every replica reset a heartbeat's `silence`, so that the first quorum round could grant.
+
+The clocks slowed after at most 53 s, but five of six runs still froze the VM, with 2 to 58 failed requests (before: two of three runs, with 59).
+The changes can delay an election or an expiry, so they were removed. Which step takes the remaining time was not traced.
+
 **Not tried.** Slowing the clock after one measurement would save up to 30 s, but one late reply at the end of an ordinary
 partition would then delay its election. One stream to each peer for all calls would remove the handshakes.
 
