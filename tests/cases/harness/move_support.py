@@ -36,3 +36,17 @@ def move_bucket(cluster, overlooked_names=()):
 
 def get_store_id(cluster):
     return cluster.call_api("GET", "cluster").json.get("store_id")
+
+
+def restart_store(cluster, volume_name):
+    volume = cluster.directory / volume_name
+    volume.mkdir(exist_ok=True)
+    cluster.store.stop_process(signal.SIGTERM)
+    cluster.store.set_flag("--data-dir", volume)
+    cluster.store.start_process()
+
+
+def restart_replica(node, *flags):
+    node.stop_process(signal.SIGTERM)
+    node.start_process(*flags)
+    assert node.wait_until_ready(), f"{node.name} is not ready with flags={flags}"

@@ -8,27 +8,13 @@ Expected: "an unmounted volume only delays work", so the session has both writes
 With --control the coordinator is restarted without the flag before the second fault, which no document asks for.
 """
 
-import signal
 import sys
 import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import Cluster, check_equal, run_case, wait_until
-
-
-def restart_store(cluster, volume_name):
-    volume = cluster.directory / volume_name
-    volume.mkdir(exist_ok=True)
-    cluster.store.stop_process(signal.SIGTERM)
-    cluster.store.set_flag("--data-dir", volume)
-    cluster.store.start_process()
-
-
-def restart_replica(node, *flags):
-    node.stop_process(signal.SIGTERM)
-    node.start_process(*flags)
-    assert node.wait_until_ready(), f"{node.name} is not ready with flags={flags}"
+from harness.move_support import restart_replica, restart_store
 
 
 def check_unmounted_volume():

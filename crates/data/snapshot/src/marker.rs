@@ -42,6 +42,11 @@ impl SnapshotEngine {
         }
     }
 
+    /// Returns the latest id of [`Self::set_store_id`].
+    pub fn get_store_id(&self) -> Option<StoreId> {
+        *self.shared.store_binding.id.lock()
+    }
+
     /// Writes the marker of `id`, which must not be committed yet: a marker in a store that has lost
     /// its contents makes every snapshot verifiably corrupt.
     pub async fn write_cluster_marker(&self, id: StoreId) -> Result<(), StallError> {
@@ -110,7 +115,7 @@ impl SnapshotEngine {
     }
 
     /// Returns whether the cluster's store has the manifest of `snapshot`. It retries until the store
-    /// answers, and has the marker before and after that.
+    /// answers, and has the same marker before and after that.
     pub async fn wait_for_manifest_lookup(&self, snapshot: &SnapshotRef) -> bool {
         let (key, operation) =
             (self.shared.keys.format_manifest_key(snapshot), Operation::new(&self.shared));
@@ -122,9 +127,11 @@ impl SnapshotEngine {
         self.shared.store_binding.id_signal.wait_until_set().await;
         let mut backoff = self.shared.create_backoff();
         loop {
+            let store_id = self.get_store_id();
             if operation.probe_marker().await == Ok(true)
                 && let Ok(is_present) = find_manifest().await
                 && operation.probe_marker().await == Ok(true)
+                && self.get_store_id() == store_id
             {
                 return is_present;
             }

@@ -120,6 +120,8 @@ pub enum Observation {
         /// Whether the store has the manifest.
         is_present: bool,
     },
+    /// The cluster's store has a new id, and may lack what was uploaded under the previous one.
+    StoreReplaced,
     /// `Destroy` succeeded.
     Destroyed {
         /// Whether the driver verified that the VM's process has ended.
@@ -180,7 +182,7 @@ pub struct VmMachine {
     is_recorded_upload_running: bool,
     /// The newest upload that was completely stored, whether it has been recorded or stopped since.
     last_stored: Option<Upload>,
-    /// The snapshot of an earlier agent, until this agent has found it in the cluster's store.
+    /// The newest snapshot of an earlier agent or store id, until it is found in the cluster's store.
     unconfirmed_id: Option<crate::SnapshotId>,
     upload_count: u64,
     checkpoints: Checkpoints,
@@ -408,6 +410,7 @@ impl VmMachine {
             Observation::EarlierUploadChecked { is_present } => {
                 self.record_upload_check(is_present)
             }
+            Observation::StoreReplaced => self.record_store_replacement(),
             Observation::Destroyed { is_exit_verified } => {
                 self.was_found |= is_exit_verified;
                 self.process = Process::Destroyed;

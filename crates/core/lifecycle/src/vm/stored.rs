@@ -79,19 +79,33 @@ impl VmMachine {
         });
     }
 
-    /// Returns the snapshot whose report waits until the agent has found it in the cluster's store. The
-    /// earlier agent that uploaded it may have used another store.
+    /// Returns the snapshot whose report waits until the agent has found it in the cluster's store. An
+    /// earlier agent may have uploaded it to another store, or the store was replaced since.
     pub fn get_unconfirmed_snapshot(&self) -> Option<SnapshotRef> {
         let saved_id = self.assignment()?.saved_id();
-        let is_unconfirmed = |id| Some(id) == self.unconfirmed_id && Some(id) != saved_id;
+        // The final report of a saved snapshot would still destroy a VM that can replace it.
+        let is_unconfirmed = |id| {
+            Some(id) <= self.unconfirmed_id
+                && (Some(id) != saved_id || self.process != Process::Exited)
+        };
         let upload = self.upload.as_ref().filter(|it| is_unconfirmed(it.id))?;
         let origin = SnapshotOrigin::Session { session: self.key.session.clone(), id: upload.id };
         Some(SnapshotRef { origin, manifest: upload.manifest.clone()? })
     }
 
+    /// Makes each snapshot that this agent has begun to upload wait for a lookup.
+    pub(super) fn record_store_replacement(&mut self) {
+        self.unconfirmed_id = self.upload.iter().chain(&self.last_stored).map(|it| it.id).max();
+    }
+
     pub(super) fn record_upload_check(&mut self, is_present: bool) {
         if !is_present && self.get_unconfirmed_snapshot().is_some() {
-            self.upload = None;
+            self.last_stored = None;
+            self.end_upload();
+            // A store that has lost this snapshot has lost its parent too.
+            if self.process != Process::Exited {
+                self.record_damage();
+            }
         }
         self.unconfirmed_id = None;
     }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use sandplane_lifecycle::{AssignmentUpdate, Instant, LogIndex, Timeouts, VmEvent, VmReport};
+use sandplane_lifecycle::{
+    AssignmentUpdate, Instant, LogIndex, Observation, Timeouts, VmEvent, VmReport,
+};
 use sandplane_testpoint::record_coverage;
 
 use crate::coordinator::inventory::record_committed_report;
@@ -28,6 +30,14 @@ impl LinkHandler for Host {
     }
 
     fn record_store_id(&self, id: sandplane_lifecycle::StoreId) {
+        let state = self.state.lock();
+        if self.engine.get_store_id().is_some_and(|previous_id| previous_id < id) {
+            // No queued report of a snapshot may be sent with the new id.
+            for (key, slot) in &state.vms {
+                self.observe(slot, Observation::StoreReplaced);
+                self.link.update_vm(key, VmReports::default());
+            }
+        }
         self.engine.set_store_id(id);
     }
 

@@ -66,10 +66,7 @@ pub(crate) async fn check_earlier_upload(host: Arc<Host>, snapshot: SnapshotRef)
     let is_present = host.engine.wait_for_manifest_lookup(&snapshot).await;
     if !is_present {
         let origin = snapshot.origin;
-        tracing::warn!(
-            ?origin,
-            "the cluster's store lacks a snapshot that an earlier agent uploaded"
-        );
+        tracing::warn!(?origin, "the cluster's store lacks a snapshot that this host has uploaded");
     }
     Observation::EarlierUploadChecked { is_present }
 }

@@ -92,7 +92,7 @@ impl VmTask {
         }
     }
 
-    /// Looks for an earlier agent's snapshot in the store, if the machine waits for that.
+    /// Looks for an uploaded snapshot in the store, if the machine waits for that.
     fn start_upload_check(&mut self) {
         let snapshot = self.slot.machine.lock().get_unconfirmed_snapshot();
         if let Some(snapshot) = snapshot.filter(|_| self.transfer.is_terminated()) {

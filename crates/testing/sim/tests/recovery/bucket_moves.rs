@@ -6,7 +6,7 @@ use bytes::Bytes;
 use sandplane_lifecycle::{ClusterState, SessionState, StoreId};
 use sandplane_sim::Node;
 
-use crate::backups::copy_store;
+use crate::backups::{copy_store, store_snapshot_after_copy};
 use crate::support::{Script, assert_result};
 
 const SETTLE_TIME: Duration = Duration::from_secs(200);
@@ -144,4 +144,25 @@ fn acceptance_binds_one_empty_store_also_across_restarts() {
         generations
     };
     assert_result(None, list_generations, vec![1, 1, 1, 2, 3]);
+}
+
+#[test]
+fn snapshot_that_an_accepted_empty_store_lacks_is_uploaded_again() {
+    let read_resumed_value = async |script: &Script| {
+        let cluster = &script.cluster;
+        script.create_idle_session(1).await;
+        store_snapshot_after_copy(script).await;
+        cluster.store().list_keys().iter().for_each(|key| drop(cluster.store().remove_object(key)));
+        let (network, host) = (cluster.world().network(), cluster.get_machine(Node::Host(1)));
+        for replica in cluster.list_replicas() {
+            network.partition(host, cluster.get_machine(replica));
+            cluster.restart_with_store_acceptance(replica, Some("true"));
+        }
+        script.wait_for_state(|state| state.store_id().is_some_and(|id| id.generation.0 > 0)).await;
+        network.heal();
+        cluster.world().sleep(SETTLE_TIME).await;
+        script.resume_on_host(2).await.unwrap();
+        script.read_value().await
+    };
+    assert_result(None, read_resumed_value, 2);
 }

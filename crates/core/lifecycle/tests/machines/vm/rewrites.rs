@@ -276,6 +276,29 @@ fn snapshot_of_an_earlier_agent_is_final_at_an_exit_unless_the_vm_has_run_since(
 }
 
 #[test]
+fn snapshot_is_looked_up_before_its_report_if_the_store_was_replaced() {
+    for (is_saved, is_present) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut agent =
+            if is_saved { save_before_read_back() } else { Agent::with_second_upload() };
+        if !is_saved {
+            agent.observe(Observation::Uploaded(MANIFEST));
+            agent.end_read_back(false);
+        }
+        agent.end_read_back(true);
+        let final_report = agent.get_pending_event();
+        assert!(matches!(final_report, Some(VmEvent::SnapshotStored(_))));
+        agent.observe(Observation::StoreReplaced);
+        assert_eq!(agent.get_pending_event(), None);
+        agent.observe(Observation::EarlierUploadChecked { is_present });
+        if is_present {
+            assert_eq!(agent.get_pending_event(), final_report);
+        } else {
+            assert!(agent.start_upload().is_rewrite);
+        }
+    }
+}
+
+#[test]
 fn checkpoints_of_a_frozen_vm_do_not_restart_its_read_back() {
     let mut agent = save_before_read_back();
     let plan = agent.machine.get_read_back_plan();

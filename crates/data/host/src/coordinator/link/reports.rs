@@ -65,13 +65,13 @@ async fn commit_batch(
     let first_index = link.state.lock().current_index;
     let send_batch = |index: usize, timeout| async move {
         let applied_index = link.state.lock().applied_index;
+        // An id that is confirmed after the selection says nothing about the selected snapshots.
+        let store_id = link.handler.upgrade().and_then(|handler| handler.get_confirmed_store_id());
         let reports = link.reports.select_batch(link.runtime.now());
         if !reports.is_empty() {
             if reports.iter().any(|report| report.event == VmEvent::Restored) {
                 confirm_reception(link, index, timeout).await?;
             }
-            let store_id =
-                link.handler.upgrade().and_then(|handler| handler.get_confirmed_store_id());
             link.call_or_leave(index, HostRequest::Report(reports.clone(), store_id), timeout)
                 .await?;
             if index != first_index {
