@@ -173,7 +173,7 @@ impl Transaction<'_> {
             VmEvent::Idle { resume_index } if resume_index == vm.resume_index => {
                 session.start_eviction(Eviction::Idle);
             }
-            VmEvent::Unsavable => session.mark_vm_unsavable(),
+            VmEvent::Unsavable => self.record_unsavable_vm(session),
             VmEvent::Exiting => session.start_eviction(Eviction::Exit),
             VmEvent::EvictionRefused(attempt)
                 if attempt == session.attempt && vm.eviction == Some(Eviction::Idle) =>

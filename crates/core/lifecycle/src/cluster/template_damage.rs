@@ -32,6 +32,11 @@ impl ClusterState {
         self.damaged_templates.get(name).is_some_and(|damage| damage.is_confirmed)
     }
 
+    /// Returns the log index of the report that the template of `session` is damaged.
+    pub(super) fn get_template_damage_index(&self, session: &Session) -> Option<LogIndex> {
+        Some(self.damaged_templates.get(session.get_template_name()?)?.report_index)
+    }
+
     pub(super) fn has_damaged_template(&self, session: &Session) -> bool {
         session.get_template_name().is_some_and(|name| self.is_template_damaged(name))
     }

@@ -8,7 +8,7 @@ use sandplane_testpoint::record_coverage;
 
 use super::session::{Contact, Eviction};
 use super::transaction::Transaction;
-use super::{LeaseState, Refusal, ResumeFence, ResumeOptions, Session};
+use super::{Integrity, LeaseState, Refusal, ResumeFence, ResumeOptions, Session};
 
 impl Session {
     /// Returns whether it is idle or dead although its host holds its VM, because that VM cannot be saved.
@@ -19,9 +19,9 @@ impl Session {
 
     /// Gives up the eviction of the leased VM, which is frozen for it. It waits while a rollback
     /// could replace that VM with a damaged snapshot.
-    pub(super) fn mark_vm_unsavable(&mut self) {
+    fn mark_vm_unsavable(&mut self) {
         let is_rollback_unsafe = self.is_unverified
-            || (self.saved().is_some_and(|it| !it.is_corrupt()) && self.has_suspect_parent());
+            || self.saved().is_some_and(|it| !it.is_corrupt() && it.integrity != Integrity::Intact);
         let Some(vm) = self.activated.as_mut().filter(|_| !is_rollback_unsafe) else { return };
         if vm.eviction.is_some_and(|eviction| eviction != Eviction::Exit) {
             record_coverage("unsavable_vm_kept");
@@ -39,6 +39,19 @@ impl Session {
 }
 
 impl Transaction<'_> {
+    /// Applies a host's report that it cannot save the VM of `session`. A snapshot that may need pages
+    /// of a damaged template is verified first, and the host repeats the report meanwhile.
+    pub(super) fn record_unsavable_vm(&self, session: &mut Session) {
+        if session.saved().is_some_and(|it| it.integrity == Integrity::Intact)
+            && session.extension().last_vm.is_template_suspect
+            && self.state.get_template_damage_index(session)
+                > Some(session.extension().verified_index)
+        {
+            session.request_verification(self.index());
+        }
+        session.mark_vm_unsavable();
+    }
+
     /// Makes `session` active on its unsavable VM, unless `options` accept a possible rollback or that
     /// VM's agent has no lease. Returns whether it did.
     pub(super) fn return_to_unsavable_vm(

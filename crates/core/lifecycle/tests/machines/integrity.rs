@@ -172,6 +172,22 @@ fn failed_create_reports_its_template_without_affecting_other_vms() {
 }
 
 #[test]
+fn unsavable_vm_of_a_damaged_template_is_given_up_after_a_verification() {
+    for (verdict, state) in [(Intact, SessionState::Idle), (Corrupt, SessionState::Dead)] {
+        let (mut fixture, name) = create_session_from_template();
+        fixture.report("a", fixture.create_stored_event("a", SnapshotPurpose::Checkpoint));
+        fixture.commit(Command::ReportTemplateDamage(name));
+        fixture.commit(Command::Evict(get_session_id(), Epoch(1)));
+        fixture.report("a", VmEvent::Unsavable);
+        fixture.assert_state(SessionState::Evicting, 1);
+        assert_eq!(fixture.state.list_pending_verifications().len(), 1);
+        fixture.commit(fixture.create_verdict(verdict));
+        fixture.report("a", VmEvent::Unsavable);
+        assert_eq!(fixture.get_session().state(), state);
+    }
+}
+
+#[test]
 fn damaged_template_requires_a_rewrite_from_its_present_and_later_vms() {
     let (mut fixture, name) = create_session_from_template();
     let incremental = fixture.create_stored_event("a", SnapshotPurpose::Checkpoint);
