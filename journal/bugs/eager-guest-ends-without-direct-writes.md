@@ -25,7 +25,7 @@ QEMU repeats, so the supervisor ignores the error. Two conditions make that safe
 6.0 to 6.6 s before and 9.9 to 10.3 s after with `data=journal`. Each write commits the journal, so a device that fails every write
 makes such an ext4 read-only sooner. The VM was saved intact in that state.
 
-**Remains.** Overlayfs and other file systems, and these on Linux before 6.5, still end the VM after a failed writeback. Not examined: a
+**Remains.** See `eager-guest-ends-on-overlayfs.md` for other file systems and for Linux before 6.5. Not examined: a
 guest's write or discard of part of a 4 KiB page during the fault.
 
 **Tests.** `probe_leaves_the_file_unchanged_and_predicts_the_synchronous_mode` checks the mechanism without root. The cases

@@ -5,9 +5,14 @@ Steps: on an eager QEMU host with its own ext4 file system, overwrite and sync a
 device fails its writes for 3 s. With --stall the device blocks them for 15 s instead, and the session is evicted
 meanwhile. Evict the session, and read the file. Needs root.
 Expected: no rollback is required, and the file has the new contents.
-With --btrfs the file system is Btrfs.
+Options: --btrfs uses Btrfs, and --overlay an overlayfs on top, to which --volatile adds that mount option.
+--no-cachestat denies the agent that system call, which Linux lacks before 6.5. --control lets the device work.
 """
 
+import contextlib
+import ctypes
+import errno
+import struct
 import sys
 import time
 from pathlib import Path
@@ -16,7 +21,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from e2b import Sandbox
 from harness import MIB, QemuCluster, check_equal, check_that, get_eager_flags, run_case
 from harness.guests_support import describe_session
-from harness.power_support import move_to_faulty_disk
+from harness.power_support import IS_CONTROL, move_to_faulty_disk, run_command
 from harness.qemu_support import NO_CHECKPOINT_FLAGS
 
 IS_STALL = "--stall" in sys.argv[1:]
@@ -26,20 +31,52 @@ WRITE_COMMAND = "sleep 1; dd if=/dev/shm/new of=file bs=1M conv=notrunc,fsync; t
 READ_COMMAND = (
     "until [ -e /dev/shm/done ]; do sleep 1; done; dd if=file bs=1M iflag=direct | cmp - /dev/shm/new; echo $?"
 )
+SYS_CACHESTAT, PR_SET_SECCOMP, SECCOMP_MODE_FILTER = 451, 22, 2
+
+
+def deny_cachestat():
+    """Make cachestat fail with ENOSYS in the processes that this thread starts."""
+    load_number, skip_unless_equal = (0x20, 0, 0, 0), (0x15, 0, 1, SYS_CACHESTAT)
+    return_error, allow_call = (0x06, 0, 0, 0x50000 | errno.ENOSYS), (0x06, 0, 0, 0x7FFF0000)
+    instructions = (load_number, skip_unless_equal, return_error, allow_call)
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *it) for it in instructions))
+    program = struct.pack("HP", len(instructions), ctypes.addressof(code))
+    assert ctypes.CDLL(None).prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, program, 0, 0) == 0, "seccomp is refused"
+
+
+def move_to_overlay(host):
+    """Restart host with its files on an overlayfs whose layers are in its data_directory."""
+    host.stop_process()
+    old_paths = list(host.data_directory.iterdir())
+    lower, upper, work, merged = (host.data_directory / name for name in ("lower", "upper", "work", "merged"))
+    run_command("mkdir", lower, upper, work, merged)
+    run_command("mv", *old_paths, upper)
+    options = f"lowerdir={lower},upperdir={upper},workdir={work}" + (",volatile" if "--volatile" in sys.argv else "")
+    run_command("mount", "-t", "overlay", "-o", options, "overlay", merged)
+    host.set_flag("--data-dir", merged)
+    host.start_process()
+    assert host.wait_until_ready(), f"{host.name} is not ready on overlayfs"
 
 
 def check_writes():
     cluster = QemuCluster(1, host_flags=f"{NO_CHECKPOINT_FLAGS} {get_eager_flags()}")
     host = cluster.hosts["host-1"]
+    if "--no-cachestat" in sys.argv:
+        deny_cachestat()
     disk = move_to_faulty_disk(host, size_bytes=2048 * MIB, mount_options=MOUNT_OPTIONS, file_system=FILE_SYSTEM)
+    if "--overlay" in sys.argv:
+        move_to_overlay(host)
     sandbox = Sandbox.create("base", timeout=600)
     session_id = sandbox.sandbox_id
     sandbox.commands.run("head -c 8M /dev/urandom > file; head -c 8M /dev/urandom > /dev/shm/new; sync")
     cluster.checkpoint_session(session_id)
     disk.sync_file_system()
     sandbox.commands.run(WRITE_COMMAND, background=True)
-    with disk.stall_writes() if IS_STALL else disk.fail_writes():
+    fault = disk.stall_writes() if IS_STALL else disk.fail_writes()
+    with contextlib.nullcontext() if IS_CONTROL else fault:
         time.sleep(3)
+        if "--overlay" in sys.argv:
+            disk.reclaim_page_cache(host.list_vms())
         if IS_STALL:
             cluster.send_command(session_id, "evict")
             time.sleep(12)

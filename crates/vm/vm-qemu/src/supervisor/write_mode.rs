@@ -4,10 +4,10 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 
 use rustix::fs::{AtFlags, IFlags, StatxFlags, fstatfs, ioctl_getflags, ioctl_setflags, statx};
+use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use sandplane_vm::PAGE_BYTES;
 
 use crate::arguments::DiskWriteMode;
@@ -15,8 +15,6 @@ use crate::machine::get_descriptor_path;
 
 /// `FS_EXTENT_FL`
 const EXTENT_FLAG: IFlags = IFlags::from_bits_retain(0x8_0000);
-/// The number of `cachestat`, which exists since Linux 6.5.
-const SYS_CACHESTAT: libc::c_long = 451;
 
 /// Returns the safest mode that `file` supports. It must be empty, and stays so.
 pub(super) fn select_write_mode(file: &File) -> io::Result<DiskWriteMode> {
@@ -29,7 +27,8 @@ pub(super) fn select_write_mode(file: &File) -> io::Result<DiskWriteMode> {
             let result = change_flags(file, |it| it.difference(IFlags::COMPRESSED) | IFlags::NOCOW);
             (result.is_ok(), true)
         }
-        _ => (false, false),
+        // Overlayfs passes the flag of a synchronous file to its upper file system.
+        _ => (false, true),
     };
     if prefers_sync && probe_synchronous_write(file)? {
         return Ok(DiskWriteMode::Synchronous);
@@ -67,29 +66,41 @@ fn is_direct_write_buffered(file: &File) -> bool {
     lacks_direct_io || ioctl_getflags(file).is_ok_and(|flags| !flags.contains(EXTENT_FLAG))
 }
 
-/// Returns whether a synchronous write to the empty `file` verifiably leaves no dirty page. With
-/// `data=journal`, an old kernel writes only the journal.
+/// Returns whether both a sync of the empty `file` and a synchronous write to it verifiably leave no
+/// dirty page. A `volatile` overlayfs ignores the former. For the latter, an old kernel with
+/// `data=journal` writes only the journal.
 fn probe_synchronous_write(file: &File) -> io::Result<bool> {
-    let original_flags = ioctl_getflags(file)?;
-    if change_flags(file, |it| it | IFlags::SYNC).is_err() {
-        return Ok(false);
+    let Ok(original_flags) = ioctl_getflags(file) else { return Ok(false) };
+    let write_page = || file.write_all_at(&[1; PAGE_BYTES as usize], 0);
+    write_page()?;
+    file.sync_data()?;
+    let mut is_supported =
+        is_first_page_clean(file)? && change_flags(file, |it| it | IFlags::SYNC).is_ok();
+    if is_supported {
+        write_page()?;
+        is_supported = is_first_page_clean(file)?;
+        change_flags(file, |it| it.difference(IFlags::SYNC) | (original_flags & IFlags::SYNC))?;
     }
-    file.write_all_at(&[1; PAGE_BYTES as usize], 0)?;
-    let is_clean = count_unwritten_pages(file) == Some(0);
-    change_flags(file, |it| it.difference(IFlags::SYNC) | (original_flags & IFlags::SYNC))?;
     file.set_len(0)?;
-    Ok(is_clean)
+    Ok(is_supported)
 }
 
-/// Returns the number of pages of `file` that are dirty or in writeback, if the kernel tells.
-fn count_unwritten_pages(file: &File) -> Option<u64> {
-    let (whole_file, mut counts) = ([0u64; 2], [0u64; 5]);
-    // SAFETY: the arrays have the layouts of `cachestat_range` and `cachestat`, and outlive the call.
-    let result = unsafe {
-        libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), whole_file.as_ptr(), counts.as_mut_ptr(), 0)
-    };
-    let [_, dirty_count, writeback_count, ..] = counts;
-    (result == 0).then_some(dirty_count + writeback_count)
+/// Returns whether a mapping of the first page of `file` shows it as clean. `cachestat` needs Linux 6.5,
+/// and counts no page of a file on overlayfs.
+fn is_first_page_clean(file: &File) -> io::Result<bool> {
+    let (length, flags) = (PAGE_BYTES as usize, MapFlags::PRIVATE | MapFlags::POPULATE);
+    // SAFETY: the kernel chooses the address, and nothing accesses the mapping.
+    let address = unsafe { mmap(std::ptr::null_mut(), length, ProtFlags::READ, flags, file, 0) }?;
+    let mappings = std::fs::read("/proc/self/smaps");
+    // SAFETY: this function has created the mapping, and no reference to it exists.
+    unsafe { munmap(address, length) }?;
+    let header = format!("{:08x}-", address.addr());
+    Ok(String::from_utf8_lossy(&mappings.unwrap_or_default())
+        .lines()
+        .skip_while(|line| !line.starts_with(&header))
+        .take_while(|line| !line.starts_with("VmFlags:"))
+        .filter_map(|line| line.strip_prefix("Private_Clean:"))
+        .any(|size| size.trim() != "0 kB"))
 }
 
 #[cfg(test)]
@@ -107,8 +118,19 @@ mod tests {
             let data = [2; 4 * PAGE_BYTES as usize];
             file.write_all_at(&data, 0).unwrap();
             enable_write_mode(&file, DiskWriteMode::Synchronous).unwrap();
-            file.write_all_at(&data, 1 << 20).unwrap();
-            assert_eq!(count_unwritten_pages(&file), Some(0));
+            assert!(is_first_page_clean(&file).unwrap(), "after the sync");
+            file.write_all_at(&data, 0).unwrap();
+            assert!(is_first_page_clean(&file).unwrap(), "after a synchronous write");
         }
+    }
+
+    #[test]
+    fn buffered_write_is_not_reported_as_clean() {
+        let file = tempfile::tempfile().unwrap();
+        // A concurrent `sync` can clean the page between a write and its check.
+        assert!((0..100).any(|_| {
+            file.write_all_at(&[1; PAGE_BYTES as usize], 0).unwrap();
+            !is_first_page_clean(&file).unwrap()
+        }));
     }
 }
