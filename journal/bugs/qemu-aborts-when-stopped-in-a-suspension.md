@@ -20,7 +20,8 @@ QEMU's later source allows the transition; no such release was run.
 | `ICH9-LPC.s4_val=1`, to turn the request into a power-off | The request was still one to suspend. |
 | `stop`, `cont` and `stop` in one write | The last `stop` has the same window. |
 
-**Test:** None: a Linux guest suspends about once a second, and the window is one iteration of the main loop.
+**Test:** The case `qemu/stop_during_suspension_aborts_qemu` is an expected failure. It runs QEMU alone with that
+firmware: a Linux guest suspends about once a second, and the window is one iteration of the main loop.
 
 **Rejected:** A check before the stop, such as for a disabled APIC, which only narrows the window. Stopping by a
 migration, whose state has the same missing transition. Freezing the CPUs' threads first: one can be waiting for QEMU's
