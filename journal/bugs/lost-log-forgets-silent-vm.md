@@ -17,6 +17,14 @@ identical to those of an intact cluster with one dead host, so only a wait could
 while the store refuses PUTs, and queue behind the uploads of a congested store. Those faults are in the fault model, and a
 rollback of all three disks is not. The case `recovery/lost_log_forgets_vm_without_hint` is an expected failure.
 
+**Attempts to close it.** The evidence is only on the silent host, so either that host waits before it serves, or the replicas wait
+before they resume. Both were built and run on real processes, and removed.
+
+| Attempt | Result |
+|---|---|
+| The host holds each guest request but a GET until its hint is stored | The case's write had no answer after 30 s. That breaks the promise that guests answer during a store outage, without any fault of a replica. |
+| After a restart of all replicas, no VM starts until each host that is not lost has been heard | The case passes. But with intact disks and one dead host, a resume on another host got 503 after 20 s, and 200 without the change. That would last until `host_lost_timeout`, which then allows the same stale resume. |
+
 **Cost.** One GET of the marker and one small PUT for each start, or for several that follow each other closely. After a
 restart of all replicas, 32 listings and one GET for each host on each replica, while they wait for the heartbeats.
 

@@ -14,6 +14,12 @@ create's hint is void.
 stops before the store returns, and a restore follows before the next capture. A 503 instead would make every E2B `create`
 and `set_timeout` fail in a store outage. The case `recovery/restore_reverts_idle_timeout_without_hint` is an expected failure.
 
+**Attempt to close it.** A restore reads the backup, the store and the hosts. Here the backup precedes the update, the store has
+accepted no PUT since, and an idle session has no host. Its inputs are the same with and without the update, so no restore can
+keep it, and only withholding the answer remains. That was built: the case's update got 503 after 1 s. It was removed, because it
+refuses every update in every store outage, which `restore_keeps_an_idle_timeout_that_no_snapshot_has` requires to succeed. The
+reverted timeout needs the loss of all three replicas during such an outage, and loses no session data.
+
 **Cost.** One GET and one PUT in each update, or 1 s during an outage.
 
 **Tests.** `restore_keeps_an_idle_timeout_that_no_snapshot_has`, and the case `recovery/restore_reverts_uncaptured_idle_timeout`.

@@ -6,6 +6,7 @@ has stored it, unrecorded. Crash host-1. Accept the rollback, which reads "saved
 saved. Restart all three replicas with their disks intact, and accept the second rollback.
 Expected: the session reads "saved", from the snapshot that GET names.
 With --control the replicas restart one at a time. With --restore a backup is taken and restored instead.
+With --no-hint a backup from before the first rollback is restored, and the store completes no PUT between the two.
 """
 
 import signal
@@ -45,6 +46,9 @@ def check_second_rollback():
     assert wait_until(lambda: set(cluster.list_objects(".manifest")) - manifests, 5), "no background checkpoint"
     first_host.crash_host()
     assert cluster.wait_for_state("s1", ["idle"], 30), "s1 is not idle after host_lost_timeout"
+    if "--no-hint" in sys.argv:
+        backup_path = write_backup(cluster)
+        cluster.set_store_profile(put_latency="60s")
     assert cluster.accept_rollback("s1").status == 200, "the first rollback failed"
     assert cluster.read_disk("s1", len(SAVED)).body == SAVED, "the first rollback kept the write"
     for pid in second_host.list_vms():
@@ -56,6 +60,12 @@ def check_second_rollback():
     elif "--restore" in sys.argv:
         HostSupervisor(cluster).excluded.add(first_host.name)
         restore_backup(cluster, write_backup(cluster), [first_host.name])
+    elif "--no-hint" in sys.argv:
+        HostSupervisor(cluster).excluded.add(first_host.name)
+        for node in cluster.coordinators:
+            node.stop_process()
+        cluster.set_store_profile()
+        restore_backup(cluster, backup_path, [first_host.name])
     else:
         restart_replicas(cluster.coordinators)
     time.sleep(4)
