@@ -1,5 +1,38 @@
 # Reviews of test changes
 
+## The 23 tests that were loosened before release 9804ebf
+
+A model that wrote none of the code compared each former test with the present code. The last reviewed commit is f29e379.
+Scenarios are named by their files. "Cap" is a `known_max`: the run fails above it.
+
+| # | Test | Former | Present | Verdict |
+|---|---|---|---|---|
+| B1 | `heartbeat-partition-store` | 80 blocked and 90 missed requests; reduced, 12 and 14 | The same, with caps of 120 and 220; reduced, 30 and 40 | Expected failure |
+| B2 | Settling bound of a scenario | Fixed at the start | Later uploads extend it without limit | **Not restored** |
+| B3 | Settling bound of `swarm` | No allowance | 24 s or more for each missing page of a damaged snapshot, on that host | **Not restored** |
+| B4 | `-past-lost-timeout`, reduced | A 25th | The same, with no missed cold resume | Restored |
+| B5 | `fleet-roll-full` | 60 min, a tenth, 2,460 missed resumes (reduced, 4), 87,300 missed requests; drain at 40 s | The same, but 78,000 missed requests; drain at 80 s | Restored; the drain's start is replaced by one as strict |
+| B6 | `fleet-roll-congested` | 11,100 missed resumes, 810 cold ones; a wave of 3,520 s | The same, with caps of 4,500 and 3,950 s on the last two | The first is restored; the others are expected failures |
+| B7 | `combined` | No missed cold resume; 0.5 s in an interval | The same, with caps of 1 and 0.6 s; reduced, none and 1.2 s | Expected failure |
+| B8 | `host-faults` | 30 missed requests; reduced, 2, and a cold p99 of 0.5 s | The same | Restored |
+| B9 | `-store-eager` | 10 missed requests | The same, with a cap of 70 | Expected failure |
+| B10 | `-dead-hosts` | A 25th | A tenth, which leaves exactly 3 dead hosts; new bounds on intervals and missed cold resumes | Replaced by one as strict |
+| B11 | `-past-lease`, `-past-lost-timeout` | Separate bounds on missed resumes and requests | Their sums are at most the former sums | Replaced by one as strict |
+| B12 | CI at 800 hosts | 13 scenarios for their first 30 to 315 s | `.ci/fleet` runs the three main failures to their end | Replaced |
+| B13 | The load's deadline | A request is cancelled at its deadline | Every request has at least 3 s | **Not restored** |
+| B14 | `.ci/cpu-load` | 16 busy loops on 4 cores, with the cluster at nice 14 | 8 on 2 cores, at equal priority | **Not restored** |
+| B15 | Hedging in the process and E2B tests | Off | The client's default | Restored |
+| B16 | The restore of a backup | Every VM ends without a repeated delete | The same: `save_all_vms` precedes the final deletes | Restored |
+| B17 | Seed bounds of planted bugs | 100 to 2,000 | Eight are 1.5 to 3 times as high | **Not restored** |
+| B18 | `hosts-return-empty` | Hosts off for 30 s; cold p99 0.5 s | The same workload; 0.35 s, with a cap of 4 s | The workload is restored; the latency is an expected failure |
+| B19 | `coordinator-faults` | Cold p99 0.5 s | The same, with a cap of 4.5 s | Expected failure |
+| B20 | `host-faults`, reduced | 0.5 s in an interval | The same, with a cap of 10.5 s | Expected failure |
+| B21 | `idle-wave`, `idle-wave-full`, `fleet-roll-full` | Cold p99 0.19 and 0.21 s; p50 0.13 s | The same, with caps of 0.34, 0.26 and 0.16 s | Expected failure |
+| B22 | `outage_recovery_seconds` | Counts every miss | Omits only a miss that was open when an earlier fault of hosts began | Replaced by one as strict |
+| B23 | Seven limits of engine, client and fleet tests | | Unchanged since 9804ebf | **Not restored** |
+
+The README's known issues name none of these expected failures yet.
+
 ## The resume path: 3d6628c to 2b660f3
 
 A model that wrote none of these changes read the diff of every existing test, monitor check, planted bug and scenario
