@@ -40,6 +40,20 @@ minutes have few. The check now advances it.
 The audit now applies this bound to a session that it finds unsettled. With an idle store that is about 30 s, where it was
 15 minutes. The tests are in `crates/testing/sim/tests/congestion.rs`.
 
+## A limit that later work cannot extend
+
+A model that wrote none of the code noted that this check reports a stuck session only when the saturation ends, which can be never.
+
+No useful bound is a constant: an upload's share of the store depends on how many hosts send later. But the wait is finite in packs.
+A host gives every 16th pack to the upload that has waited longest, and an eviction has at most `precopy_rounds + 2` uploads.
+So each session now also has a clock, which stops only while its upload has a PUT in flight on a host that reaches the store,
+or waits for that turn, and only up to the object count of those uploads. Its limit is fixed at the start: the bound without the store's uploads.
+
+`session_that_is_stuck_beside_a_saturated_store_fails_before_the_saturation_ends` covers a host without the store and a leaked upload slot.
+The 17 reduced scenarios and `fleet-roll` at full size pass on seed 0. A single PUT that never ends would still stop the clock; the engine's request timeout ends it.
+
+The allowance of `swarm` for damaged packs stays. It depends only on the pages that VMs lack, and no client runs while it settles.
+
 ## The sweep
 
 The sweep and the changed sessions shared one queue, which was emptied in rounds. With 400 sessions and listings of 2 s,

@@ -303,7 +303,8 @@ impl SimStore {
         self.0.objects.lock().remove(key)
     }
 
-    pub(crate) fn is_reachable(&self, machine: &Machine) -> bool {
+    /// Returns whether `machine` can reach the store now.
+    pub fn is_reachable(&self, machine: &Machine) -> bool {
         let state = self.0.state.lock();
         state.is_available && !state.blocked.contains(&machine.0.index)
     }

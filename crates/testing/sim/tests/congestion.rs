@@ -98,6 +98,35 @@ fn audit_reports_an_upload_that_exceeds_the_settling_bound() {
     assert!(violation.message.contains("evicting at the settling bound"), "{violation}");
 }
 
+/// Host 0 is drained and cannot save its VMs, while the checkpoints of the others saturate the store.
+fn run_stuck_drain(fault: &str, planted_bug: Option<&str>) -> RunReport {
+    let text = SATURATED_SCENARIO
+        .replace(r#"idle_timeout = "1m""#, r#"idle_timeout = "20m""#)
+        .replace(r#"checkpoint_idle_delay = "0s""#, r#"checkpoint_idle_delay = "10s""#)
+        .replace(r#"at = "20s""#, r#"at = "19s""#);
+    let options = RunOptions { planted_bug: planted_bug.map(str::to_owned), ..Default::default() };
+    let text = format!("{text}\n[[timeline]]\nat = \"0s\"\naction.fault = {fault}");
+    text.parse::<Scenario>().unwrap().run(0, &options, None)
+}
+
+#[test]
+fn session_that_is_stuck_beside_a_saturated_store_fails_before_the_saturation_ends() {
+    let reports = [
+        run_stuck_drain(r#"{ kind = "partition_store", target = "host" }"#, None),
+        run_stuck_drain(
+            r#"{ kind = "partition_store", target = "host", duration = "40s" }"#,
+            Some("r8_failed_put_leaks_slot"),
+        ),
+    ];
+    for report in &reports {
+        let violation = &report.violations[0];
+        assert_eq!(violation.rule, "not_settled");
+        assert!(violation.message.contains("made no progress"), "{violation}");
+    }
+    // The warm-up lasts 1,200 s, and the checkpoints saturate the store for 300 s after it.
+    assert!(reports[1].violations[0].seconds < 1300.0, "{:?}", reports[1].violations);
+}
+
 /// Each host has one upload, so no order of a host's uploads can favor the pending one.
 #[test]
 fn settling_bound_must_count_the_uploads_that_begin_after_the_fault() {

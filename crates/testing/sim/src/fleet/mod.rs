@@ -12,6 +12,7 @@ mod file;
 mod intervals;
 mod measurements;
 mod preload;
+mod progress;
 mod race;
 mod reduction;
 mod scale;

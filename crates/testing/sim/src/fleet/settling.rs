@@ -4,12 +4,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::future::join;
 use sandplane_lifecycle::{BASE_SETTLING_TIME, HostId, SessionId, SessionState};
 use sandplane_snapshot::count_pack_pages;
 use sandplane_throttle::ByteSize;
 use sandplane_workload::file::{FaultKind, FaultTarget};
 
 use super::Scenario;
+use super::progress::Progress;
 use super::scale::Scale;
 use crate::Cluster;
 use crate::monitor::{MonitorState, SessionTruth, VmTruth};
@@ -31,7 +33,8 @@ pub(super) async fn check_settling(scenario: &Scenario, cluster: &Cluster) {
 }
 
 /// Waits until each session that is unsettled now, and for which `is_awaited` holds, has settled.
-/// Reports a violation at the settling bound, which counts from now. Returns the time of that bound.
+/// Reports a violation at the settling bound, which counts from now, or when a session has stalled
+/// for as long as the pending transfers allow. Returns the time of that bound.
 pub(super) async fn wait_until_settled(
     scenario: &Scenario,
     cluster: &Cluster,
@@ -46,8 +49,29 @@ pub(super) async fn wait_until_settled(
     let compute_deadline =
         || start + pending.compute_bound(scenario, cluster, count_uploaded_bytes());
     ids.retain(is_awaited);
-    wait_until_each(cluster, &compute_deadline, ids, |id| cluster.check_session_settled(id)).await;
+    let max_stalled_time = pending.compute_stall_bound(scenario, cluster);
+    let check = |id: &_| cluster.check_session_settled(id);
+    let settling = wait_until_each(cluster, &compute_deadline, ids.clone(), check);
+    join(settling, require_progress(cluster, ids, max_stalled_time)).await;
     compute_deadline()
+}
+
+/// Waits until each of `ids` has settled once, and reports one that stalls for `max_stalled_time`.
+async fn require_progress(cluster: &Cluster, ids: Vec<SessionId>, max_stalled_time: Duration) {
+    let mut sessions: Vec<_> = ids.into_iter().map(|id| (id, Progress::default())).collect();
+    while !sessions.is_empty() {
+        cluster.world().sleep(POLL_INTERVAL).await;
+        sessions.retain_mut(|(id, progress)| {
+            let Err((_, mut finding)) = cluster.check_session_settled(id) else { return false };
+            progress.record_poll(cluster, id, POLL_INTERVAL);
+            let is_stuck = progress.stalled_time > max_stalled_time;
+            if is_stuck {
+                finding.message += &format!("; it made no progress for {max_stalled_time:.0?}");
+                cluster.monitor().report_result(Some(id), Err(finding));
+            }
+            !is_stuck
+        });
+    }
 }
 
 /// Returns a function that counts the bytes which the store receives from now on. Uploads that
@@ -118,6 +142,22 @@ impl PendingPages {
         cluster: &Cluster,
         uploaded_bytes: u64,
     ) -> Duration {
+        let [upload_time, download_time, host_time] = self.compute_times(scenario, cluster);
+        let upload_bandwidth = cluster.get_store_profile().upload_bandwidth;
+        // At any instant, either the store or the host limits a host's uploads.
+        let shared_time = compute_transfer_time(uploaded_bytes, &[upload_bandwidth]) + host_time;
+        add_fixed_times(scenario, cluster, upload_time.max(download_time).max(shared_time))
+    }
+
+    /// Returns how long a session can be unsettled while its upload does not advance. It is the
+    /// bound of a store that accepts uploads at once, so no later work extends it.
+    fn compute_stall_bound(&self, scenario: &Scenario, cluster: &Cluster) -> Duration {
+        let [_, download_time, host_time] = self.compute_times(scenario, cluster);
+        add_fixed_times(scenario, cluster, download_time.max(host_time))
+    }
+
+    /// Returns the times of the store's uploads, of its downloads, and of the busiest host.
+    fn compute_times(&self, scenario: &Scenario, cluster: &Cluster) -> [Duration; 3] {
         let bytes_per_page = Scale::new(scenario).get_data_scale().bytes_per_page;
         let compute_time = |page_count: u64, limits: &[Option<ByteSize>]| {
             compute_transfer_time(page_count * bytes_per_page, limits)
@@ -129,16 +169,17 @@ impl PendingPages {
             self.counts_by_host.values().copied().max().unwrap_or(0),
             &[Some(host.network_bandwidth), Some(host.disk_bandwidth), store.connection_bandwidth],
         );
-        let has_lost_host = scenario.list_node_faults().any(|(_, fault)| {
-            fault.target == FaultTarget::Host
-                && (fault.duration.is_none() || fault.kind == FaultKind::EraseDisk)
-        });
-        // At any instant, either the store or the host limits a host's uploads.
-        let shared_time =
-            compute_transfer_time(uploaded_bytes, &[store.upload_bandwidth]) + host_time;
-        let transfer_time = upload_time.max(download_time).max(shared_time);
-        cluster.config().timeouts.compute_settling_bound(transfer_time, has_lost_host)
+        [upload_time, download_time, host_time]
     }
+}
+
+/// Returns the settling bound of `scenario` for `transfer_time`.
+fn add_fixed_times(scenario: &Scenario, cluster: &Cluster, transfer_time: Duration) -> Duration {
+    let has_lost_host = scenario.list_node_faults().any(|(_, fault)| {
+        fault.target == FaultTarget::Host
+            && (fault.duration.is_none() || fault.kind == FaultKind::EraseDisk)
+    });
+    cluster.config().timeouts.compute_settling_bound(transfer_time, has_lost_host)
 }
 
 fn compute_transfer_time(byte_count: u64, limits: &[Option<ByteSize>]) -> Duration {

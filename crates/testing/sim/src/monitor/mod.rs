@@ -98,6 +98,8 @@ pub(crate) struct MonitorState {
     pub(crate) backup: Option<bytes::Bytes>,
     /// A preloaded session is absent until its record changes.
     pub(crate) sessions: BTreeMap<SessionId, SessionTruth>,
+    /// By the number of the host.
+    pub(crate) host_puts: BTreeMap<usize, truth::HostPuts>,
     served_bindings: bindings::ServedBindings,
     completed_resumes: resumes::CompletedResumes,
     preloaded: preloaded::PreloadedSnapshots,

@@ -34,7 +34,7 @@ impl Monitor {
             let text = format_args!("{event:?} by {}: {key}", machine.name());
             self.timeline.record_at("store", session, text);
         }
-        let mut state = self.state.lock();
+        let state = &mut *self.state.lock();
         if !matches!(event, StoreEvent::PutStarted | StoreEvent::PutEnded) {
             state.damage.set_damage(key, None, self.world.now());
         }
@@ -42,12 +42,23 @@ impl Monitor {
         let writer =
             truth.as_mut().zip(owner.as_ref()).and_then(|(it, (_, id))| it.vms.get_mut(id));
         match (event, writer) {
-            (StoreEvent::PutStarted, Some(vm)) => vm.put_count += 1,
-            (StoreEvent::PutEnded, Some(vm)) => vm.put_count -= 1,
+            (StoreEvent::PutStarted, Some(vm)) => {
+                vm.put_count += 1;
+                state.host_puts.entry(vm.host).or_default().in_flight_count += 1;
+            }
+            (StoreEvent::PutEnded, Some(vm)) => {
+                vm.put_count -= 1;
+                let host_puts = state.host_puts.entry(vm.host).or_default();
+                host_puts.in_flight_count -= 1;
+                host_puts.ended_count += 1;
+            }
             (StoreEvent::Stored { is_late: true }, _) => record_coverage("late_put_applied"),
             (StoreEvent::Deleted { is_late: true }, _) => record_coverage("late_delete_applied"),
-            (StoreEvent::Stored { .. }, Some(vm)) if key.ends_with(".manifest") => {
-                self.fire_trigger(Trigger::Manifest, vm.host);
+            (StoreEvent::Stored { .. }, Some(vm)) => {
+                vm.stored_count += 1;
+                if key.ends_with(".manifest") {
+                    self.fire_trigger(Trigger::Manifest, vm.host);
+                }
             }
             _ => {}
         }

@@ -42,6 +42,13 @@ pub(crate) struct CaptureTruth {
     pub(crate) parent_keys: Arc<BTreeSet<String>>,
 }
 
+/// The PUTs of the snapshots of one host's VMs.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct HostPuts {
+    pub(crate) in_flight_count: u64,
+    pub(crate) ended_count: u64,
+}
+
 pub(crate) struct VmTruth {
     pub(crate) key: VmKey,
     pub(crate) host: usize,
@@ -65,6 +72,8 @@ pub(crate) struct VmTruth {
     pub(crate) last_use: Option<(Duration, Incarnation)>,
     /// Number of PUTs of its snapshots that are in flight.
     pub(crate) put_count: u64,
+    /// Number of those PUTs that have succeeded.
+    pub(crate) stored_count: u64,
     /// Number of pages in its latest capture.
     pub(crate) captured_page_count: u64,
     /// Its captures that were not older than the saved snapshot at the latest one.
