@@ -3,7 +3,7 @@
 use futures::{StreamExt, stream};
 use sandplane_client::{Cause, ClientError, Outcome};
 
-use super::session::{Attempt, MIN_SEND_TIMEOUT, SessionDriver};
+use super::session::{Attempt, SessionDriver};
 use crate::content::Extent;
 use crate::history::GuestRequest;
 
@@ -38,8 +38,10 @@ impl SessionDriver<'_> {
     ) -> Result<Vec<Extent>, ClientError> {
         let Some(route) = self.state.route.clone() else { return Ok(extents.to_vec()) };
         let (session, progress) = (&self.session, &self.generator.context.progress);
+        let state = &*self.state;
         let send_write = async |extent: Extent| {
-            let timeout = attempt.get_remaining_time(session.runtime.now()).max(MIN_SEND_TIMEOUT);
+            let remaining_time = attempt.get_remaining_time(session.runtime.now());
+            let timeout = state.compute_send_timeout(remaining_time);
             let request = session.send_guest_request(&route, GuestRequest::Write(extent));
             let timed_out =
                 ClientError { outcome: Outcome::Unknown, cause: Cause::Timeout(timeout) };
@@ -48,13 +50,13 @@ impl SessionDriver<'_> {
         let mut unsent = extents.iter().copied();
         let mut in_flight: stream::FuturesUnordered<_> =
             unsent.by_ref().take(concurrency as usize).map(&send_write).collect();
-        let (mut refused, mut unknown_error) = (Vec::new(), None);
+        let (mut refused, mut unresolved, mut unknown_error) = (Vec::new(), Vec::new(), None);
         while let Some((extent, result)) = in_flight.next().await {
             match result.inspect_err(|error| progress.lock().add_error(error)) {
                 Ok(_) => progress.lock().written_bytes += extent.range.length,
                 Err(error) if error.outcome == Outcome::NotApplied => refused.push(extent),
                 Err(error) => {
-                    self.state.unresolved_writes.push(extent.range);
+                    unresolved.push(extent.range);
                     unknown_error = Some(error);
                 }
             }
@@ -63,7 +65,10 @@ impl SessionDriver<'_> {
                 in_flight.extend(unsent.next().map(&send_write));
             }
         }
+        drop(in_flight);
         if let Some(error) = unknown_error {
+            self.state.unresolved_writes.extend(unresolved);
+            self.state.is_behind_failure = true;
             self.state.route = None;
             return Err(error);
         }

@@ -21,9 +21,9 @@ use crate::report::{LatencyKind, Sample};
 
 /// The first answer reads this much of the last acknowledged write, rounded up to whole pages.
 const MAX_LAST_WRITE_BYTES: u64 = 256 << 10;
-/// A request that is sent has at least this long, also if earlier requests have used up nearly all
-/// of its time. The history then shows whether it fails, and a late answer is still a miss.
-pub(super) const MIN_SEND_TIMEOUT: Duration = Duration::from_secs(3);
+/// A request that was queued behind a failed one has at least this long once it is sent. The history
+/// then shows whether it fails too, and a late answer is still a miss.
+const MIN_SEND_TIMEOUT: Duration = Duration::from_secs(3);
 /// Keeps the JSON body of a digest below the guest's limit of 1 MiB.
 const MAX_DIGEST_RANGES: usize = 8192;
 
@@ -45,6 +45,8 @@ pub(super) struct SessionState {
     /// The setup left it idle, and no period has started since.
     pub(super) is_known_idle: bool,
     pub(super) has_background_writes: bool,
+    /// A request has failed, and none that had `MIN_SEND_TIMEOUT` left has succeeded since.
+    pub(super) is_behind_failure: bool,
 }
 
 impl SessionState {
@@ -60,7 +62,13 @@ impl SessionState {
             host: None,
             is_known_idle: !initial.is_active,
             has_background_writes: false,
+            is_behind_failure: false,
         }
+    }
+
+    /// Returns the timeout of a request that is sent `remaining_time` before its deadline.
+    pub(super) fn compute_send_timeout(&self, remaining_time: Duration) -> Duration {
+        if self.is_behind_failure { remaining_time.max(MIN_SEND_TIMEOUT) } else { remaining_time }
     }
 }
 
@@ -266,7 +274,7 @@ impl SessionDriver<'_> {
         let runtime = &generator.context.runtime;
         let timeout_error = Cause::Timeout(attempt.deadline - attempt.start);
         let remaining = attempt.get_remaining_time(runtime.now());
-        let timeout = remaining.max(MIN_SEND_TIMEOUT);
+        let timeout = self.state.compute_send_timeout(remaining);
         let result = match remaining.is_zero() {
             true => None,
             // Boxed, so that the state of a waiting period stays small.
@@ -279,6 +287,7 @@ impl SessionDriver<'_> {
         let is_late = attempt.get_remaining_time(runtime.now()).is_zero();
         let result = result.filter(|result| result.is_err() || !is_late);
         let result = result.unwrap_or_else(|| Err(timeout_error.into()));
+        self.state.is_behind_failure = result.is_err() || timeout > remaining;
         result.inspect_err(|error| generator.context.progress.lock().add_error(error))
     }
 
