@@ -167,6 +167,21 @@ fn one_way_partition_disturbs_no_vm() {
 }
 
 #[test]
+fn watch_of_hosts_without_vms_fails_the_run() {
+    let text = r#"
+        version = 1
+        duration = "20s"
+        cluster.host_count = 2
+        client.audit_share = 1.0
+        class = [{ name = "returning", session_count = 2 }]
+        timeline = [{ at = "10s", action.return_burst = { count = 2, spread = "1s" } }]
+        simulation.bytes_per_page = "32MiB"
+        simulation.undisturbed_hosts = { at = "1s", duration = "5s", count = 2 }"#;
+    let report = text.parse::<Scenario>().unwrap().run(0, &RunOptions::default(), None);
+    assert_eq!(list_rules(&report), ["nothing_watched"]);
+}
+
+#[test]
 fn partition_that_outlasts_the_lease_fails_the_check_for_undisturbed_vms() {
     let text = get_text("heartbeat-partition")
         .replace("host_count = 800", "host_count = 800\nlease_duration = \"30s\"");

@@ -262,6 +262,9 @@ impl Scenario {
         if observations.load.check.verified_answer_count == 0 {
             add_violation("nothing_verified", "no answer of a guest was verified".to_owned());
         }
+        if observations.undisturbed_counts.is_some_and(|counts| counts.vm_count == 0) {
+            add_violation("nothing_watched", "undisturbed_hosts ended with no watched VM".into());
+        }
         for message in observations.unmatched_faults {
             add_violation("fault_not_injected", message);
         }
