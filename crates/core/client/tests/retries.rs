@@ -37,6 +37,11 @@ enum Reply {
     Silence,
 }
 
+fn create_client_config() -> ClientConfig {
+    let urls = COORDINATORS.map(|name| format!("http://{name}")).into();
+    ClientConfig::new(urls, TOKEN.parse().unwrap())
+}
+
 /// Servers that take their replies from one script, in the order in which requests arrive.
 struct Fixture {
     simulation: Simulation,
@@ -95,8 +100,7 @@ impl Fixture {
             (name, process)
         };
         let servers = COORDINATORS.into_iter().chain(["h1", "h2"]).map(start_server).collect();
-        let urls = COORDINATORS.map(|name| format!("http://{name}")).into();
-        let config = ClientConfig::new(urls, TOKEN.parse().unwrap());
+        let config = create_client_config();
         let client = Client::new(simulation.start_process("client").runtime(), config).unwrap();
         Self { simulation, client, servers, requests }
     }
@@ -196,15 +200,20 @@ fn operation_that_restarts_with_each_attempt_still_finishes() {
 #[test]
 fn retry_after_is_honored_for_each_replica() {
     let fixture = Fixture::new(&[Reply::Error(ErrorCode::Overloaded)]);
-    let error = fixture
-        .simulation
-        .block_on(fixture.client.evict_session(&get_session_id(), Epoch(1)))
-        .unwrap_err();
+    // A sustained overload delays every replica, so 11 attempts on each take up to 50 s.
+    let config = ClientConfig { timeout: 60 * SECOND, ..create_client_config() };
+    let client =
+        Client::new(fixture.simulation.start_process("client-2").runtime(), config).unwrap();
+    let error =
+        fixture.simulation.block_on(client.evict_session(&get_session_id(), Epoch(1))).unwrap_err();
     assert_eq!(error.code(), Some(ErrorCode::Overloaded));
-    let times: Vec<_> =
-        fixture.requests.lock().iter().filter(|it| it.0 == "c1").map(|it| it.1).collect();
-    assert!(times.len() > 5 && fixture.requests.lock().len() > 20);
-    assert!(times.windows(2).all(|pair| pair[1] - pair[0] >= SECOND));
+    let requests = fixture.requests.lock();
+    assert!(requests.len() > 40);
+    for server in COORDINATORS {
+        let times: Vec<_> = requests.iter().filter(|it| it.0 == server).map(|it| it.1).collect();
+        assert!(times.len() > 10, "{server}: {times:?}");
+        assert!(times.windows(2).all(|pair| pair[1] - pair[0] >= SECOND), "{server}: {times:?}");
+    }
 }
 
 #[test]

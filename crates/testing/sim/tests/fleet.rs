@@ -192,7 +192,7 @@ fn partition_that_outlasts_the_lease_fails_the_check_for_undisturbed_vms() {
 /// Users return just before the partition, so that their VMs are still loading when it begins.
 fn get_store_partition_with_loading_vms() -> String {
     let returns =
-        "[[timeline]]\nat = \"1s\"\naction.return_burst = { count = 2000, spread = \"3s\" }";
+        "[[timeline]]\nat = \"4s\"\naction.return_burst = { count = 2000, spread = \"500ms\" }";
     format!("{}\n{returns}\n", get_text("heartbeat-partition-store"))
 }
 
@@ -332,7 +332,8 @@ fn report_has_the_intervals_of_faults_and_the_phases_of_the_slowest_resumes() {
     assert!(report.measurements["moved_restores"] >= 1.0);
     let [start, .., outage] = &intervals[..] else { unreachable!() };
     assert_eq!(report.measurements["host_fault_p99_seconds"], start.latency_seconds[1]);
-    assert!((0.1..0.6).contains(&start.latency_seconds[2]), "{start:?}");
+    // A move takes at least 25 ms until the probe, and 100 ms of silence.
+    assert!((0.125..0.6).contains(&start.latency_seconds[2]), "{start:?}");
     assert!(outage.latency_seconds[2] > 3.0, "{outage:?}");
     // A resume waits for an election, each host's next heartbeat and the store. That takes 2.0 to 2.1 s
     // in about one seed of 50.

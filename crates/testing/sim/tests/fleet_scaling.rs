@@ -44,7 +44,7 @@ fn run_scenario(text: &str) -> RunReport {
 #[track_caller]
 fn assert_agreement(name: &str, scaled: &RunReport, expected: &RunReport) {
     let (scaled, expected) = (scaled.measurements[name], expected.measurements[name]);
-    assert!((scaled / expected - 1.0).abs() <= 0.25, "{name} is {scaled}; expected {expected}");
+    assert!((scaled / expected - 1.0).abs() <= 0.2, "{name} is {scaled}; expected {expected}");
 }
 
 #[test]

@@ -14,27 +14,36 @@ use crate::fixture::{
 use crate::model::{DEVICE_PAGES, PAGE_BYTES};
 use crate::store::{Fault, Method};
 
+async fn check_zero_and_unchanged_pages(fixture: &Fixture) {
+    let mut session = fixture.create_template_session().await;
+    session.vm.write(Device::Memory, 0..64, 1);
+    session.vm.write(Device::Disk, 0..16, 2);
+    fixture.save_session(&mut session, true).await;
+
+    session.vm.write(Device::Memory, 0..60, 1); // Equal to the parent.
+    session.vm.write(Device::Disk, 0..4, 1); // Equal to the template again.
+    session.vm.write(Device::Disk, 12..32, 0); // Zero over the parent and the template.
+    session.vm.write(Device::Memory, 60..500, 0); // Zero over the parent and over nothing.
+    let snapshot = fixture.save_session(&mut session, true).await;
+    assert_eq!(fixture.store.find_keys("/1-1-2/", ".pack").len(), 0, "unchanged pages were stored");
+    fixture.check_restore(&snapshot, &session.vm).await.unwrap();
+
+    // The 68 private pages, and none of the template's 228.
+    let snapshot = fixture.save_session(&mut session, false).await;
+    assert_eq!(fixture.store.find_keys("/1-1-3/", ".pack").len(), 3);
+    fixture.check_restore(&snapshot, &session.vm).await.unwrap();
+}
+
 #[test]
 fn zero_and_unchanged_pages_are_not_stored() {
-    run_cache_test(async |CacheFixture { fixture, .. }| {
-        let mut session = fixture.create_template_session().await;
-        session.vm.write(Device::Memory, 0..64, 1);
-        session.vm.write(Device::Disk, 0..16, 2);
-        fixture.save_session(&mut session, true).await;
+    run_cache_test(async |cache| check_zero_and_unchanged_pages(&cache.fixture).await);
+}
 
-        session.vm.write(Device::Memory, 0..60, 1); // Equal to the parent.
-        session.vm.write(Device::Disk, 0..4, 1); // Equal to the template again.
-        session.vm.write(Device::Disk, 12..32, 0); // Zero over the parent and the template.
-        session.vm.write(Device::Memory, 60..500, 0); // Zero over the parent and over nothing.
-        let snapshot = fixture.save_session(&mut session, true).await;
-        assert_eq!(fixture.store.find_keys("/1-1-2/", ".pack").len(), 0);
-        fixture.check_restore(&snapshot, &session.vm).await.unwrap();
-
-        // The 68 private pages, and none of the template's 228.
-        let snapshot = fixture.save_session(&mut session, false).await;
-        assert_eq!(fixture.store.find_keys("/1-1-3/", ".pack").len(), 3);
-        fixture.check_restore(&snapshot, &session.vm).await.unwrap();
-    });
+/// An expected failure: an upload waits for no download of an index (journal/upload-path.md).
+#[test]
+#[should_panic(expected = "unchanged pages were stored")]
+fn zero_and_unchanged_pages_are_not_stored_without_a_cache() {
+    run_test(0, async |fixture| check_zero_and_unchanged_pages(&fixture).await);
 }
 
 #[test]

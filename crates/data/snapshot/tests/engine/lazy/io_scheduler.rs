@@ -425,9 +425,9 @@ fn fault_waits_for_no_bulk_decode() {
 }
 
 #[test]
-fn fault_waits_for_at_most_two_chunks_of_bulk_installs() {
+fn fault_waits_for_at_most_one_chunk_of_bulk_installs() {
     let page_time = Duration::from_millis(10);
-    assert!(measure_fault_wait(CpuConfig::default(), page_time) <= 16 * page_time);
+    assert!(measure_fault_wait(CpuConfig::default(), page_time) <= 8 * page_time);
 }
 
 #[test]
