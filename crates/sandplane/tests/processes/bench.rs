@@ -48,7 +48,12 @@ fn smoke_workload_passes_and_check_rejects_its_altered_history() {
     assert_eq!(result.code, Some(1));
     assert!(String::from_utf8(result.stdout).unwrap().contains("P5 content_mismatch: session"));
 
-    fs::write(directory.join("empty"), history.lines().next().unwrap()).unwrap();
+    let (events, end_marker) = history.trim_end().rsplit_once('\n').unwrap();
+    fs::write(directory.join("truncated"), events).unwrap();
+    run_in(directory, "check truncated").expect_failure(1, &["the history is truncated"]);
+
+    let header = history.lines().next().unwrap();
+    fs::write(directory.join("empty"), format!("{header}\n{end_marker}")).unwrap();
     run_in(directory, "check empty").expect_failure(1, &["no answer of a guest was verified"]);
 }
 

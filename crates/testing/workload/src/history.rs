@@ -1,6 +1,7 @@
 //! What clients sent and received, and its file format.
 //!
-//! A history file is JSON lines: a header with the format version, then one [`Event`] per line.
+//! A history file is JSON lines: a header with the format version, one [`Event`] per line, and an
+//! end marker. Version 1 has no end marker.
 //! The events of a session are in real-time order: a request is recorded before it is sent, and
 //! its response after it has arrived. The checker relies on this order, not on `time_ns`.
 
@@ -14,7 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::content::Extent;
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
+const END_MARKER: &str = r#"{"sandplane_history_end":true}"#;
 const MAX_LINE_BYTES: u64 = 16 << 20;
 
 #[derive(Serialize, Deserialize)]
@@ -217,8 +219,9 @@ impl HistoryWriter {
         self.write_line(event)
     }
 
-    /// Flushes the output.
-    pub fn flush(&mut self) -> io::Result<()> {
+    /// Writes the end marker, and flushes the output.
+    pub fn finish(mut self) -> io::Result<()> {
+        writeln!(self.0, "{END_MARKER}")?;
         self.0.flush()
     }
 
@@ -229,11 +232,13 @@ impl HistoryWriter {
 }
 
 /// Calls `visit` with each event of the history in `input`. Blank lines are ignored.
+///
+/// The inner result is an error if the history is valid, but lacks its end.
 pub(crate) fn read_events<E: ToString>(
     mut input: impl BufRead,
     mut visit: impl FnMut(Event) -> Result<(), E>,
-) -> Result<(), HistoryError> {
-    let mut has_header = false;
+) -> Result<Result<(), HistoryError>, HistoryError> {
+    let (mut has_header, mut needs_end_marker, mut has_ended) = (false, false, false);
     let mut line = String::new();
     for line_number in 1.. {
         let fail = |message: String| HistoryError { line_number, message };
@@ -244,23 +249,30 @@ pub(crate) fn read_events<E: ToString>(
         let text = line.trim_start_matches('\u{feff}').trim();
         if length as u64 > MAX_LINE_BYTES {
             return Err(fail(format!("the line exceeds the limit of {MAX_LINE_BYTES} bytes")));
+        } else if length == 0 && needs_end_marker && !has_ended {
+            return Ok(Err(fail(format!("the history is truncated; expected {END_MARKER}"))));
         } else if length == 0 && has_header {
             break;
         } else if length > 0 && text.is_empty() {
             continue;
+        } else if has_ended {
+            return Err(fail("the history continues after its end marker".to_owned()));
+        } else if has_header && text == END_MARKER {
+            has_ended = true;
         } else if has_header {
             visit(parse_event(text).map_err(fail)?).map_err(|error| fail(error.to_string()))?;
         } else {
-            parse_header(text).map_err(fail)?;
+            needs_end_marker = parse_header(text).map_err(fail)? > 1;
             has_header = true;
         }
     }
-    Ok(())
+    Ok(Ok(()))
 }
 
-fn parse_header(text: &str) -> Result<(), String> {
+/// Returns the format version.
+fn parse_header(text: &str) -> Result<u32, String> {
     match serde_json::from_str(text) {
-        Ok(Header { sandplane_history: FORMAT_VERSION }) => Ok(()),
+        Ok(Header { sandplane_history: version @ 1..=FORMAT_VERSION }) => Ok(version),
         Ok(Header { sandplane_history: version }) => {
             Err(format!("history version {version} is not supported; expected {FORMAT_VERSION}"))
         }

@@ -72,7 +72,7 @@ impl Recorder {
                 &mut *writer.lock(),
                 Err(io::Error::other("the recording has ended")),
             )?
-            .flush()?;
+            .finish()?;
         }
         Ok(report)
     }

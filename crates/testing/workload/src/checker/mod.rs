@@ -85,7 +85,7 @@ impl fmt::Display for CheckReport {
 /// Checks the history file in `input`.
 pub fn check_history(input: impl BufRead) -> Result<CheckReport, HistoryError> {
     let mut sessions = BTreeMap::new();
-    history::read_events(input, |event| match event {
+    let completeness = history::read_events(input, |event| match event {
         Event::Session { id, time_ns, step } => sessions
             .entry(id.clone())
             .or_insert_with(|| SessionChecker::new(id))
@@ -94,5 +94,9 @@ pub fn check_history(input: impl BufRead) -> Result<CheckReport, HistoryError> {
     })?;
     let mut report = CheckReport::default();
     sessions.values_mut().for_each(|session| session.finish(&mut report));
+    // A violation stands whatever the missing end held.
+    if report.violations.is_empty() {
+        completeness?;
+    }
     Ok(report)
 }

@@ -6,7 +6,7 @@ use sandplane_protocol::guest::{ByteRange, Device};
 
 use super::*;
 use crate::content::{Entropy, Extent, Fill, Image};
-use crate::history::{GuestRequest, Operation, Outcome, SessionView, Step};
+use crate::history::{GuestRequest, HistoryWriter, Operation, Outcome, SessionView, Step};
 
 const RANGE: ByteRange = ByteRange { device: Device::Disk, offset: 0, length: 64 };
 const RESUME: Operation = Operation::Resume { allow_rollback: false, epoch: None, host: None };
@@ -410,11 +410,32 @@ fn byte_order_mark_and_crlf_are_accepted() {
 }
 
 #[test]
+fn history_that_is_cut_at_any_line_is_refused_unless_it_shows_a_violation() {
+    let mut history = create_checkpointed_history();
+    let (input, output) = std::io::pipe().unwrap();
+    let mut writer = HistoryWriter::new(output).unwrap();
+    for line in history.to_text().lines().skip(1) {
+        writer.write_event(&serde_json::from_str(line).unwrap()).unwrap();
+    }
+    writer.finish().unwrap();
+    let text = std::io::read_to_string(input).unwrap();
+    assert_eq!(check_history(text.as_bytes()).unwrap(), history.check());
+    for (index, _) in text.trim_end().match_indices('\n') {
+        let message = check_history(&text.as_bytes()[..=index]).unwrap_err().to_string();
+        assert!(message.contains("the history is truncated"), "{message}");
+    }
+
+    let violating = history.get(create_view(SessionState::Active, 0, None));
+    let text = violating.to_text().replacen(":1}", ":2}", 1);
+    assert_eq!(check_history(text.as_bytes()).unwrap().violations.len(), 1);
+}
+
+#[test]
 fn malformed_history_names_the_line() {
     let text = create_checkpointed_history().to_text();
     for (malformed, expected) in [
         (String::new(), "line 1: expected the header"),
-        (text.replacen(":1}", ":2}", 1), "line 1: history version 2 is not supported"),
+        (text.replacen(":1}", ":3}", 1), "line 1: history version 3 is not supported"),
         (text[..text.len() - 9].to_owned(), "line 11: invalid event"),
         (text.replacen("\"request\":0", "\"request\":9", 1), "line 3: request 0 completes but"),
         (text.replacen("\"length\":16", "\"length\":18446744073709551615", 1), "line 4: offset 8"),
