@@ -2,7 +2,7 @@
 //!
 //! The history cannot show a needless loss, because a client that accepts the rollback hides it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use sandplane_lifecycle::{DeadReason, HostId, LeaseState, SessionId, SessionState, VmId, VmKey};
 use sandplane_protocol::api::Session;
@@ -21,8 +21,8 @@ struct Observation {
 pub(crate) struct LossMonitor {
     start_time: Instant,
     pub(crate) silences: Silences,
-    /// A VM's id is the epoch at which it was placed.
-    killed_vms: BTreeSet<(SessionId, VmId)>,
+    /// The host of each. A VM's id is the epoch at which it was placed.
+    killed_vms: BTreeMap<(SessionId, VmId), String>,
     observations: BTreeMap<SessionId, Observation>,
     pub(crate) justified_count: u64,
 }
@@ -52,13 +52,13 @@ impl LossMonitor {
         Self { start_time: Instant::now(), silences, killed_vms, observations, justified_count: 0 }
     }
 
-    pub(crate) fn add_killed_vm(&mut self, key: &VmKey) {
-        self.killed_vms.insert((key.session.clone(), key.vm));
+    pub(crate) fn add_killed_vm(&mut self, key: &VmKey, host: &str) {
+        self.killed_vms.insert((key.session.clone(), key.vm), host.to_owned());
     }
 
     /// Returns whether a VM was killed that can be the session's latest.
     pub(crate) fn has_killed_vm(&self, id: &SessionId) -> bool {
-        self.killed_vms.iter().any(|(session, _)| session == id)
+        self.killed_vms.keys().any(|(session, _)| session == id)
     }
 
     /// Checks the answer to a request that was sent at `request_time`. Requests must not overlap.
@@ -107,17 +107,48 @@ impl LossMonitor {
         Ok(())
     }
 
-    /// A killed VM justifies nothing after a rollback from it, or after a complete eviction.
+    /// A killed VM justifies nothing after a rollback from it, after a complete eviction, or once
+    /// another host serves the session, as it does after an abandoned restore.
     fn forget_replaced_vms(&mut self, session: &Session, before_rollback: Option<Session>) {
+        if let (SessionState::Active, Some(active_host)) = (session.state, &session.host) {
+            self.killed_vms.retain(|(id, vm), host| {
+                *id != session.id || vm.0 > session.epoch.0 || host == active_host.as_str()
+            });
+        }
         let min_vm_id = match before_rollback {
             _ if session.state == SessionState::Idle && !is_lost(session) => session.epoch.0 + 1,
             Some(previous) => previous.epoch.0,
             None => return,
         };
-        self.killed_vms.retain(|(id, vm)| *id != session.id || vm.0 >= min_vm_id);
+        self.killed_vms.retain(|(id, vm), _| *id != session.id || vm.0 >= min_vm_id);
     }
 
     fn was_silent(&self, host: Option<&HostId>, state: LeaseState, since: Instant) -> bool {
         self.silences.explains_state(host.map(HostId::as_str), state, &(since..Instant::now()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_session(state: &str, rollback_required: bool) -> Session {
+        let session = serde_json::json!({
+            "id": "s", "state": state, "epoch": 3, "host": (state == "active").then_some("host-2"),
+            "rollback_required": rollback_required, "rollback_count": 0, "reboot_count": 0,
+            "memory_bytes": 4096, "disk_bytes": 4096, "idle_timeout_generation": 0, "metadata": {},
+        });
+        serde_json::from_value(session).unwrap()
+    }
+
+    #[test]
+    fn killed_restore_on_another_host_justifies_no_later_loss() {
+        for (vm, host, is_justified) in [(2, "host-1", false), (3, "host-2", true)] {
+            let mut monitor = LossMonitor::new();
+            monitor.killed_vms.insert(("s".parse().unwrap(), VmId(vm)), host.to_owned());
+            monitor.observe_session(create_session("active", false), Instant::now()).unwrap();
+            let result = monitor.observe_session(create_session("idle", true), Instant::now());
+            assert_eq!(result.is_ok(), is_justified, "VM {vm} on {host}");
+        }
     }
 }

@@ -199,11 +199,13 @@ impl Injection<'_> {
 
     async fn signal_vm(&mut self, hosts: &[NodeDescription]) -> Result<(), Failure> {
         let vms = try_join_all(hosts.iter().map(|host| find_vm_processes(&host.data_dir))).await?;
-        let vms: Vec<_> = vms.into_iter().flatten().collect();
-        let Some(vm) = vms.choose(&mut self.rng) else { return Ok(()) };
+        let vms: Vec<_> = (hosts.iter().zip(&vms))
+            .flat_map(|(host, vms)| vms.iter().map(move |vm| (host, vm)))
+            .collect();
+        let Some((host, vm)) = vms.choose(&mut self.rng) else { return Ok(()) };
         self.record_start(&vm.key.to_string());
         if self.fault.kind == FaultKind::KillVm {
-            self.injector.losses.lock().add_killed_vm(&vm.key);
+            self.injector.losses.lock().add_killed_vm(&vm.key, &host.id);
             return Ok(vm.send_signal(Signal::KILL)?);
         }
         vm.send_signal(Signal::STOP)?;

@@ -190,7 +190,7 @@ impl Injection<'_> {
         };
         if kills_vms {
             for vm in find_vm_processes(&node.data_dir).await? {
-                self.injector.losses.lock().add_killed_vm(&vm.key);
+                self.injector.losses.lock().add_killed_vm(&vm.key, &node.id);
             }
             self.injector.cluster.kill_vms(&node.id).await?;
         }
