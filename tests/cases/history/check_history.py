@@ -535,12 +535,20 @@ class SessionChecker:
             if reply["host"] and not is_explained:
                 seconds = checker.settings["lease" if reply["state"] == "unreachable" else "lost"]
                 is_explained = checker.is_silence_explained(reply["host"], since, event["end"], seconds)
-            # A restore saves each adopted VM, and requires a rollback meanwhile.
-            is_adopted = checker.restores and reply["state"] == "evicting" and reply["rollback_required"]
-            if not is_explained and not is_adopted:
+            if not is_explained and not self.is_adopted(event):
                 self.report(
                     f"needless_{reply['state']}", event, checker.list_faults(event["end"] - 25, event["end"], host)
                 )
+
+    def is_adopted(self, event):
+        """A restore saves each adopted VM, and requires a rollback until the session is active again."""
+        restore_ends = [it["end"] for it in self.checker.restores if it["start"] < event["end"]]
+        if not (restore_ends and event["reply"]["state"] == "evicting" and event["reply"]["rollback_required"]):
+            return False
+        return not any(
+            it["reply"]["state"] == "active" and max(restore_ends) < it["start"] and it["end"] < event["start"]
+            for it in self.observations
+        )
 
     def check_evictions(self):
         """An active session that turns idle in the same epoch needs an evict, a drain or an expired idle timeout."""
