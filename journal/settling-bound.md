@@ -47,12 +47,15 @@ A model that wrote none of the code noted that this check reports a stuck sessio
 No useful bound is a constant: an upload's share of the store depends on how many hosts send later. But the wait is finite in packs.
 A host gives every 16th pack to the upload that has waited longest, and an eviction has at most `precopy_rounds + 2` uploads.
 So each session now also has a clock, which stops only while its upload has a PUT in flight on a host that reaches the store,
-or waits for that turn, and only up to the object count of those uploads. Its limit is fixed at the start: the bound without the store's uploads.
+or waits for that turn, and only up to two PUTs for each object of those uploads. Its limit is fixed at the start: the bound without the store's uploads.
 
 `session_that_is_stuck_beside_a_saturated_store_fails_before_the_saturation_ends` covers a host without the store and a leaked upload slot.
+The first version counted only stored objects, so slow PUTs that all failed stopped the clock for 93% of the time. A reviewer found
+that; `upload_whose_slow_puts_all_fail_stalls` covers it.
 The 17 reduced scenarios and `fleet-roll` at full size pass on seed 0. A single PUT that never ends would still stop the clock; the engine's request timeout ends it.
 
 The allowance of `swarm` for damaged packs stays. It depends only on the pages that VMs lack, and no client runs while it settles.
+`stuck_session_on_a_host_with_a_damage_allowance_fails_when_the_allowance_ends` shows that it ends.
 
 ## The sweep
 

@@ -18,17 +18,19 @@ const PACKS_PER_ROTATION: u64 = 16;
 const URGENT_WINDOW_FACTOR: u64 = 4;
 /// An upload's manifest, its working set's packs, and the packs that it does not fill.
 const EXTRA_OBJECTS_PER_UPLOAD: u64 = 8;
+/// On average. An upload that needs more PUTs than this is repeating them, not advancing.
+const MAX_PUTS_PER_OBJECT: u64 = 2;
 
 /// The progress of one unsettled session.
 #[derive(Default)]
 pub(super) struct Progress {
     /// The time in which its upload has not advanced.
     pub(super) stalled_time: Duration,
-    /// Its VM and that VM's `stored_count` at the last poll.
-    last_stored: Option<(VmId, u64)>,
-    /// The objects that it has stored since the first poll.
-    stored_count: u64,
-    /// Its host's `ended_count` when it last stored an object or had no upload.
+    /// Its VM and that VM's `ended_put_count` at the last poll.
+    last_ended: Option<(VmId, u64)>,
+    /// Its PUTs that have succeeded or failed since the first poll.
+    ended_put_count: u64,
+    /// Its host's `ended_count` when one of its PUTs last ended, or it had no upload.
     turn_start_count: u64,
 }
 
@@ -47,17 +49,18 @@ impl Progress {
         let Some(process) = &vm.process else { return false };
         let host_puts = state.host_puts.get(&vm.host).copied().unwrap_or_default();
         let has_upload = process.get_open_capture().is_some();
-        let new_count = (self.last_stored.replace((vm.key.vm, vm.stored_count)))
+        let new_count = (self.last_ended.replace((vm.key.vm, vm.ended_put_count)))
             .filter(|&(id, _)| id == vm.key.vm)
-            .map(|(_, previous_count)| vm.stored_count - previous_count);
-        self.stored_count += new_count.unwrap_or(0);
+            .map(|(_, previous_count)| vm.ended_put_count - previous_count);
+        self.ended_put_count += new_count.unwrap_or(0);
         if new_count != Some(0) || !has_upload {
             self.turn_start_count = host_puts.ended_count;
         }
         has_upload
             && host_puts.in_flight_count > 0
             && cluster.store().is_reachable(cluster.get_machine(Node::Host(vm.host)))
-            && self.stored_count <= compute_max_object_count(cluster, process.geometry())
+            && self.ended_put_count
+                <= MAX_PUTS_PER_OBJECT * compute_max_object_count(cluster, process.geometry())
             && (vm.put_count > 0
                 || is_within_turn(cluster, vm.host, host_puts.ended_count - self.turn_start_count))
     }
@@ -78,4 +81,49 @@ fn is_within_turn(cluster: &Cluster, host: usize, put_count: u64) -> bool {
     let count_vms = || cluster.get_vms(host).get_vms().len() as u64;
     put_count <= in_flight_count
         || put_count <= 2 * (in_flight_count + PACKS_PER_ROTATION * count_vms())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::RngExt;
+    use sandplane_protocol::api::CreateSession;
+    use sandplane_throttle::Latency;
+
+    use super::*;
+    use crate::{ClusterConfig, ClusterSimulation, RunOptions};
+
+    #[test]
+    fn upload_whose_slow_puts_all_fail_stalls() {
+        const SECOND: Duration = Duration::from_secs(1);
+        let mut config = ClusterConfig { host_count: 1, ..ClusterConfig::default() };
+        config.store.profile.put_latency = Latency::Constant(20 * SECOND);
+        let simulation = ClusterSimulation::new(0, config, &RunOptions::default()).unwrap();
+        let report = simulation.run(async |cluster| {
+            cluster.wait_until_ready(300 * SECOND).await;
+            let (client, id) =
+                (cluster.create_client(cluster.client_runtime()), "s".parse().unwrap());
+            let size = Some(1 << 16);
+            let request =
+                CreateSession { memory_bytes: size, disk_bytes: size, ..CreateSession::new(id) };
+            let session = client.create_session(&request).await.unwrap();
+            let data = cluster.world().create_rng("data").random_iter::<u8>().take(1 << 16);
+            client.open_guest(&session.id).write(Device::Memory, 0, data.collect()).await.unwrap();
+            cluster.store().set_writes_denied(cluster.get_machine(Node::Host(1)), true);
+            client.evict_session(&session.id, session.epoch).await.unwrap();
+
+            let mut progress = Progress::default();
+            let mut measure_stalled_time = async |seconds: u32| {
+                let initial_time = progress.stalled_time;
+                for _ in 0..seconds {
+                    cluster.world().sleep(SECOND).await;
+                    progress.record_poll(cluster, &session.id, SECOND);
+                }
+                progress.stalled_time - initial_time
+            };
+            assert!(measure_stalled_time(100).await < 50 * SECOND);
+            measure_stalled_time(2000).await;
+            assert_eq!(measure_stalled_time(100).await, 100 * SECOND);
+        });
+        assert_eq!(report.violations, []);
+    }
 }

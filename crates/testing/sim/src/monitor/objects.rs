@@ -48,17 +48,15 @@ impl Monitor {
             }
             (StoreEvent::PutEnded, Some(vm)) => {
                 vm.put_count -= 1;
+                vm.ended_put_count += 1;
                 let host_puts = state.host_puts.entry(vm.host).or_default();
                 host_puts.in_flight_count -= 1;
                 host_puts.ended_count += 1;
             }
             (StoreEvent::Stored { is_late: true }, _) => record_coverage("late_put_applied"),
             (StoreEvent::Deleted { is_late: true }, _) => record_coverage("late_delete_applied"),
-            (StoreEvent::Stored { .. }, Some(vm)) => {
-                vm.stored_count += 1;
-                if key.ends_with(".manifest") {
-                    self.fire_trigger(Trigger::Manifest, vm.host);
-                }
+            (StoreEvent::Stored { .. }, Some(vm)) if key.ends_with(".manifest") => {
+                self.fire_trigger(Trigger::Manifest, vm.host);
             }
             _ => {}
         }

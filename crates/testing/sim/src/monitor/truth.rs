@@ -72,8 +72,8 @@ pub(crate) struct VmTruth {
     pub(crate) last_use: Option<(Duration, Incarnation)>,
     /// Number of PUTs of its snapshots that are in flight.
     pub(crate) put_count: u64,
-    /// Number of those PUTs that have succeeded.
-    pub(crate) stored_count: u64,
+    /// Number of PUTs of its snapshots that have succeeded or failed.
+    pub(crate) ended_put_count: u64,
     /// Number of pages in its latest capture.
     pub(crate) captured_page_count: u64,
     /// Its captures that were not older than the saved snapshot at the latest one.

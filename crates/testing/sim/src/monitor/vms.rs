@@ -79,7 +79,7 @@ impl Monitor {
             answered_sequence: 0,
             last_use: None,
             put_count: 0,
-            stored_count: 0,
+            ended_put_count: 0,
             captured_page_count: 0,
             captures: Default::default(),
             min_idle_timeout: Duration::MAX,

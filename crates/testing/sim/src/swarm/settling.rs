@@ -128,3 +128,59 @@ impl Plan {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sandplane_protocol::api::{CreateSession, ResumeSession};
+    use sandplane_protocol::guest::Device;
+    use sandplane_runtime_sim::ObjectDamage;
+
+    use super::*;
+    use crate::{ClusterConfig, ClusterSimulation, RunOptions};
+
+    #[test]
+    fn stuck_session_on_a_host_with_a_damage_allowance_fails_when_the_allowance_ends() {
+        let mut config =
+            ClusterConfig { host_count: 1, cache_bytes: 0, ..ClusterConfig::default() };
+        (config.engine.working_set_bytes, config.engine.working_set_slack_bytes) = (4096, 0);
+        let plan = Plan { cluster: config.clone(), dead_hosts: Vec::new(), ..Plan::generate(0) };
+        let simulation = ClusterSimulation::new(0, config, &RunOptions::default()).unwrap();
+        let deadline = Mutex::new(Duration::ZERO);
+        let report = simulation.run(async |cluster| {
+            cluster.wait_until_ready(STARTUP_TIMEOUT).await;
+            let (world, client) =
+                (cluster.world(), cluster.create_client(cluster.client_runtime()));
+            let (id, size) = ("s".parse().unwrap(), Some(1 << 16));
+            let request =
+                CreateSession { memory_bytes: size, disk_bytes: size, ..CreateSession::new(id) };
+            let session = client.create_session(&request).await.unwrap();
+            let (id, guest) = (&session.id, client.open_guest(&session.id));
+            guest.write(Device::Disk, 0, vec![7; 1 << 16].into()).await.unwrap();
+            client.checkpoint_session(id, session.epoch).await.unwrap();
+            let keys = cluster.store().list_keys();
+            // The working set, which the resume needs, is in a later pack.
+            guest.write(Device::Memory, 0, vec![6; 1 << 16].into()).await.unwrap();
+            client.evict_session(id, session.epoch).await.unwrap();
+            world.sleep(Duration::from_secs(10)).await;
+            for key in keys.iter().filter(|key| key.ends_with(".pack")) {
+                cluster.damage_object(key, ObjectDamage::Unreadable);
+            }
+            let epoch = client.resume_session(id, &ResumeSession::default()).await.unwrap().epoch;
+            guest.write(Device::Memory, 0, vec![8; 4096].into()).await.unwrap();
+            // This eviction can never end.
+            cluster.store().set_blocked(cluster.get_machine(Node::Host(1)), true);
+            client.evict_session(id, epoch).await.unwrap();
+
+            let (start_time, allowance) =
+                (world.now(), plan.compute_damage_allowances(cluster)[&1]);
+            assert!(!allowance.is_zero());
+            *deadline.lock() = start_time + plan.compute_settling_bound() + allowance;
+            let check = |ignored_hosts: &_| cluster.check_settled_except(ignored_hosts);
+            plan.require_within_bound(cluster, || start_time, check).await;
+        });
+        let violation = &report.violations[0];
+        assert_eq!(violation.rule, "not_settled", "{violation}");
+        let delay_seconds = violation.seconds - deadline.lock().as_secs_f64();
+        assert!((0.0..1.0).contains(&delay_seconds), "{violation}");
+    }
+}
