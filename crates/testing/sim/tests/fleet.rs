@@ -269,6 +269,43 @@ fn value_below_min_is_reported_down_to_known_min_and_fails_below_it() {
 }
 
 #[test]
+fn value_above_max_is_reported_up_to_known_max_and_excuses_no_other_bound() {
+    // The run has 3 suspect hosts.
+    let run_with_bounds = |bounds: &str| run_reduced(get_text("heartbeat-partition"), bounds);
+    let report = run_with_bounds(
+        "peak_suspect_hosts = { max = 1, known_max = 3 }\ninitial_active_sessions.max = 0",
+    );
+    assert_eq!(report.measurements.get("peak_suspect_hosts_exceeds_max"), Some(&1.0));
+    assert_eq!(list_rules(&report), ["expectation_not_met"]);
+    assert!(report.violations[0].message.contains("initial_active_sessions"));
+    let report = run_with_bounds("peak_suspect_hosts = { max = 1, known_max = 2 }");
+    assert_eq!(list_rules(&report), ["expectation_not_met"]);
+}
+
+/// Panics if a reduced run of the built-in scenario `name` needs a `known_max`.
+fn assert_no_known_max_needed(name: &str, seed: u64) {
+    let scenario: Scenario = get_text(name).parse().expect("a valid scenario");
+    let reduced = scenario.to_reduced().expect("a valid reduced scenario");
+    let report = reduced.run(seed, &RunOptions::default(), None);
+    let measurement = report.measurements.keys().find(|it| it.ends_with("_exceeds_max"));
+    assert_eq!(measurement, None, "seed {seed} needs a known_max");
+}
+
+/// An expected failure (journal/restored-scenario-bounds.md). About one seed in three shows it.
+#[test]
+#[should_panic(expected = "needs a known_max")]
+fn partitions_meet_their_bounds_on_missed_requests() {
+    (0..50).for_each(|seed| assert_no_known_max_needed("heartbeat-partition-store", seed));
+}
+
+/// An expected failure (journal/read-back.md).
+#[test]
+#[should_panic(expected = "needs a known_max")]
+fn waves_meet_their_latency_bounds() {
+    assert_no_known_max_needed("idle-wave", 0);
+}
+
+#[test]
 fn unmet_expectation_fails_the_run_and_appears_in_its_page() {
     let scenario = reduce_scenario(get_text("heartbeat-partition"), "peak_suspect_hosts.max = 2");
     let report = scenario.run(1, &RunOptions { records_metrics: true, ..Default::default() }, None);

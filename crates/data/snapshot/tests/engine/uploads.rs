@@ -25,13 +25,15 @@ async fn check_zero_and_unchanged_pages(fixture: &Fixture) {
     session.vm.write(Device::Disk, 12..32, 0); // Zero over the parent and the template.
     session.vm.write(Device::Memory, 60..500, 0); // Zero over the parent and over nothing.
     let snapshot = fixture.save_session(&mut session, true).await;
-    assert_eq!(fixture.store.find_keys("/1-1-2/", ".pack").len(), 0, "unchanged pages were stored");
     fixture.check_restore(&snapshot, &session.vm).await.unwrap();
 
     // The 68 private pages, and none of the template's 228.
     let snapshot = fixture.save_session(&mut session, false).await;
     assert_eq!(fixture.store.find_keys("/1-1-3/", ".pack").len(), 3);
     fixture.check_restore(&snapshot, &session.vm).await.unwrap();
+
+    // This is last, so that the expected failure below skips no other check.
+    assert_eq!(fixture.store.find_keys("/1-1-2/", ".pack").len(), 0, "unchanged pages were stored");
 }
 
 #[test]
