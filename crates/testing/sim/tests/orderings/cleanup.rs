@@ -3,17 +3,21 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use sandplane_lifecycle::{Epoch, Intent, LogIndex, SessionState, VmContents, VmEvent, VmReport};
+use sandplane_lifecycle::{
+    Epoch, Intent, LogIndex, SessionId, SessionState, VmContents, VmEvent, VmReport,
+};
 use sandplane_protocol::Token;
-use sandplane_protocol::api::ResumeSession;
+use sandplane_protocol::api::{CreateSession, ResumeSession};
+use sandplane_protocol::guest::Device;
 use sandplane_protocol::host_stream::{
     HostMessage, HostReply, HostRequest, HostStream, ReplicaMessage, RequestId,
 };
 use sandplane_protocol::node::HostIdentity;
 use sandplane_protocol::rpc::RpcClient;
 use sandplane_runtime_sim::MessageAction;
-use sandplane_sim::Cluster;
 use sandplane_sim::host_messages::{REPORT_PATH, classify_message, decode_reports};
+use sandplane_sim::{Cluster, ClusterConfig};
+use sandplane_snapshot::ObjectCache;
 
 use crate::script::{FIRST_HOST, LONG_DELAY, create_config, run_script};
 
@@ -120,6 +124,86 @@ fn a_delete_that_does_not_reach_the_host_keeps_the_record_of_the_vm() {
         network.heal();
         script.wait_until("the end of the VM's record", || list_intents().is_empty()).await;
         assert_eq!(script.count_vms(), 0);
+    });
+}
+
+/// The host cannot learn of the delete, so its upload looks for a parent that is already collected.
+#[test]
+fn an_upload_that_outlasts_a_delete_in_a_partition_leaves_no_object() {
+    let order = [
+        "Delete(",
+        "Deleted",
+        "the store returns",
+        "the parent snapshot is unusable",
+        "the partition heals",
+        "Destroyed",
+    ];
+    let mut config = create_config();
+    config.cache_bytes = 0;
+    run_script(&config, &order, async |script| {
+        let cluster = &script.cluster;
+        let has_manifest =
+            || cluster.store().list_keys().iter().any(|it| it.ends_with(".manifest"));
+        script.save_checkpoint().await;
+        script.write_page(1).await;
+        script.set_store_blocked(FIRST_HOST, true);
+        script.start_eviction().await;
+        script.sleep(Duration::from_secs(1)).await;
+        let network = cluster.world().network();
+        cluster.allow_lease_expiry();
+        for replica in cluster.list_replicas() {
+            network.partition(cluster.get_machine(FIRST_HOST), cluster.get_machine(replica));
+        }
+        script.session.delete(None).await.unwrap();
+        script.wait_until("the collection of the parent", || !has_manifest()).await;
+        script.record_step("the store returns");
+        script.set_store_blocked(FIRST_HOST, false);
+        script.sleep(LONG_DELAY).await;
+        assert_eq!((has_manifest(), script.count_vms()), (false, 1));
+
+        script.record_step("the partition heals");
+        network.heal();
+        script.wait_until("the end of the VM", || script.count_vms() == 0).await;
+    });
+}
+
+/// A host that chose a replica at random for each query could ask the dead one any number of times.
+#[test]
+fn a_dead_replica_delays_at_most_one_cache_purge() {
+    const SESSION_COUNT: u32 = 12;
+    const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+    let config = ClusterConfig { host_count: 1, ..create_config() };
+    run_script(&config, &[], async |script| {
+        let (cluster, client) = (&script.cluster, &script.client);
+        let disk = cluster.get_machine(FIRST_HOST).disk();
+        let dead_replica = cluster.list_replicas().next().unwrap();
+        cluster.cut_power(dead_replica);
+        let mut delays = Vec::new();
+        for index in 0..SESSION_COUNT {
+            let id: SessionId = format!("purged-{index}").parse().unwrap();
+            let is_cached = || {
+                let names = disk.list_file_names();
+                names.iter().any(|name| ObjectCache::parse_file_session(name).as_ref() == Some(&id))
+            };
+            let size = Some(4096);
+            let request = CreateSession {
+                memory_bytes: size,
+                disk_bytes: size,
+                ..CreateSession::new(id.clone())
+            };
+            let session = client.create_session(&request).await.unwrap();
+            let guest = client.open_bound_guest(&session.binding.unwrap());
+            guest.write(Device::Disk, 0, vec![7; 10].into()).await.unwrap();
+            client.checkpoint_session(&id, session.epoch).await.unwrap();
+            script.wait_until("a cache file", is_cached).await;
+            client.delete_session(&id, None).await.unwrap();
+            let start = cluster.world().now();
+            script.wait_until("the purge", || !is_cached()).await;
+            delays.push((cluster.world().now() - start).saturating_sub(config.sweep_interval));
+        }
+        let total_delay: Duration = delays.iter().sum();
+        assert!(total_delay <= CALL_TIMEOUT + Duration::from_secs(1), "{delays:?}");
+        cluster.start_node(dead_replica);
     });
 }
 
