@@ -172,6 +172,11 @@ impl Cluster {
         }
     }
 
+    /// Returns whether `node` has the endpoint of the wrong store.
+    pub fn has_wrong_store(&self, node: Node) -> bool {
+        self.get_server(node).state.lock().has_wrong_store
+    }
+
     /// Restarts a replica with `label` as its [`CoordinatorConfig::accept_empty_store`].
     pub fn restart_with_store_acceptance(&self, node: Node, label: Option<&str>) {
         self.get_server(node).state.lock().store_acceptance = label.map(str::to_owned);
@@ -180,7 +185,7 @@ impl Cluster {
     }
 
     fn select_store(&self, node: Node) -> &SimStore {
-        match self.get_server(node).state.lock().has_wrong_store {
+        match self.has_wrong_store(node) {
             true => self.get_wrong_store(),
             false => self.store(),
         }
@@ -262,7 +267,7 @@ impl Cluster {
     async fn run_coordinator(&self, node: Node, process: &Process) -> String {
         let settings = self.config();
         let backup = self.monitor().state.lock().backup.clone();
-        let has_wrong_store = self.get_server(node).state.lock().has_wrong_store;
+        let has_wrong_store = self.has_wrong_store(node);
         let accept_empty_store = self.get_server(node).state.lock().store_acceptance.clone();
         let config = CoordinatorConfig {
             replica: ReplicaConfig { backup, ..self.create_replica_config(node) },

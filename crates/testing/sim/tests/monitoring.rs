@@ -308,6 +308,7 @@ fn resume_that_waits_for_a_drain_is_timed_with_its_wait_and_is_no_evict() {
         assert_eq!(epoch, session.epoch);
         // This resume cannot interrupt the drain any more, so it makes the eviction urgent.
         let (mut expected, request) = (list_causes(client, id).await, ResumeSession::default());
+        assert!(!expected.contains(&EventCause::Evict), "{expected:?}");
         let runtime = cluster.client_runtime();
         runtime.timeout(SECOND / 2, client.resume_session(id, &request)).await.unwrap_err();
         expected.push(EventCause::Drain);

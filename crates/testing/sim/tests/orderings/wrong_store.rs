@@ -1,11 +1,14 @@
 //! Nodes whose endpoint is that of another store.
 
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::future::join;
 use sandplane_lifecycle::{HostHealth, SessionState};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::CreateSession;
+use sandplane_runtime_sim::StoreEvent;
 use sandplane_sim::{ClusterSimulation, Fault, FaultKind, Node, RunOptions, inject_faults};
 
 use crate::script::{FIRST_HOST, LONG_DELAY, create_config, run_script};
@@ -69,12 +72,22 @@ fn wrong_store_fault_starts_before_the_binding_only_for_a_minority_of_replicas()
             let kind = FaultKind::WrongStore(REPLICAS[..replica_count].to_vec());
             let faults =
                 [Fault { start: Duration::ZERO, trigger: None, duration: LONG_DELAY, kind }];
+            let writers = Arc::new(Mutex::new(BTreeSet::new()));
+            let recorded_writers = Arc::clone(&writers);
+            cluster.get_wrong_store().set_listener(move |machine, key, event| {
+                if matches!(event, StoreEvent::PutStarted) {
+                    assert!(key.contains("/replicas/"), "{key} is not a challenge");
+                    recorded_writers.lock().unwrap().insert(machine.name().to_owned());
+                }
+            });
             join(inject_faults(cluster, &faults, LONG_DELAY), async {
                 cluster.world().sleep(LONG_DELAY / 2).await;
                 let engine = cluster.create_client_engine().await;
                 assert_eq!(engine.has_cluster_marker().await, Ok(true));
-                let keys = cluster.get_wrong_store().list_keys();
-                assert!(!keys.iter().any(|key| key.ends_with("marker")), "{keys:?}");
+                assert!(REPLICAS[..replica_count].iter().all(|&it| cluster.has_wrong_store(it)));
+                // A replica writes a challenge to a store without a marker only before the binding.
+                let writer_count = writers.lock().unwrap().len();
+                assert_eq!(writer_count, usize::from(replica_count == 1));
                 // Only a replica that has reached the cluster's store has an address.
                 let has_address =
                     cluster.read_committed_state(|it| it.get_store_address(1).is_some());
