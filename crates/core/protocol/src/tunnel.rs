@@ -16,9 +16,7 @@ use sandplane_tunnel::{
 
 use crate::RequestLimit;
 
-/// How long the caller may be silent after the next hop's direction has ended.
-const CALLER_SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
-/// Bounds any other wait of a half-closed tunnel. A server replies only once it has read the input,
+/// Bounds each wait of a half-closed tunnel. Either side may reply only once it has read its input,
 /// of which socket buffers hold megabytes.
 const HALF_CLOSED_TIMEOUT: Duration = Duration::from_secs(900);
 
@@ -45,9 +43,17 @@ impl UpgradeRequest {
 
     /// Returns a tunnel if the next hop's `response` accepts the upgrade.
     pub fn into_tunnel(self, response: &mut Response) -> Option<Tunnel> {
-        (response.status() == StatusCode::SWITCHING_PROTOCOLS).then(|| Tunnel {
+        if response.status() != StatusCode::SWITCHING_PROTOCOLS {
+            return None;
+        }
+        let sockets = [self.1, response.extensions_mut().remove()];
+        // The caller can receive `response` before the relay's task first runs.
+        if let Err(error) = sockets.iter().flatten().try_for_each(|it| it.require_shutdown()) {
+            tracing::warn!(%error, "cannot set SO_LINGER");
+        }
+        Some(Tunnel {
             caller: self.0,
-            sockets: [self.1, response.extensions_mut().remove()],
+            sockets,
             framing: match response.headers_mut().remove(FRAMING_ACCEPTED_HEADER) {
                 Some(_) => Framing::Host,
                 None => Framing::Plain,
@@ -80,9 +86,6 @@ impl Tunnel {
         limits: Vec<RequestLimit>,
         may_forward: impl Fn() -> bool,
     ) {
-        if let Err(error) = self.sockets.iter().flatten().try_for_each(|it| it.require_shutdown()) {
-            tracing::warn!(%error, "cannot set SO_LINGER");
-        }
         let (caller, next_hop) = match future::try_join(self.caller, self.next_hop).await {
             Ok(connections) => connections,
             Err(error) => return tracing::debug!(%error, "connection upgrade failed"),
@@ -107,11 +110,40 @@ impl RelayTimer for ProxyTimer {
         self.runtime.sleep(duration)
     }
 
-    async fn wait_for_timeout(&self, wait: Wait) {
-        let timeout =
-            if wait == Wait::Read(0) { CALLER_SILENCE_TIMEOUT } else { HALF_CLOSED_TIMEOUT };
+    async fn wait_for_timeout(&self, _: Wait) {
         let reclaims =
             FuturesUnordered::from_iter(self.limits.iter().map(RequestLimit::wait_for_reclaim));
-        self.runtime.timeout(timeout, reclaims.chain(futures::stream::pending()).next()).await.ok();
+        let mut reclaims = reclaims.chain(futures::stream::pending());
+        self.runtime.timeout(HALF_CLOSED_TIMEOUT, reclaims.next()).await.ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use axum::response::IntoResponse;
+
+    use super::*;
+
+    #[test]
+    fn tunnel_that_is_dropped_before_its_relay_starts_resets_the_caller() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let caller = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let socket = Arc::new(listener.accept().unwrap().0);
+        let upgrade = UpgradeRequest(hyper::upgrade::on(Request::default()), Some(socket));
+        drop(upgrade.into_tunnel(&mut StatusCode::SWITCHING_PROTOCOLS.into_response()));
+        assert_eq!(caller.peek(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::ConnectionReset);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_caller_has_15_minutes_to_read_buffered_data() {
+        let runtime = sandplane_runtime_tokio::create_runtime();
+        let timer = ProxyTimer { runtime: runtime.clone(), limits: Vec::new() };
+        for (seconds, is_expired) in [(899, false), (901, true)] {
+            let wait = timer.wait_for_timeout(Wait::Read(0));
+            let result = runtime.timeout(Duration::from_secs(seconds), wait).await;
+            assert_eq!(result.is_ok(), is_expired, "after {seconds} s");
+        }
     }
 }
