@@ -168,12 +168,27 @@ fn move_entry(
         resolve_changed_path(account, &request.destination)?,
     );
     source.symlink_metadata().with_path("move", &source)?;
+    let source = canonicalize_parent(&source);
+    let ancestor = destination.ancestors().skip(1).find_map(|it| it.canonicalize().ok());
+    if ancestor.is_some_and(|it| it.starts_with(&source)) {
+        return Err(reject_argument(format_args!("cannot move {} into itself", source.display())));
+    }
     create_parent_directories(account, &destination)?;
-    fs::rename(&source, &destination)
-        .and_then(|()| sync_parent(&destination))
+    let target = canonicalize_parent(&destination);
+    fs::rename(&source, &target)
+        .and_then(|()| sync_parent(&target))
         .and_then(|()| sync_parent(&source))
         .with_path(&format!("move {} to", source.display()), &destination)?;
-    create_entry_response(accounts, &destination)
+    let is_destination_valid = canonicalize_parent(&destination) == target;
+    create_entry_response(accounts, if is_destination_valid { &destination } else { &target })
+}
+
+/// The parent of `path` can pass through an entry that is moved or removed, and would then stop resolving.
+fn canonicalize_parent(path: &Path) -> PathBuf {
+    match (path.parent().map(fs::canonicalize), path.file_name()) {
+        (Some(Ok(parent)), Some(name)) => parent.join(name),
+        _ => path.to_owned(),
+    }
 }
 
 /// Removes a file or a whole directory. A missing one is not an error.
@@ -193,11 +208,7 @@ fn remove_entry(
             path.display()
         )));
     }
-    // The path of its parent can pass through the directory, and would then stop resolving.
-    let path = match (path.parent().map(fs::canonicalize), path.file_name()) {
-        (Some(Ok(parent)), Some(name)) => parent.join(name),
-        _ => path,
-    };
+    let path = canonicalize_parent(&path);
     let result = path.symlink_metadata().and_then(|metadata| {
         if metadata.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) }
     });

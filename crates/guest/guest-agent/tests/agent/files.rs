@@ -162,3 +162,17 @@ async fn path_of_a_directory_does_not_select_a_regular_file() {
     }
     assert_eq!(std::fs::read_to_string(agent.home.join("file")).unwrap(), "file");
 }
+
+#[tokio::test]
+async fn move_through_its_source_reports_what_it_applied() {
+    let agent = TestAgent::new();
+    std::fs::create_dir(agent.home.join("a")).unwrap();
+    let move_entry = async |source: &str, destination: &str| {
+        let request = json!({ "source": source, "destination": destination });
+        agent.call_method("filesystem.Filesystem/Move", request).await
+    };
+    assert_eq!(move_entry("a", "a/../b").await["entry"]["name"], "b");
+    assert_eq!(move_entry("b/../b", "c").await["entry"]["name"], "c");
+    assert_eq!(move_entry("c", "c/n/m/z").await["code"], "invalid_argument");
+    assert_eq!(std::fs::read_dir(agent.home.join("c")).unwrap().count(), 0);
+}
