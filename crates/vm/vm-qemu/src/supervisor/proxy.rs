@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use http::{HeaderMap, HeaderName, HeaderValue, header};
 use rustix::net::{SendFlags, send};
+use sandplane_protocol::guest::GUEST_AGENT_HEADER;
 use sandplane_runtime::MAX_RESPONSE_HEADER_COUNT;
 use sandplane_tunnel::{FRAMING_ACCEPTED_HEADER, FRAMING_OFFERED_HEADER};
 use sandplane_vm_process::FROZEN_HEADER;
@@ -184,12 +185,17 @@ async fn copy_during_run(
 async fn serve_reboot(controller: &Controller, run: u64, agent: UnixStream) -> io::Result<()> {
     if !controller.has_boot_files() {
         let message = "the session's template has no boot files, so its guest cannot boot again";
-        return answer_request(agent, "412 Precondition Failed", message).await;
+        return answer_for_guest(agent, "412 Precondition Failed", message).await;
     }
     match controller.reboot_guest(run).await {
-        true => answer_request(agent, "200 OK", "").await,
+        true => answer_for_guest(agent, "200 OK", "").await,
         false => refuse_frozen(agent).await,
     }
+}
+
+/// Without [`GUEST_AGENT_HEADER`], a later hop would take the response for the failure of a proxy.
+async fn answer_for_guest(agent: UnixStream, status: &str, body: &str) -> io::Result<()> {
+    answer_request(agent, &format!("{status}\r\n{GUEST_AGENT_HEADER}: 1"), body).await
 }
 
 async fn refuse_frozen(agent: UnixStream) -> io::Result<()> {

@@ -71,3 +71,15 @@ async fn guest_without_boot_files_refuses_a_reboot() {
     assert_eq!(status, StatusCode::PRECONDITION_FAILED);
     assert_eq!(run_shell(&*vm, READ_FILES).await, "disk\nmemory");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU; .ci/qemu runs it"]
+async fn reboot_is_answered_for_the_guest_and_only_the_channel_has_priority() {
+    let machine = QemuMachine::<false>::default();
+    let driver = machine.open_qemu_driver().await;
+    let vm = remove_boot_files(get_template().await).start_vm(&*driver, &create_key(1)).await;
+    let script = "cut -d ' ' -f 19 /proc/1/stat /proc/self/stat | xargs echo -n";
+    assert_eq!(run_shell(&*vm, script).await, "-20 0");
+    let response = vm.send_request(create_request("POST", "/reboot", ())).await.unwrap();
+    assert!(response.headers().contains_key(sandplane_protocol::guest::GUEST_AGENT_HEADER));
+}

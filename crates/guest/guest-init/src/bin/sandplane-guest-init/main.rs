@@ -17,12 +17,14 @@ mod serial_port;
 use std::time::Duration;
 
 use anyhow::ensure;
-use rustix::process::getpid;
+use rustix::process::{getpid, setpriority_process};
 use sandplane_guest_init::Supervisor;
 
 use crate::agent_executable::AgentExecutable;
 
 const AGENT_RESTART_DELAY: Duration = Duration::from_millis(200);
+/// The host takes a late handshake for starvation, and then resets the priorities of all processes.
+const CHANNEL_NICE_VALUE: i32 = -20;
 
 fn main() -> anyhow::Result<()> {
     ensure!(getpid().is_init(), "this program runs only as process 1 of a guest");
@@ -33,6 +35,10 @@ fn main() -> anyhow::Result<()> {
     let supervisor = Supervisor::new()?;
     let executable = AgentExecutable::open(boot::INSTALLED_AGENT_PATH.into())?;
     std::thread::Builder::new().spawn(move || supervise_agent(&supervisor, &executable))?;
+    // This applies to the calling thread only, so the agent and its commands do not inherit it.
+    if let Err(error) = setpriority_process(None, CHANNEL_NICE_VALUE) {
+        eprintln!("cannot raise the priority of the channel to the host: {error}");
+    }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(channel::serve_host())
 }
