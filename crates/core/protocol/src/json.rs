@@ -43,13 +43,18 @@ pub fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
     Ok(value)
 }
 
-/// Extracts a JSON body with [`parse_json`], whatever its `Content-Type`.
+/// Extracts a JSON body with [`parse_json`], whatever its `Content-Type`. Refuses a query, which
+/// could hold a condition such as an epoch that the handler would not read.
 pub struct JsonBody<T>(pub T);
 
 impl<S: Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, ApiError> {
+        if request.uri().query().is_some_and(|query| !query.is_empty()) {
+            return Err(ErrorCode::InvalidRequest
+                .with_message("this route takes no query; send its parameters in the JSON body"));
+        }
         parse_json(&read_body(request.into_body(), MAX_JSON_BYTES).await?).map(Self)
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::StreamExt;
-use sandplane_lifecycle::HostState;
+use sandplane_lifecycle::{HostState, SessionState};
 use sandplane_protocol::api::CreateSession;
 use sandplane_runtime::Body;
 use sandplane_sim::Node;
@@ -208,6 +208,21 @@ fn upload_that_grows_is_kept() {
     for count in run_script_with_sweep_interval(None, 10 * SECOND, register_late) {
         assert_eq!(count, 3);
     }
+}
+
+#[test]
+fn resume_with_an_epoch_in_its_query_is_refused() {
+    let send_resume = async |script: &Script| {
+        script.create_idle_session(1).await;
+        let config = script.cluster.create_client_config();
+        let url = format!("{}/v1/sessions/s/resume?epoch=0", config.coordinator_urls[0]);
+        let request = http::Request::post(url)
+            .header("authorization", config.api_token.to_header_value())
+            .body(sandplane_runtime::Body::empty());
+        let response = script.cluster.client_runtime().send(request.unwrap()).await.unwrap();
+        (response.status().as_u16(), script.get_session().await.state)
+    };
+    assert_result(None, send_resume, (400, SessionState::Idle));
 }
 
 #[test]
