@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A resume that names an outdated epoch must not be applied.
 
-Steps: create a session, and evict it twice. Send a resume with the first epoch in its query, which is how a delete takes it.
+Steps: create a session, and evict it twice. Send a resume with the first epoch in its query, as for a delete.
 Expected: the resume is refused with 400 or 409, and the session stays idle.
 Options: --control passes the epoch in the body.
 """

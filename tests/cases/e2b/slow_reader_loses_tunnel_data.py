@@ -2,7 +2,7 @@
 """A client that still reads a tunnel's data must be able to reply after its EOF (api.md: Guest requests).
 
 Steps: a guest server sends DATA_BYTES, ends its direction and waits for a reply. The client reads steadily for
-READ_SECONDS, gets EOF, and replies at once. A second client sends one progress message after 70 s, while it still reads.
+READ_SECONDS, gets EOF, and replies at once. A second client sends one progress message after 70 s, while it reads.
 Expected: both get all data and EOF, and the server gets their messages. With --control they read for 20 s.
 """
 

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A pause and a resume must not change the scheduling of a guest that is only busy (A8).
 
-Steps: start two sleeping processes, one with SCHED_FIFO and one with nice -5. As `user`, start LOOP_COUNT busy loops with
-the default policy. The guest still answers. Pause and connect, up to three times.
+Steps: start two sleeping processes, one with SCHED_FIFO and one with nice -5. As `user`, start LOOP_COUNT busy loops
+with the default policy. The guest still answers. Pause and connect, up to three times.
 Expected: both processes keep their policy and nice value. With --control there is one busy loop.
 """
 

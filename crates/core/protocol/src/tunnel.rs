@@ -136,13 +136,14 @@ mod tests {
         assert_eq!(caller.peek(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::ConnectionReset);
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn silent_caller_has_15_minutes_to_read_buffered_data() {
-        let runtime = sandplane_runtime_tokio::create_runtime();
+    #[test]
+    fn silent_caller_has_15_minutes_to_read_buffered_data() {
+        let simulation = sandplane_runtime_sim::Simulation::new(0);
+        let runtime = simulation.world().start_process("proxy").runtime();
         let timer = ProxyTimer { runtime: runtime.clone(), limits: Vec::new() };
         for (seconds, is_expired) in [(899, false), (901, true)] {
             let wait = timer.wait_for_timeout(Wait::Read(0));
-            let result = runtime.timeout(Duration::from_secs(seconds), wait).await;
+            let result = simulation.block_on(runtime.timeout(Duration::from_secs(seconds), wait));
             assert_eq!(result.is_ok(), is_expired, "after {seconds} s");
         }
     }
