@@ -174,9 +174,10 @@ impl VmDriver for SimDriver {
     }
 
     fn set_lease(&self, period: LeasePeriod, deadline: Instant) {
-        *self.lease.0.lock() = Some((period, deadline));
+        let previous = self.lease.0.lock().replace((period, deadline));
         if let Some(observer) = self.machine.environment.lease_observer.get() {
-            observer(deadline - self.agent_runtime.now());
+            let now = self.agent_runtime.now();
+            observer(deadline - now, previous.is_some_and(|(_, deadline)| deadline <= now));
         }
     }
 }

@@ -13,8 +13,8 @@ use crate::SimVm;
 /// or machine.
 pub type Observer = Arc<dyn Fn(&SimVm, VmEvent<'_>) + Send + Sync>;
 
-/// Receives the remaining time of a lease whenever an agent sets it.
-pub type LeaseObserver = Arc<dyn Fn(Duration) + Send + Sync>;
+/// Receives the remaining time of a lease whenever an agent sets it, and whether it had lapsed.
+pub type LeaseObserver = Arc<dyn Fn(Duration, bool) + Send + Sync>;
 
 /// Something that happened to a VM.
 #[derive(Clone, Copy, Debug)]

@@ -153,10 +153,13 @@ impl Monitor {
                 };
                 let machine =
                     VmMachine::new(process.runtime(), vm_config.clone(), Arc::new(observer));
-                machine.set_lease_observer(Arc::new(move |remaining_time| {
+                machine.set_lease_observer(Arc::new(move |remaining_time, had_lapsed| {
                     if let Some(monitor) = lease_listener.upgrade() {
                         let now = monitor.world.now();
                         monitor.leases.lock().observe_grant(host, remaining_time, now);
+                        if had_lapsed {
+                            monitor.observe_grant_after_lapse(host);
+                        }
                     }
                 }));
                 machine

@@ -44,6 +44,18 @@ impl Monitor {
         }
     }
 
+    /// Checks the VMs of `host`. A grant can let a VM run without an event of that VM.
+    pub(super) fn observe_grant_after_lapse(&self, host: usize) {
+        let MonitorState { committed, sessions, .. } = &*self.state.lock();
+        for (id, truth) in sessions {
+            if truth.vms.values().any(|vm| vm.host == host) {
+                let record =
+                    committed.get_record(id).filter(|_| committed.recovery_phase().is_none());
+                self.report_result(Some(id), check_running_vms(truth, record.as_deref()));
+            }
+        }
+    }
+
     fn record_vm_event(&self, host: usize, vm: &SimVm, event: VmEvent<'_>) {
         if !self.timeline.is_enabled() {
             return;
