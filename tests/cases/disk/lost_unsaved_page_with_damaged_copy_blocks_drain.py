@@ -3,9 +3,9 @@
 
 Steps: save a session with 32 MiB, resume it on a host without a cache, and read its disk. Overwrite one page. Damage
 the older copy of that page in its pack, change the page in the VM's file, and verify the session. Drain the host.
-Expected: the session leaves `evicting` within 60 s (architecture.md: a drain always ends; guarantees.md: every session
-settles). The store and the disk answer every request.
-With --control the session is not verified, so no rewrite is required, and a rollback is offered after 15 s.
+Expected: the session is `dead` with `vm_unsavable` within 60 s (architecture.md: a drain always ends; uploads.md: no
+rollback is offered to a corrupt snapshot). The store and the disk answer every request.
+With --control the session is not verified, so the eviction must find the damage.
 """
 
 import os
@@ -34,6 +34,8 @@ def check_drain():
     has_ended = cluster.wait_for_state("s1", ["idle", "dead"], 60)
     figure = f"host-1 is {cluster.get_host('host-1')['state']}, {describe_session(cluster, 's1')}"
     check_that(has_ended, "the eviction ends", figure)
+    dead_reason = cluster.get_session("s1")["dead_reason"]
+    check_that(dead_reason == "vm_unsavable", "no rollback is offered to the damaged snapshot", figure)
     return figure
 
 

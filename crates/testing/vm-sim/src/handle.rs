@@ -98,6 +98,9 @@ impl VmHandle {
         force_full: bool,
     ) -> Result<Arc<dyn Capture>, VmError> {
         let vm = &self.vm;
+        if *vm.are_captures_refused.lock() {
+            return Err(VmError::Failed("cannot open the capture".into()));
+        }
         let (number, info) =
             vm.guest.lock_control(self.instance)?.capture(id, parent, force_full)?;
         let replaced = vm.open_capture.lock().replace((number, id));
@@ -247,7 +250,9 @@ impl Vm for VmHandle {
         parent: Option<SnapshotId>,
         force_full: bool,
     ) -> Result<Arc<dyn Capture>, VmError> {
-        self.submit(move |it| it.start_capture(id, parent, force_full)).await
+        let result = self.submit(move |it| it.start_capture(id, parent, force_full)).await;
+        *self.vm.has_failed_capture_read.lock() |= matches!(result, Err(VmError::Failed(_)));
+        result
     }
 
     fn send_request(&self, mut request: Request) -> BoxFuture<'_, Result<Response, VmError>> {

@@ -23,6 +23,7 @@ pub struct SimVm {
     pub(crate) guest: Guest<SimPlatform>,
     pub(crate) open_capture: Mutex<Option<(CaptureNumber, SnapshotId)>>,
     pub(crate) has_failed_capture_read: Mutex<bool>,
+    pub(crate) are_captures_refused: Mutex<bool>,
     /// Completes when the most recently submitted control operation has been applied.
     pub(crate) last_operation: Mutex<Option<oneshot::Receiver<()>>>,
     reference: Mutex<Option<Arc<Self>>>,
@@ -77,6 +78,7 @@ impl SimVm {
             ),
             open_capture: Mutex::default(),
             has_failed_capture_read: Mutex::default(),
+            are_captures_refused: Mutex::default(),
             last_operation: Mutex::default(),
             reference: Mutex::default(),
             install_link: OnceLock::new(),
@@ -119,9 +121,14 @@ impl SimVm {
         self.open_capture.lock().map(|(_, id)| id)
     }
 
-    /// Returns whether a read of any of the VM's captures has failed.
+    /// Returns whether any of the VM's captures, or a read of one, has failed.
     pub fn has_failed_capture_read(&self) -> bool {
         *self.has_failed_capture_read.lock()
+    }
+
+    /// Sets whether each new capture fails, as it does on an aborted file system.
+    pub fn set_captures_refused(&self, are_refused: bool) {
+        *self.are_captures_refused.lock() = are_refused;
     }
 
     /// Ends the open capture, as a broken control connection does. Its reads fail from then on.

@@ -24,7 +24,7 @@ use sandplane_testpoint::{is_bug_planted, publish_event, record_coverage};
 use super::admission::reserve_wait;
 use super::binding_probe::probe_bindings;
 use super::conversions::{describe_death, to_api_error, to_api_session};
-use super::verification::{verify_saved_snapshot, wait_for_verification};
+use super::verification::{verify_rollback_target, verify_saved_snapshot, wait_for_verification};
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
 use super::waiters::Priority;
 use crate::hosts::bindings::BindingWatch;
@@ -130,6 +130,7 @@ async fn make_active(
 ) -> Result<(api::Session, Attempt), ResumeError> {
     check_before_start(node, id).await?;
     prepare_recovered_session(node, id, &request.options).await?;
+    verify_rollback_target(node, id, &request.options).await?;
     let mut was_applied = false;
     let mut was_verified = is_bug_planted("r20_resume_skips_verification");
     for _ in 0..MAX_RESUME_ROUNDS {

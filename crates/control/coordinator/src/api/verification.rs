@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, State};
 use http::StatusCode;
-use sandplane_lifecycle::{Command, Integrity, LogIndex, SessionId, TemplateName};
+use sandplane_lifecycle::{Command, Integrity, LogIndex, ResumeOptions, SessionId, TemplateName};
 use sandplane_protocol::json::Checked;
 use sandplane_protocol::{ApiError, api};
 
@@ -55,6 +55,21 @@ pub(super) async fn report_template_damage(
 pub(super) async fn verify_saved_snapshot(node: &Node, id: &SessionId) -> Result<(), ApiError> {
     let accepted = commit(node, Command::RequestVerification(id.clone())).await?;
     wait_for_verification(node, id, accepted.index, TRANSFER_TIMEOUT).await
+}
+
+/// Verifies the saved snapshot if a resume with `options` would destroy an unsavable VM, which can
+/// hold the only intact copy of its pages. The caller has passed a read barrier.
+pub(super) async fn verify_rollback_target(
+    node: &Node,
+    id: &SessionId,
+    options: &ResumeOptions,
+) -> Result<(), ApiError> {
+    let is_required = node.read(|state| {
+        state.get_session(id).is_some_and(|session| {
+            session.would_discard_unsavable_vm(options) && options.epoch == Some(session.epoch())
+        })
+    });
+    if is_required { verify_saved_snapshot(node, id).await } else { Ok(()) }
 }
 
 /// Waits for the end of the verification that was requested at `request_index`.

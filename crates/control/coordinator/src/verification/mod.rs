@@ -146,9 +146,16 @@ impl<'a> Verifier<'a> {
         let request = self.node.read(|state| {
             let session = state.get_session(id)?;
             let template = session.spec().template.clone();
-            Some((session.pending_verification()?, session.saved()?.clone(), template))
+            let saved = session.saved()?.clone();
+            // Failed reads alone give no verdict, unless another node has found damage already, or the
+            // verdict only keeps an unsavable VM.
+            let may_reject_unreadable = session.has_unsavable_report()
+                || matches!(saved.integrity, Integrity::Incomplete | Integrity::Corrupt);
+            Some((session.pending_verification()?, saved, template, may_reject_unreadable))
         });
-        let Some((examined_index, saved, template)) = request else { return Ok(()) };
+        let Some((examined_index, saved, template, may_reject_unreadable)) = request else {
+            return Ok(());
+        };
         let template = template.as_deref();
         let result = if saved.snapshot.manifest.is_truncated() {
             match engine.reread_manifest(&saved.snapshot).await {
@@ -159,10 +166,14 @@ impl<'a> Verifier<'a> {
                 }
                 Err(error) => Err(error),
             }
-        } else if is_retry && matches!(saved.integrity, Integrity::Incomplete | Integrity::Corrupt)
-        {
-            // Another node has found damage already. Failed reads alone give no verdict.
-            self.confirm_read(&saved.snapshot, engine.verify_readable(&saved.snapshot)).await
+        } else if is_retry && may_reject_unreadable {
+            let read = engine.verify_readable(&saved.snapshot);
+            let result = self.confirm_read(&saved.snapshot, read).await;
+            if let Some(template) = template {
+                // This only reports a damaged template. `result` covers the pages that the snapshot needs.
+                self.read_template(&self.engine, template, examined_index).await.ok();
+            }
+            result
         } else {
             self.read_snapshot(engine, &saved.snapshot, template, examined_index).await
         };

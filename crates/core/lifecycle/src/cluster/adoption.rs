@@ -120,6 +120,9 @@ impl ClusterState {
     /// snapshot does not show whether a host may still report a VM that revives it.
     pub fn get_dead_reason(&self, session: &Session) -> Option<DeadReason> {
         let reason = session.dead_reason()?;
+        if reason == DeadReason::VmUnsavable && self.is_activated_vm_lost(session) {
+            return Some(DeadReason::HostLost);
+        }
         let may_have_vm = |host: &Host| {
             // Hosts are never removed, so one that was drained for good must not count.
             self.is_incarnation_before_restore(host.incarnation)

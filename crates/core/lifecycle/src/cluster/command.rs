@@ -361,7 +361,8 @@ pub enum Refusal {
     /// A resume would undo an eviction that its sender has not seen.
     #[error("the resume may have been sent before eviction {0} of the session began")]
     LaterEviction(Attempt),
-    /// A rollback after a restore could give up a VM that still exists.
+    /// A rollback after a restore could give up a VM that still exists, or a resume must return to an
+    /// unsavable VM whose agent is unavailable.
     #[error(
         "host {0} may have a VM of the session that is newer than its saved state, and has not \
          reported it as frozen yet; retry, or end the VM's process to give up its writes"

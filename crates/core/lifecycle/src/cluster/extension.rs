@@ -56,6 +56,8 @@ pub(super) struct Version4SessionFields {
     pub(super) left_hosts: Vec<HostId>,
     /// The latest VM that its host could not save, until that host or a client returns to it.
     pub(super) unsavable_vm: Option<VmId>,
+    /// The VM's `resume_index` and the saved snapshot at the latest verification for an unsavable VM.
+    pub(super) unsavable_verification: Option<(LogIndex, crate::SnapshotId)>,
     pub(super) last_rollback: Option<super::record_hint::Rollback>,
     /// Concerns the activated VM.
     pub(super) deferred_drain: Option<super::drain::DeferredDrain>,

@@ -61,6 +61,13 @@ impl Session {
         Ok(())
     }
 
+    /// Records that a client has accepted the state of the activated VM at `epoch`, after a restore.
+    pub(super) fn accept_adopted_vm(&mut self, epoch: Option<Epoch>) {
+        self.activated.iter_mut().for_each(|vm| vm.rollback_epoch = epoch);
+        self.rollback_count += 1;
+        (self.is_unverified, self.has_lost_vm) = (false, false);
+    }
+
     fn has_leased_vm(&self) -> bool {
         self.activated.as_ref().is_some_and(|vm| vm.contact == Contact::Leased)
     }
@@ -143,14 +150,11 @@ impl Transaction<'_> {
                 return Err(Refusal::RollbackRequired(session.epoch));
             }
             self.state.check_vms_adopted(session)?;
-            let Some(vm) = session.activated.as_mut().filter(|vm| vm.contact == Contact::Leased)
-            else {
+            if !session.has_leased_vm() {
                 return self.roll_back(session, options);
-            };
+            }
             // A VM that was adopted after a restore is newer than the saved snapshot.
-            vm.rollback_epoch = options.epoch;
-            session.rollback_count += 1;
-            (session.is_unverified, session.has_lost_vm) = (false, false);
+            session.accept_adopted_vm(options.epoch);
         } else {
             // Before version 4, the epoch of a rollback stayed valid for the life of its VM.
             let keeps_rollback_epoch =

@@ -323,6 +323,7 @@ impl Session {
                 self.activated.is_some() || self.has_lost_vm || self.is_unverified
             }
             SessionState::Evicting => self.is_unverified,
+            SessionState::Dead => self.is_unverified && self.is_vm_unsavable(),
             _ => false,
         }
     }

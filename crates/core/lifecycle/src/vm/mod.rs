@@ -99,6 +99,8 @@ pub enum Observation {
     CaptureLacksPages,
     /// The pages of the capture of `Upload` stayed unreadable.
     CaptureUnreadable,
+    /// The VM could not take or open the capture of `Upload`.
+    CaptureFailed,
     /// Reads of the session's stored data failed verification. A failed request is not damage.
     DamageFound,
     /// A read-back has ended, and if it is final, it has found no damage.
@@ -388,6 +390,7 @@ impl VmMachine {
             }
             Observation::CaptureLacksPages => self.is_parent_untracked = true,
             Observation::CaptureUnreadable => self.unreadable_captures.add_capture(now),
+            Observation::CaptureFailed => self.record_capture_failure(now),
             Observation::DamageFound => self.record_damage(),
             Observation::ReadBackEnded(plan) => self.record_read_back(plan),
             Observation::Rebooted(count) => self.reboot_count = self.reboot_count.max(count),

@@ -20,8 +20,11 @@ pub(super) struct UnreadableCaptures {
 }
 
 impl UnreadableCaptures {
+    /// A capture that fails before `retry_time` belongs to the same attempt, and restarts its delay.
     pub(super) fn add_capture(&mut self, now: Instant) {
-        self.count = self.count.saturating_add(1);
+        if self.retry_time.is_none_or(|time| time <= now) {
+            self.count = self.count.saturating_add(1);
+        }
         self.retry_time = self.count.checked_sub(MAX_UNREADABLE_CAPTURES).map(|exponent| {
             now + (INITIAL_RETRY_DELAY * 2u32.saturating_pow(exponent)).min(MAX_RETRY_DELAY)
         });

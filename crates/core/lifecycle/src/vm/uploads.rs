@@ -154,11 +154,23 @@ impl VmMachine {
             is_from_earlier_eviction_epoch: false,
             manifest: None,
         });
-        let delay = self.upload_failure_count.checked_sub(1).map_or(Duration::ZERO, |exponent| {
-            (INITIAL_RETRY_DELAY * 2u32.saturating_pow(exponent)).min(MAX_RETRY_DELAY)
-        });
+        let delay = self.get_upload_delay();
         let reuse_stored_packs = self.may_have_unrecorded_packs;
         Action::Upload(UploadPlan { id, assignment, delay, is_rewrite, reuse_stored_packs })
+    }
+
+    fn get_upload_delay(&self) -> Duration {
+        self.upload_failure_count.checked_sub(1).map_or(Duration::ZERO, |exponent| {
+            (INITIAL_RETRY_DELAY * 2u32.saturating_pow(exponent)).min(MAX_RETRY_DELAY)
+        })
+    }
+
+    /// Counts a failed capture as unreadable if it followed `MAX_RETRY_DELAY`. It fails at once, so
+    /// a short fault could otherwise make the VM unsavable.
+    pub(super) fn record_capture_failure(&mut self, now: Instant) {
+        if self.get_upload_delay() == MAX_RETRY_DELAY {
+            self.unreadable_captures.add_capture(now);
+        }
     }
 
     pub(super) fn record_capture(&mut self, is_incremental: bool) {

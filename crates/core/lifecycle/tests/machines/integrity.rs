@@ -188,6 +188,43 @@ fn unsavable_vm_of_a_damaged_template_is_given_up_after_a_verification() {
 }
 
 #[test]
+fn snapshot_is_verified_once_after_each_resume_before_a_rollback_is_offered() {
+    let mut fixture = Fixture::with_saved_session();
+    for (verdict, state) in [(Intact, SessionState::Idle), (Corrupt, SessionState::Dead)] {
+        fixture.commit(Command::Evict(get_session_id(), fixture.get_session().epoch()));
+        for _ in 0..2 {
+            fixture.report("a", VmEvent::Unsavable);
+            assert_eq!(fixture.get_session().state(), SessionState::Evicting);
+        }
+        fixture.commit(fixture.create_verdict(verdict));
+        for event in [VmEvent::Unsavable, VmEvent::Present, VmEvent::Unsavable] {
+            fixture.report("a", event);
+        }
+        assert_eq!(fixture.get_session().state(), state);
+        fixture.resume().unwrap();
+    }
+}
+
+#[test]
+fn unsavable_vm_of_an_unavailable_host_is_awaited_until_that_host_is_lost() {
+    let mut fixture = Fixture::with_active_session();
+    fixture.commit(Command::Evict(get_session_id(), Epoch(1)));
+    fixture.report("a", VmEvent::Unsavable);
+    let get_reason = |it: &Fixture| it.state.get_dead_reason(&it.get_session());
+    let mut restarted = Fixture { state: fixture.state.clone(), index: fixture.index };
+    restarted.register_host("a");
+    fixture.degrade_lease("a", LeaseState::Expired);
+    for fixture in [&mut fixture, &mut restarted] {
+        assert_eq!(fixture.resume(), Err(Refusal::AwaitingVm(parse_name("a"))));
+    }
+    fixture.degrade_lease("a", LeaseState::Lost);
+    assert_eq!(get_reason(&fixture), Some(DeadReason::HostLost));
+    assert!(matches!(fixture.resume(), Err(Refusal::Dead(_))));
+    fixture.return_host("a");
+    fixture.resume().unwrap();
+}
+
+#[test]
 fn damaged_template_requires_a_rewrite_from_its_present_and_later_vms() {
     let (mut fixture, name) = create_session_from_template();
     let incremental = fixture.create_stored_event("a", SnapshotPurpose::Checkpoint);

@@ -56,7 +56,11 @@ async fn capture_and_upload(
     };
     let capture =
         vm.capture(id, assignment.saved_id(), is_rewrite && supply.requires_full_capture());
-    let capture = capture.await.map_err(UploadError::Capture)?;
+    let capture = capture.await;
+    if matches!(capture, Err(VmError::Failed(_))) {
+        host.observe(slot, Observation::CaptureFailed);
+    }
+    let capture = capture.map_err(UploadError::Capture)?;
     let (capture, rewrite) = supply.complete_capture(&host.engine, capture);
     let is_incremental = capture.info().is_incremental;
     if is_rewrite && is_incremental {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join, select};
 use sandplane_lifecycle::{DeadReason, SessionState, VmEvent};
+use sandplane_protocol::api::ResumeSession;
 use sandplane_protocol::guest::Device;
 use sandplane_runtime_sim::{MessageAction, ObjectDamage};
 use sandplane_sim::{ClusterConfig, Node};
@@ -215,6 +216,15 @@ async fn wait_for_death(script: &Script, expected: DeadReason) {
 
 #[test]
 fn eviction_gives_up_and_keeps_a_vm_whose_lost_unsaved_page_has_a_damaged_copy() {
+    check_unsavable_vm_with_damaged_snapshot(true);
+}
+
+#[test]
+fn eviction_that_gives_up_offers_no_rollback_to_a_snapshot_with_unreported_damage() {
+    check_unsavable_vm_with_damaged_snapshot(false);
+}
+
+fn check_unsavable_vm_with_damaged_snapshot(is_damage_reported: bool) {
     run_script(&ClusterConfig { cache_bytes: 0, ..create_config() }, &[], async |script| {
         script.save_checkpoint().await;
         let key = list_packs(script, "/sessions/").pop().unwrap();
@@ -225,11 +235,69 @@ fn eviction_gives_up_and_keeps_a_vm_whose_lost_unsaved_page_has_a_damaged_copy()
         let expected = guest.read(Device::Memory, 4096, 4096).await.unwrap().data;
         script.cluster.damage_object(&key, ObjectDamage::InvertedByte(2000));
         lose_memory_page(script, 0);
-        script.client.verify_session(&script.id).await.unwrap();
+        if is_damage_reported {
+            script.client.verify_session(&script.id).await.unwrap();
+        }
         script.start_eviction().await;
         wait_for_death(script, DeadReason::VmUnsavable).await;
         script.resume_session(None).await;
         assert_eq!(guest.read(Device::Memory, 4096, 4096).await.unwrap().data, expected);
+        script.client.delete_session(&script.id, None).await.unwrap();
+    });
+}
+
+fn set_captures_refused(script: &Script, are_refused: bool) {
+    script.cluster.get_vms(1).get_vms().pop().unwrap().set_captures_refused(are_refused);
+}
+
+#[test]
+fn eviction_gives_up_only_if_its_captures_keep_failing_to_open() {
+    run_script(&create_config(), &[], async |script| {
+        script.save_checkpoint().await;
+        script.write_page(1).await;
+        set_captures_refused(script, true);
+        script.start_eviction().await;
+        script.sleep(Duration::from_secs(15)).await;
+        assert_eq!(script.get_session().await.state, SessionState::Evicting);
+        assert!(script.wait_for_state(SessionState::Idle).await.rollback_required);
+        set_captures_refused(script, false);
+        script.wait_until("the next attempt", || script.count_vms() == 0).await;
+        script.check_saved_contents().await;
+    });
+}
+
+/// Saves a snapshot, and makes the captures of the VM fail. Returns the key of the snapshot's pack.
+async fn start_failing_eviction(script: &Script) -> String {
+    script.save_checkpoint().await;
+    script.write_page(1).await;
+    set_captures_refused(script, true);
+    script.start_eviction().await;
+    list_packs(script, "/sessions/").pop().unwrap()
+}
+
+#[test]
+fn accepted_rollback_keeps_an_unsavable_vm_if_the_snapshot_was_damaged_after_the_offer() {
+    run_script(&ClusterConfig { cache_bytes: 0, ..create_config() }, &[], async |script| {
+        let key = start_failing_eviction(script).await;
+        let offer = script.wait_for_state(SessionState::Idle).await;
+        script.cluster.damage_object(&key, ObjectDamage::InvertedByte(2000));
+        let request = ResumeSession { allow_rollback: true, epoch: Some(offer.epoch), host: None };
+        let session = script.client.resume_session(&script.id, &request).await.unwrap();
+        assert_eq!(session.rollback_count, 0);
+        script.check_contents(2).await;
+        set_captures_refused(script, false);
+        script.save_checkpoint().await;
+    });
+}
+
+#[test]
+fn eviction_gives_up_although_the_store_cannot_return_a_pack_of_the_snapshot() {
+    run_script(&ClusterConfig { cache_bytes: 0, ..create_config() }, &[], async |script| {
+        let key = start_failing_eviction(script).await;
+        script.cluster.damage_object(&key, ObjectDamage::Unreadable);
+        wait_for_death(script, DeadReason::VmUnsavable).await;
+        script.resume_session(None).await;
+        script.check_contents(2).await;
         script.client.delete_session(&script.id, None).await.unwrap();
     });
 }
@@ -256,5 +324,32 @@ fn incomplete_snapshot_is_corrupt_while_the_store_cannot_return_its_inherited_pa
         script.cluster.repair_objects();
         script.resume_session(None).await;
         script.check_contents(2).await;
+    });
+}
+
+#[test]
+fn retried_verification_of_a_corrupt_snapshot_reports_its_damaged_template() {
+    run_script(&create_paging_config(), &[], async |script| {
+        let (cluster, (id, vm)) = (&script.cluster, create_lazy_session(script, 4 * 4096).await);
+        let epoch = script.client.get_session(&id).await.unwrap().epoch;
+        script.client.evict_session(&id, epoch).await.unwrap();
+        script.wait_until("the eviction", || vm.has_exited()).await;
+        for key in cluster.store().list_keys().iter().filter(|key| key.contains("/lazy/")) {
+            cluster.damage_object(key, ObjectDamage::Missing);
+        }
+        assert_eq!(script.client.verify_session(&id).await.unwrap().state, SessionState::Dead);
+        cluster.repair_objects();
+        cluster.damage_object(&list_packs(script, "/templates/")[0], ObjectDamage::Missing);
+        (1..=3).for_each(|number| script.set_store_blocked(Node::Replica(number), true));
+        let end_outage = async {
+            script.sleep(Duration::from_secs(15)).await;
+            (1..=3).for_each(|number| script.set_store_blocked(Node::Replica(number), false));
+        };
+        join(script.client.verify_session(&id), end_outage).await.0.unwrap();
+        assert!(
+            cluster.read_committed_state(|it| it.is_template_damaged(&"base".parse().unwrap()))
+        );
+        cluster.repair_objects();
+        script.client.delete_session(&id, None).await.unwrap();
     });
 }

@@ -18,6 +18,37 @@ fn adopted_vm_without_a_snapshot_is_rewritten_also_after_the_client_accepts_it()
 }
 
 #[test]
+fn eviction_of_an_unsavable_adopted_vm_ends_and_the_acceptance_returns_to_that_vm() {
+    for (snapshot, state) in [(Some(1), SessionState::Idle), (None, SessionState::Dead)] {
+        let mut fixture = Fixture::new();
+        fixture.recover(snapshot);
+        fixture.report_unassigned("b", 3, WRITTEN);
+        fixture.report("b", VmEvent::Unsavable);
+        if snapshot.is_some() {
+            fixture.commit(fixture.create_verdict(Integrity::Intact));
+            fixture.report("b", VmEvent::Unsavable);
+        }
+        let session = fixture.get_session();
+        assert_eq!((session.state(), session.is_rollback_required()), (state, true));
+        let (epoch, expected) = (session.epoch(), Err(Refusal::RollbackRequired(session.epoch())));
+        assert_eq!(fixture.resume(), expected);
+        assert_eq!(fixture.assert_no_effect(create_rollback(epoch.0 - 1)), expected);
+
+        let mut restarted = Fixture { state: fixture.state.clone(), index: fixture.index };
+        restarted.register_host("b");
+        let refusal = restarted.assert_no_effect(create_rollback(epoch.0));
+        assert_eq!(refusal, Err(Refusal::AwaitingVm(parse_name("b"))));
+
+        fixture.accept_rollback();
+        fixture.assert_no_effect(create_rollback(epoch.0)).unwrap();
+        fixture.assert_state(SessionState::Active, epoch.0 + 1);
+        assert_eq!(fixture.get_assignment("b").vm, VmId(3));
+        assert!(!fixture.get_session().is_unverified());
+        assert_eq!(fixture.get_session().rollback_count(), session.rollback_count() + 1);
+    }
+}
+
+#[test]
 fn session_keeps_the_platform_of_its_adopted_vm() {
     let template = create_template(Some("qemu_max_1cpu")).snapshot;
     let lineage = SessionLineage { template: Some(template.clone()), ..create_lineage(0) };

@@ -446,6 +446,10 @@ fn fail_captures(agent: &mut Agent) {
         }
     }
     agent.send_report();
+    if agent.cluster.get_session().pending_verification().is_some() {
+        agent.commit(agent.cluster.create_verdict(Integrity::Intact));
+        agent.send_report();
+    }
 }
 
 /// Returns an agent on a draining host that has reported its VM as unsavable.
@@ -503,6 +507,13 @@ fn no_rollback_is_offered_to_a_suspect_snapshot() {
     let report = VmReport { session, vm: VmId(1), epoch: Epoch(1), event };
     agent.commit(agent.cluster.wrap_report("a", report));
     agent.cluster.assert_state(SessionState::Evicting, 1);
+}
+
+#[test]
+fn further_unreadable_captures_of_one_attempt_do_not_double_the_retry_delay() {
+    let mut agent = report_unsavable_vm();
+    agent.observe(Observation::CaptureUnreadable);
+    assert_eq!(agent.next_action(), Action::Wait(Some(agent.view.now + Duration::from_secs(10))));
 }
 
 #[test]
