@@ -14,6 +14,7 @@ use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
 use serde::{Deserialize, Serialize};
 
 use crate::hosts::{check_log_loss, find_sender, get_host_timeouts};
+use crate::log_check::has_unchecked_restore;
 use crate::node::Node;
 use crate::store_move::get_announced_store_id;
 
@@ -151,7 +152,10 @@ async fn propose_due_commands(node: &Node, interval: Duration) {
 
 /// A command that does not take effect is due again in the next round.
 async fn propose_command(node: &Node, command: Command) {
-    if matches!(command, Command::DegradeLease { .. }) {
+    if let Command::DegradeLease { lease, .. } = &command {
+        if has_unchecked_restore(node, &lease.host) {
+            return;
+        }
         tracing::warn!(?command, "host is silent");
     }
     // Commits can stall while confirmations succeed, because only commits wait for disks.

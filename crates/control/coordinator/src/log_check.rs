@@ -2,21 +2,21 @@
 //!
 //! A replica that restarts learns from its peers how far the log reaches. If all restart, only the
 //! hosts and the object store can show that their disks were rolled back, so no VM starts before
-//! both have been consulted.
+//! both have been consulted. Nor is a starting VM replaced, because a lost command may have activated it.
 
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::{TryStreamExt, future};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
 use sandplane_lifecycle::{
     ClusterState, Command, Host, HostId, LeaseState, Refusal, SessionId, SessionState, SnapshotId,
 };
 use sandplane_protocol::rpc::Rpc;
 use sandplane_protocol::{ApiError, ErrorCode};
-use sandplane_snapshot::{ListedSession, SnapshotEngine};
+use sandplane_snapshot::{ListedSession, SnapshotEngine, StartHint};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,8 @@ use crate::store_binding::wait_for_store_id;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const SEARCH_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_LISTINGS: usize = 64;
 
 /// What this replica or a peer has checked since its start, in ascending order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -48,6 +50,8 @@ pub(crate) struct LogCheck {
     checked_hosts: Mutex<BTreeSet<HostId>>,
     /// Whether this replica has compared the hosts' hints with the log.
     are_hints_checked: AtomicBool,
+    /// Whether this replica or a peer has compared those hints, and the objects of each resuming session.
+    are_restores_checked: AtomicBool,
 }
 
 impl LogCheck {
@@ -68,6 +72,17 @@ impl LogCheck {
             && !self.are_hints_checked.load(Ordering::Relaxed)
             && !is_bug_planted("r14_log_check_ignores_silent_hosts")
             && !is_bug_planted("r14_resume_precedes_log_check")
+    }
+
+    fn needs_restore_check(&self) -> bool {
+        !self.is_finished()
+            && !self.are_restores_checked.load(Ordering::Relaxed)
+            && !is_bug_planted("r14_resume_precedes_log_check")
+    }
+
+    /// Returns whether the hosts and the store have shown no lost activation of a starting VM.
+    pub(crate) fn may_replace_starting_vms(&self) -> bool {
+        self.get_stage() != CheckStage::AwaitingHosts && !self.needs_restore_check()
     }
 
     fn advance_stage(&self, stage: CheckStage) {
@@ -96,12 +111,13 @@ pub(crate) struct GetCheckStage;
 
 impl Rpc for GetCheckStage {
     const PATH: &'static str = "/node/v4/log-check";
-    type Reply = CheckStage;
+    /// The stage, and whether the restores are checked.
+    type Reply = (CheckStage, bool);
 }
 
 impl PeerQuery for GetCheckStage {
     fn answer(&self, node: &Node) -> Self::Reply {
-        node.log_check.get_stage()
+        (node.log_check.get_stage(), !node.log_check.needs_restore_check())
     }
 }
 
@@ -111,14 +127,28 @@ pub(crate) async fn run_log_check(node: &Node, engine: &SnapshotEngine) {
     let follow_peers = async {
         while check.get_stage() != CheckStage::Finished {
             let replies = query_replicas(node, &GetCheckStage).await.into_iter();
-            check.advance_stage(replies.filter_map(|(_, it)| it.ok()).max().unwrap_or_default());
+            for (stage, are_restores_checked) in replies.filter_map(|(_, it)| it.ok()) {
+                check.advance_stage(stage);
+                check.are_restores_checked.fetch_or(are_restores_checked, Ordering::Relaxed);
+            }
             let is_blocking = check.get_stage() == CheckStage::AwaitingHosts;
             let delay = if is_blocking { POLL_INTERVAL } else { SEARCH_POLL_INTERVAL };
             node.runtime.sleep(delay).await;
         }
     };
     let check_locally = async {
-        futures::join!(wait_for_hosts(node), check_start_hints(node, engine));
+        let compare_hints = || compare_start_hints(node, engine);
+        let check_hints = async {
+            compare_while_needed(node, LogCheck::needs_hint_check, compare_hints).await;
+            check.are_hints_checked.store(true, Ordering::Relaxed);
+        };
+        let check_restores =
+            compare_while_needed(node, LogCheck::needs_restore_check, || compare_restores(node));
+        let check_starts = async {
+            futures::join!(check_hints, check_restores);
+            check.are_restores_checked.store(true, Ordering::Relaxed);
+        };
+        futures::join!(wait_for_hosts(node), check_starts);
         while check.get_stage() != CheckStage::Finished {
             if node.replica.leader_term().is_some() {
                 match search_store(node, engine).await {
@@ -153,18 +183,42 @@ async fn wait_for_hosts(node: &Node) {
     }
 }
 
-/// Returns once the VMs that the hosts started last are compared with the log.
-async fn check_start_hints(node: &Node, engine: &SnapshotEngine) {
-    let compare = async || {
-        engine.set_store_id(wait_for_store_id(node).await);
-        let read = async { Ok(engine.read_start_hints().await?) };
-        let (vms, ()) = futures::try_join!(read, check_marker(engine))?;
-        let find_loss = |state: &ClusterState| {
-            vms.iter().find_map(|(id, vm)| Some((id.clone(), state.detect_unissued_vm(id, *vm)?)))
-        };
-        Ok::<_, RecoveryError>(record_loss(node, find_loss).await?)
+/// Compares the VMs that the hosts started or activated last with the log.
+async fn compare_start_hints(node: &Node, engine: &SnapshotEngine) -> Result<(), RecoveryError> {
+    engine.set_store_id(wait_for_store_id(node).await);
+    let read = async { Ok(engine.read_start_hints().await?) };
+    let (hints, ()) = futures::try_join!(read, check_marker(engine))?;
+    let find_loss = |state: &ClusterState| {
+        hints.iter().find_map(|StartHint { started_vms, activated_vms }| {
+            let starts = started_vms.iter().map(|(id, vm)| (id, state.detect_unissued_vm(id, *vm)));
+            let activations =
+                activated_vms.iter().map(|(id, vm)| (id, state.detect_unactivated_vm(id, *vm)));
+            starts.chain(activations).find_map(|(id, loss)| loss.map(|it| (id.clone(), it)))
+        })
     };
-    let check = &node.log_check;
+    record_loss(node, find_loss).await?;
+    Ok(())
+}
+
+/// Compares the objects of each session that has a starting VM with the log.
+async fn compare_restores(node: &Node) -> Result<(), RecoveryError> {
+    let ids: Vec<_> = node.read(|state| {
+        let sessions = state.list_sessions(Some(SessionState::Resuming), None, None);
+        sessions.map(|session| session.id().clone()).collect()
+    });
+    let compare = async |id: SessionId| {
+        let session = list_session(node, &id).await?;
+        Ok(compare_with_log(node, &[session]).await?)
+    };
+    stream::iter(ids).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_LISTINGS, compare).await
+}
+
+/// Returns once `compare` has succeeded on a replica that is ready, or `is_needed` is false.
+async fn compare_while_needed<F: Future<Output = Result<(), RecoveryError>>>(
+    node: &Node,
+    is_needed: fn(&LogCheck) -> bool,
+    compare: impl Fn() -> F,
+) {
     let check_locally = async {
         // A peer that has kept running usually ends the check within this delay.
         node.runtime.sleep(POLL_INTERVAL).await;
@@ -172,16 +226,15 @@ async fn check_start_hints(node: &Node, engine: &SnapshotEngine) {
             node.runtime.sleep(POLL_INTERVAL).await;
         }
         while let Err(error) = compare().await {
-            tracing::warn!(%error, "cannot compare the hosts' hints with the log");
+            tracing::warn!(%error, "cannot compare the latest VM starts with the log");
             node.runtime.sleep(SEARCH_POLL_INTERVAL).await;
         }
-        check.are_hints_checked.store(true, Ordering::Relaxed);
     };
-    future::select(pin!(wait_for_hint_check(node)), pin!(check_locally)).await;
+    future::select(pin!(wait_while_needed(node, is_needed)), pin!(check_locally)).await;
 }
 
-async fn wait_for_hint_check(node: &Node) {
-    while node.log_check.needs_hint_check() {
+async fn wait_while_needed(node: &Node, is_needed: fn(&LogCheck) -> bool) {
+    while is_needed(&node.log_check) {
         node.runtime.sleep(POLL_INTERVAL).await;
     }
 }
@@ -211,14 +264,14 @@ async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), Recove
     check_marker(engine).await
 }
 
-/// Commits the loss of the log if one of `sessions` has an object of a VM that was never assigned, or a
+/// Commits the loss of the log if one of `sessions` has an object of a VM that was never activated, or a
 /// tombstone that no delete explains. Otherwise notes the manifests that the log lacks.
 async fn compare_with_log(node: &Node, sessions: &[ListedSession]) -> Result<(), ApiError> {
     let find_loss = |state: &ClusterState| {
         sessions.iter().find_map(|session| {
             let id = &session.id;
             let lost_vm =
-                session.get_newest_writer().and_then(|it| state.detect_unissued_vm(id, it.vm));
+                session.get_newest_writer().and_then(|it| state.detect_unactivated_vm(id, it.vm));
             Some((
                 id.clone(),
                 lost_vm.or_else(|| state.detect_lost_delete(id, session.get_delete_floor()?))?,
@@ -272,7 +325,47 @@ pub(crate) async fn check_before_start(node: &Node, id: &SessionId) -> Result<()
         return Ok(());
     }
     let session = list_session(node, id).await.map_err(|error| to_error(&error))?;
-    let wait = node.runtime.timeout(STORE_TIMEOUT, wait_for_hint_check(node));
+    let wait =
+        node.runtime.timeout(STORE_TIMEOUT, wait_while_needed(node, LogCheck::needs_hint_check));
     wait.await.map_err(|_| to_error(&RecoveryError::Timeout))?;
     compare_with_log(node, &[session]).await
+}
+
+/// Returns whether a command that replaces the starting VMs of `host` must wait for the check.
+pub(crate) fn has_unchecked_restore(node: &Node, host: &HostId) -> bool {
+    !node.log_check.may_replace_starting_vms() && has_starting_vm(node, host)
+}
+
+fn has_starting_vm(node: &Node, host: &HostId) -> bool {
+    node.read(|it| {
+        it.list_sessions(Some(SessionState::Resuming), Some(host), None).next().is_some()
+    })
+}
+
+/// Returns once a drain of `host` cannot replace a VM that the check could show to have run.
+pub(crate) async fn check_before_drain(node: &Node, host: &HostId) -> Result<(), ApiError> {
+    check_host_restores(node, host, |check| !check.may_replace_starting_vms(), STORE_TIMEOUT).await
+}
+
+/// Like [`check_before_drain`], for a new agent. It sends no heartbeat before its registration, so only
+/// the store is awaited.
+pub(crate) async fn check_before_registration(node: &Node, host: &HostId) -> Result<(), ApiError> {
+    check_host_restores(node, host, LogCheck::needs_restore_check, REGISTRATION_TIMEOUT).await
+}
+
+async fn check_host_restores(
+    node: &Node,
+    host: &HostId,
+    is_needed: fn(&LogCheck) -> bool,
+    timeout: Duration,
+) -> Result<(), ApiError> {
+    if !is_needed(&node.log_check) || !has_starting_vm(node, host) {
+        return Ok(());
+    }
+    node.runtime.timeout(timeout, wait_while_needed(node, is_needed)).await.map_err(|_| {
+        ErrorCode::Unavailable.with_message(format_args!(
+            "all replicas have restarted, and the starting VMs of host {host} have not been checked \
+             for lost commands within {timeout:?}"
+        ))
+    })
 }

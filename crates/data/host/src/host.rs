@@ -156,10 +156,7 @@ impl Host {
         }
         state.applied_index = update.index;
         self.assignment_signal.notify_one();
-        let restores = update.assignments.iter().filter(|it| it.intent == Intent::Restore);
-        let starts = restores.map(|it| (it.session.clone(), it.vm));
-        self.latest_starts
-            .record_starts(starts.filter(|key| !state.vms.contains_key(key)).collect());
+        self.latest_starts.record_starts(state, &update.assignments);
         let now = self.runtime.now();
         for assignment in update.assignments {
             let (session, vm) = (assignment.session.clone(), assignment.vm);

@@ -7,15 +7,15 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use sandplane_lifecycle::{HostId, RecordHint, SessionId, SnapshotOrigin, SnapshotRef, VmId};
 use sandplane_runtime::StoreError;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::format::{decode_hashed_record, encode_hashed_record};
 use crate::store::requests::Operation;
 use crate::{SnapshotEngine, StallError};
 
 const MAGIC: &[u8; 4] = b"SPHN";
-/// The VMs that a host started last.
+/// A host's [`StartHint`].
 const STARTS: &str = "starts";
 /// The key and length of a session's latest manifest, and of its parent.
 const SNAPSHOTS: &str = "snapshots";
@@ -24,19 +24,28 @@ const RECORDS: &str = "records";
 const MAX_CONCURRENT_READS: usize = 128;
 const MAX_READ_ATTEMPTS: usize = 4;
 
+/// The VMs that one update of a host's assignments has started or activated.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StartHint {
+    /// The VMs that the host was told to restore.
+    pub started_vms: Vec<(SessionId, VmId)>,
+    /// The restored VMs that it was told to run.
+    pub activated_vms: Vec<(SessionId, VmId)>,
+}
+
 impl SnapshotEngine {
-    /// Records the VMs that `host` was last assigned to start.
+    /// Replaces the hint about the VMs of `host`.
     pub async fn write_start_hint(
         &self,
         host: &HostId,
-        vms: &[(SessionId, VmId)],
+        hint: &StartHint,
     ) -> Result<(), StallError> {
-        Operation::new(&self.shared).write_hint_to_cluster_store(STARTS, host.as_str(), &vms).await
+        Operation::new(&self.shared).write_hint_to_cluster_store(STARTS, host.as_str(), hint).await
     }
 
-    /// Returns the VMs of every host's [`Self::write_start_hint`].
-    pub async fn read_start_hints(&self) -> Result<Vec<(SessionId, VmId)>, StallError> {
-        Ok(self.read_hints::<Vec<_>>(STARTS).await?.concat())
+    /// Returns every host's [`Self::write_start_hint`].
+    pub async fn read_start_hints(&self) -> Result<Vec<StartHint>, StallError> {
+        self.read_hints(STARTS).await
     }
 
     /// Replaces the hint about the record of a session.

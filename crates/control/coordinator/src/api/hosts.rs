@@ -12,6 +12,7 @@ use sandplane_protocol::{ApiError, api};
 
 use super::commit;
 use super::conversions::{to_api_error, to_api_host};
+use crate::log_check::check_before_drain;
 use crate::node::Node;
 
 type HostResponse = Result<(StatusCode, Json<api::Host>), ApiError>;
@@ -43,6 +44,7 @@ pub(super) async fn drain_host(
         Some(request_id) => Command::ClaimDrain(id.clone(), generation, request_id),
         None => Command::SetDraining { host: id.clone(), generation, is_draining: true },
     };
+    check_before_drain(&node, &id).await?;
     update_host(&node, &id, command, StatusCode::ACCEPTED).await
 }
 

@@ -11,6 +11,7 @@ use sandplane_protocol::rpc::Message;
 use sandplane_protocol::{ApiError, AuthenticatedHost, ErrorCode};
 
 use super::{check_log_loss, get_host_timeouts, get_identity, propose_host_command};
+use crate::log_check::check_before_registration;
 use crate::node::{Node, get_cluster_id};
 use crate::store_binding::wait_for_store_id;
 
@@ -31,11 +32,15 @@ pub(super) async fn register_host(
         )));
     }
     node.read(|state| get_cluster_id(state).map(drop))?;
+    let restore_check = check_before_registration(&node, &request.host).await;
+    // A log position is evidence too, so a store outage does not keep such an agent from its VMs.
     if let Some(position) =
         request.log_position.as_ref().filter(|it| it.identity.host == request.host)
     {
         node.replica.read_barrier().await.map_err(ApiError::from)?;
         check_log_loss(&node, &position.identity, position.applied_index).await?;
+    } else {
+        restore_check?;
     }
     // The first heartbeat of a new cluster's host then carries the id, and no upload waits for another.
     node.runtime.timeout(STORE_ID_TIMEOUT, wait_for_store_id(&node)).await.ok();

@@ -66,6 +66,11 @@ pub(super) async fn answer_request(
             HostReply::Committed
         }
         HostRequest::Inventory(inventory) => {
+            // A shutdown replaces the host's starting VMs, and can precede its first heartbeat.
+            if inventory.is_shutting_down && !node.log_check.is_finished() {
+                node.replica.read_barrier().await.map_err(ApiError::from)?;
+                check_log_loss(node, &stream.identity, applied_index).await?;
+            }
             let HostIdentity { host, incarnation, .. } = stream.identity.clone();
             let command = Command::ReportInventory { host, incarnation, inventory };
             commit_for_host(node, &stream.identity, command).await?;

@@ -285,7 +285,9 @@ impl Mover<'_> {
     /// Commits the move, and the health of every host that the check found unhealthy.
     async fn move_restore(&self, restore: &Restore, health: HostHealth, search: Search<'_>) {
         let (node, Restore { session, vm, host }) = (self.node, restore);
-        if node.read(|state| find_movable(state, session, *vm).is_none()) {
+        if node.read(|state| find_movable(state, session, *vm).is_none())
+            || !node.log_check.may_replace_starting_vms()
+        {
             return;
         }
         tracing::warn!(%session, host = %host.id(), %health, "moving a restore to another host");

@@ -3,6 +3,8 @@
 //! Any record may then be stale: an idle session may have a newer snapshot, and a starting VM may have
 //! run. So until a restore no VM starts, runs or is retired, and no object is collected.
 
+use std::sync::Arc;
+
 use sandplane_testpoint::is_bug_planted;
 
 use super::transaction::Transaction;
@@ -41,8 +43,8 @@ impl ClusterState {
             .then_some(Command::RecordLostLog(self.counter_floor))
     }
 
-    /// Returns the command to commit if this state never assigned `vm`, which has stored an object of
-    /// session `id`. The state must have been read linearizably after that object was listed.
+    /// Returns the command to commit if this state never assigned `vm` of session `id`, which an object
+    /// in the store names. The state must have been read linearizably after that object.
     pub fn detect_unissued_vm(&self, id: &SessionId, vm: VmId) -> Option<Command> {
         let record = self.get_record(id);
         let epoch = record.map(|it| it.epoch.max(it.alarm_epoch.unwrap_or_default()));
@@ -51,6 +53,20 @@ impl ClusterState {
         let max_epoch = epoch.max(removed_epoch).unwrap_or_default().0.max(self.counter_floor);
         (vm.0 > max_epoch && !self.is_log_lost() && self.recovery_phase.is_none())
             .then_some(Command::RecordLostLog(self.counter_floor))
+    }
+
+    /// Like [`Self::detect_unissued_vm`], for a `vm` that its host was told to run. This state must
+    /// have activated it too.
+    pub fn detect_unactivated_vm(&self, id: &SessionId, vm: VmId) -> Option<Command> {
+        let is_starting = |session: Arc<Session>| {
+            session.starting.as_ref().is_some_and(|starting| starting.placement.vm == vm)
+        };
+        let is_lost = self.get_record(id).is_some_and(is_starting)
+            && !self.is_log_lost()
+            && self.recovery_phase.is_none();
+        is_lost
+            .then_some(Command::RecordLostLog(self.counter_floor))
+            .or_else(|| self.detect_unissued_vm(id, vm))
     }
 
     /// Returns the command to commit if session `id` exists, although a cluster with `counter_floor` has
