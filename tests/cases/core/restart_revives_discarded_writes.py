@@ -7,6 +7,7 @@ saved. Restart all three replicas with their disks intact, and accept the second
 Expected: the session reads "saved", from the snapshot that GET names.
 With --control the replicas restart one at a time. With --restore a backup is taken and restored instead.
 With --no-hint a backup from before the first rollback is restored, and the store completes no PUT between the two.
+With --disconnect such a backup is restored, and the first rollback's caller disconnects while host-2 is paused.
 """
 
 import signal
@@ -29,6 +30,16 @@ def restart_replicas(nodes):
     assert all(node.wait_until_ready() for node in nodes), "a replica is not ready after its restart"
 
 
+def abandon_rollback(cluster, host):
+    body = {"allow_rollback": True, "epoch": cluster.get_session("s1")["epoch"]}
+    host.process.send_signal(signal.SIGSTOP)
+    assert cluster.send_command("s1", "resume", body, timeout=0.5).status == 0, "the first rollback was answered"
+    time.sleep(0.3)
+    host.process.send_signal(signal.SIGCONT)
+    assert cluster.wait_for_state("s1", ["active"], 20), "s1 is not active after the first rollback"
+    time.sleep(1)
+
+
 def check_second_rollback():
     cluster = Cluster(2, SHORT_LEASE_FLAGS, proxy_nodes=True)
     first_host, second_host = cluster.hosts.values()
@@ -49,7 +60,11 @@ def check_second_rollback():
     if "--no-hint" in sys.argv:
         backup_path = write_backup(cluster)
         cluster.set_store_profile(put_latency="60s")
-    assert cluster.accept_rollback("s1").status == 200, "the first rollback failed"
+    if "--disconnect" in sys.argv:
+        backup_path = write_backup(cluster)
+        abandon_rollback(cluster, second_host)
+    else:
+        assert cluster.accept_rollback("s1").status == 200, "the first rollback failed"
     assert cluster.read_disk("s1", len(SAVED)).body == SAVED, "the first rollback kept the write"
     for pid in second_host.list_vms():
         send_signal(pid, signal.SIGKILL)
@@ -60,7 +75,7 @@ def check_second_rollback():
     elif "--restore" in sys.argv:
         HostSupervisor(cluster).excluded.add(first_host.name)
         restore_backup(cluster, write_backup(cluster), [first_host.name])
-    elif "--no-hint" in sys.argv:
+    elif "--no-hint" in sys.argv or "--disconnect" in sys.argv:
         HostSupervisor(cluster).excluded.add(first_host.name)
         for node in cluster.coordinators:
             node.stop_process()

@@ -54,6 +54,14 @@ impl SnapshotEngine {
         operation.write_hint_to_cluster_store(RECORDS, hint.session.as_str(), hint).await
     }
 
+    /// Adds `hint` to the stored one, which can be later if the log has gone back.
+    pub async fn merge_record_hint(&self, mut hint: RecordHint) -> Result<(), StallError> {
+        let key = self.shared.keys.format_hint_key(RECORDS, hint.session.as_str());
+        let stored = Operation::new(&self.shared).read_hint::<RecordHint>(&key).await?;
+        stored.iter().for_each(|stored| hint.merge_hint(stored));
+        if stored.as_ref() == Some(&hint) { Ok(()) } else { self.write_record_hint(&hint).await }
+    }
+
     /// Returns every session's [`Self::write_record_hint`].
     pub async fn read_record_hints(&self) -> Result<Vec<RecordHint>, StallError> {
         self.read_hints(RECORDS).await

@@ -397,6 +397,8 @@ pub struct Effect {
     pub epoch_alarms: Vec<(SessionId, Epoch)>,
     /// The sessions of reported VMs that need a [`Command::RecordLookup`].
     pub unknown_sessions: Vec<SessionId>,
+    /// The sessions whose idle timeout was updated, or whose rollback was completed.
+    pub outdated_hints: Vec<SessionId>,
     /// The transitions and rejected actions.
     pub events: Vec<(SessionId, SessionEvent)>,
     /// The restores that began and that [`Command::MoveRestore`] can move.

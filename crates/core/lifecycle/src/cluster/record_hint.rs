@@ -44,6 +44,20 @@ impl RecordHint {
     pub fn is_capture_discarded(&self, capture: SnapshotId) -> bool {
         self.last_rollback.is_some_and(|it| it.has_discarded(capture))
     }
+
+    /// Takes each part of `other` that is later, unless that is the hint of another session.
+    pub fn merge_hint(&mut self, other: &Self) {
+        if other.first_epoch != self.first_epoch {
+            return;
+        }
+        self.last_rollback = self.last_rollback.max(other.last_rollback);
+        if self.idle_timeout_version < other.idle_timeout_version
+            && validate_idle_timeout(other.idle_timeout).is_ok()
+        {
+            self.idle_timeout_version = other.idle_timeout_version;
+            self.idle_timeout = other.idle_timeout;
+        }
+    }
 }
 
 impl Session {
@@ -64,6 +78,18 @@ impl Session {
         self.extension().version4.last_rollback.is_some_and(|it| it.has_discarded(capture))
     }
 
+    /// Returns whether it has an update or a rollback that `previous` lacks. A recovery finds both in the
+    /// store or in a VM, and so does not count.
+    pub(super) fn has_later_hint_than(&self, previous: &Self) -> bool {
+        let (current, earlier) = (self.extension(), previous.extension());
+        let is_updated = current.version4.idle_timeout_version
+            > earlier.version4.idle_timeout_version
+            && current.idle_timeout_generation.follows(earlier.idle_timeout_generation);
+        is_updated
+            || (current.version4.last_rollback > earlier.version4.last_rollback
+                && !self.is_unverified)
+    }
+
     /// Records that `vm` has been activated from the saved snapshot by a rollback.
     pub(super) fn record_rollback(&mut self, vm: VmId) {
         self.extension_mut().version4.last_rollback =
@@ -80,14 +106,12 @@ impl Transaction<'_> {
                 && session.first_epoch == hint.first_epoch
         });
         let Some(mut session) = session.map(Arc::unwrap_or_clone) else { return };
+        let mut merged = session.to_record_hint();
+        merged.merge_hint(hint);
+        session.idle_timeout = merged.idle_timeout;
         let version4 = &mut session.extension_mut().version4;
-        version4.last_rollback = version4.last_rollback.max(hint.last_rollback);
-        if version4.idle_timeout_version < hint.idle_timeout_version
-            && validate_idle_timeout(hint.idle_timeout).is_ok()
-        {
-            version4.idle_timeout_version = hint.idle_timeout_version;
-            session.idle_timeout = hint.idle_timeout;
-        }
+        version4.idle_timeout_version = merged.idle_timeout_version;
+        version4.last_rollback = merged.last_rollback;
         self.store_session(session);
     }
 }

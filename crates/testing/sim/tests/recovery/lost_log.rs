@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use sandplane_lifecycle::ClusterState;
-use sandplane_protocol::api::CreateSession;
+use sandplane_lifecycle::{ClusterState, SessionState};
+use sandplane_protocol::api::{CreateSession, ResumeSession};
 use sandplane_runtime_sim::{DiskImage, ObjectDamage};
 use sandplane_sim::Node;
 
@@ -181,6 +181,100 @@ fn hint_shows_the_loss_of_a_vm_that_has_stored_nothing_on_a_silent_host() {
     assert_result(Some("r14_log_check_ignores_silent_hosts"), is_resumed, true);
 }
 
+/// Copies the disks while the VM of a create or resume is starting, and writes the value 2 in that VM.
+/// Returns the copies and the number of the VM's host.
+async fn write_after_copy_of_start(script: &Script) -> (Vec<DiskImage>, usize) {
+    let cluster = &script.cluster;
+    [1, 2].into_iter().for_each(|it| cluster.set_paused(Node::Host(it), true, false));
+    let start = async {
+        script.create_session().await;
+        script.write_value(2).await;
+    };
+    let copy = async {
+        script.wait_for_session_state(SessionState::Resuming).await;
+        let (images, host) = (copy_replica_disks(script), script.get_session().await.host);
+        let number = if host == Some(cluster.get_host_id(1)) { 1 } else { 2 };
+        cluster.set_paused(Node::Host(number), false, false);
+        (images, number)
+    };
+    let (images, number) = futures::join!(start, copy).1;
+    cluster.set_paused(Node::Host(3 - number), false, false);
+    cluster.world().sleep(Duration::from_millis(500)).await;
+    (images, number)
+}
+
+/// What else happens to a VM whose activation the log has lost.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum LostActivation {
+    Create,
+    Resume,
+    CheckpointWithoutHint,
+    StoreOutage,
+    DrainInStoreOutage,
+    ErasedHostInStoreOutage,
+}
+
+#[test]
+fn starting_vm_that_has_run_is_not_replaced() {
+    use LostActivation::*;
+    let variants = [
+        Create,
+        Resume,
+        CheckpointWithoutHint,
+        StoreOutage,
+        DrainInStoreOutage,
+        ErasedHostInStoreOutage,
+    ];
+    for variant in variants {
+        let is_log_lost = async |script: &Script| {
+            let cluster = &script.cluster;
+            if variant != Create {
+                script.create_idle_session(1).await;
+            }
+            let (images, number) = write_after_copy_of_start(script).await;
+            if variant == CheckpointWithoutHint {
+                script.save_checkpoint().await;
+                remove_start_hints(script);
+            }
+            let (host, host_id) = (Node::Host(number), cluster.get_host_id(number));
+            cluster.cut_power(host);
+            cluster
+                .store()
+                .set_available(matches!(variant, Create | Resume | CheckpointWithoutHint));
+            restart_replicas(script, images).await;
+            if variant == DrainInStoreOutage {
+                script.client.drain_host(&host_id, Default::default()).await.ok();
+            } else if variant == ErasedHostInStoreOutage {
+                cluster.get_machine(host).disk().erase();
+                cluster.start_node(host);
+            }
+            cluster.world().sleep(Duration::from_secs(30)).await;
+            cluster.store().set_available(true);
+            cluster.world().sleep(Duration::from_secs(30)).await;
+            (variant, script.client.get_overview().await.unwrap().is_log_lost)
+        };
+        assert_result(None, is_log_lost, (variant, true));
+    }
+}
+
+#[test]
+fn starting_vm_that_has_not_run_is_replaced_after_a_restart_of_all_replicas() {
+    let read_value = async |script: &Script| {
+        let cluster = &script.cluster;
+        script.create_idle_session(1).await;
+        [1, 2].into_iter().for_each(|it| cluster.set_paused(Node::Host(it), true, false));
+        let read = script.read_value();
+        cluster.client_runtime().timeout(Duration::from_secs(1), read).await.unwrap_err();
+        let is_on_first_host = script.get_session().await.host == Some(cluster.get_host_id(1));
+        cluster.cut_power(Node::Host(if is_on_first_host { 1 } else { 2 }));
+        cluster.set_paused(Node::Host(if is_on_first_host { 2 } else { 1 }), false, false);
+        restart_replicas(script, Vec::new()).await;
+        script.wait_for_session_state(SessionState::Active).await;
+        script.read_value().await
+    };
+    assert_result(None, read_value, 1);
+}
+
 #[test]
 fn damaged_hint_blocks_no_resume() {
     let read_value = async |script: &Script| {
@@ -193,18 +287,34 @@ fn damaged_hint_blocks_no_resume() {
     assert_result(None, read_value, 1);
 }
 
+/// Requests a rollback, and disconnects before its VM starts. Returns after the rollback has ended.
+async fn abandon_rollback(script: &Script) {
+    let (cluster, epoch) = (&script.cluster, Some(script.get_session().await.epoch));
+    let request = ResumeSession { allow_rollback: true, epoch, host: None };
+    cluster.world().network().configure(|config| config.cancel_probability = 1.0);
+    cluster.set_paused(Node::Host(2), true, false);
+    let resume = script.client.resume_session(&script.id, &request);
+    cluster.client_runtime().timeout(Duration::from_secs(1), resume).await.unwrap_err();
+    cluster.world().sleep(Duration::from_secs(1)).await;
+    cluster.set_paused(Node::Host(2), false, false);
+    script.wait_for_session_state(SessionState::Active).await;
+    cluster.world().sleep(Duration::from_secs(1)).await;
+}
+
 /// How the coordinators' state is replaced between two rollbacks.
 #[derive(Clone, Copy)]
 enum Replacement {
     Restart,
     LaterBackup,
     EarlierBackup,
+    /// The caller of the first rollback has disconnected before its end.
+    EarlierBackupAfterDisconnect,
 }
 
 #[test]
 fn capture_that_a_rollback_has_discarded_never_returns() {
-    for replacement in [Replacement::Restart, Replacement::LaterBackup, Replacement::EarlierBackup]
-    {
+    use Replacement::*;
+    for replacement in [Restart, LaterBackup, EarlierBackup, EarlierBackupAfterDisconnect] {
         let read_value = async |script: &Script| {
             let cluster = &script.cluster;
             let wait_for_loss = || {
@@ -230,16 +340,20 @@ fn capture_that_a_rollback_has_discarded_never_returns() {
             wait_for_loss().await;
             assert_eq!(count_manifests(), 2, "the checkpoint is stored, but not recorded");
             cluster.cut_power(HOST);
-            script.accept_rollback().await.unwrap();
+            if let EarlierBackupAfterDisconnect = replacement {
+                abandon_rollback(script).await;
+            } else {
+                script.accept_rollback().await.unwrap();
+            }
             let vms = cluster.get_vms(2);
             vms.get_vms().iter().for_each(|vm| vms.crash_vm(vm.key()));
             wait_for_loss().await;
             match replacement {
-                Replacement::Restart => restart_replicas(script, Vec::new()).await,
-                Replacement::LaterBackup => {
+                Restart => restart_replicas(script, Vec::new()).await,
+                LaterBackup => {
                     script.restore_backup(script.client.export_backup().await.unwrap()).await
                 }
-                Replacement::EarlierBackup => script.restore_backup(backup).await,
+                EarlierBackup | EarlierBackupAfterDisconnect => script.restore_backup(backup).await,
             }
             cluster.world().sleep(Duration::from_secs(20)).await;
             script.accept_rollback().await.unwrap();
@@ -248,6 +362,21 @@ fn capture_that_a_rollback_has_discarded_never_returns() {
         assert_result(None, read_value, 1);
         assert_result(Some("r14_discarded_capture_returns"), read_value, 2);
     }
+}
+
+#[test]
+fn replay_of_an_earlier_log_keeps_the_later_record_hint() {
+    let get_recovered_timeout = async |script: &Script| {
+        script.create_idle_session(1).await;
+        script.client.set_idle_timeout(&script.id, Some(600)).await.unwrap();
+        let images = copy_replica_disks(script);
+        script.client.set_idle_timeout(&script.id, Some(86_400)).await.unwrap();
+        restart_replicas(script, images).await;
+        script.cluster.world().sleep(Duration::from_secs(10)).await;
+        script.restore_backup(script.client.export_backup().await.unwrap()).await;
+        script.get_session().await.idle_timeout_seconds
+    };
+    assert_result(None, get_recovered_timeout, Some(86_400));
 }
 
 #[test]

@@ -75,12 +75,17 @@ pub(crate) fn assert_result<T: PartialEq + std::fmt::Debug>(
 }
 
 impl Script {
-    /// Creates the session, and saves it with `value` in its first byte.
-    pub(crate) async fn create_idle_session(&self, value: u8) {
+    /// Creates the session, unless it exists.
+    pub(crate) async fn create_session(&self) {
         let (memory_bytes, disk_bytes) = (Some(4096), Some(4096));
         let request =
             CreateSession { memory_bytes, disk_bytes, ..CreateSession::new(self.id.clone()) };
         self.client.create_session(&request).await.unwrap();
+    }
+
+    /// Creates the session, and saves it with `value` in its first byte.
+    pub(crate) async fn create_idle_session(&self, value: u8) {
+        self.create_session().await;
         self.write_value(value).await;
         self.evict_session().await;
     }
@@ -159,6 +164,11 @@ impl Script {
                 && state.hosts().any(|it| it.state() == HostState::Ready)
         })
         .await;
+    }
+
+    pub(crate) async fn wait_for_session_state(&self, expected: SessionState) {
+        let get_state = |state: &ClusterState| state.get_session(&self.id).map(|it| it.state());
+        self.wait_for_state(|state| get_state(state) == Some(expected)).await;
     }
 
     /// Waits until all replicas are ready, and the state of each satisfies `condition`.
