@@ -96,6 +96,8 @@ pub(super) struct Version4ClusterFields {
     pub(super) lost_log_index: Option<LogIndex>,
     /// The name and the id of each template upload that must not be registered.
     pub(super) abandoned_uploads: imbl::OrdSet<(crate::TemplateName, u64)>,
+    /// The hints that the latest restore has read, and whose sessions no manifest or VM has shown yet.
+    pub(super) unapplied_hints: imbl::OrdMap<crate::SessionId, super::RecordHint>,
 }
 
 /// The encoding of a session's extension. Format version 3 has an `Option` in its place, which has

@@ -1,15 +1,14 @@
 //! The facts about a session that no manifest holds until its next capture: its idle timeout, and
 //! what its latest rollback has discarded. The object store keeps them for a restore from a backup.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use sandplane_testpoint::is_bug_planted;
 use serde::{Deserialize, Serialize};
 
-use super::Session;
 use super::session_commands::validate_idle_timeout;
 use super::transaction::Transaction;
+use super::{ClusterState, Session};
 use crate::{Epoch, Generation, SessionId, SnapshotId, VmId};
 
 /// A completed rollback. It has discarded each capture between its snapshot and its VM.
@@ -97,21 +96,34 @@ impl Session {
     }
 }
 
+impl ClusterState {
+    /// Applies each part of the hint about `session` that is later than the backup, its manifest and its
+    /// VM. The hint of another session with that id is kept while a host may report that session's VM.
+    pub(super) fn apply_record_hint(&mut self, session: &mut Session) {
+        let hints = &mut self.version4.unapplied_hints;
+        let Some(hint) = hints.get(&session.id).filter(|_| session.exists()) else { return };
+        if session.is_unverified && session.deleted_at_epoch.is_none() {
+            if session.first_epoch != hint.first_epoch {
+                return;
+            }
+            let mut merged = session.to_record_hint();
+            merged.merge_hint(hint);
+            session.idle_timeout = merged.idle_timeout;
+            let version4 = &mut session.extension_mut().version4;
+            version4.idle_timeout_version = merged.idle_timeout_version;
+            version4.last_rollback = merged.last_rollback;
+        }
+        hints.remove(&session.id);
+    }
+}
+
 impl Transaction<'_> {
-    /// Applies each part of `hint` that is later than the backup and the session's manifest.
-    pub(super) fn apply_record_hint(&mut self, hint: &RecordHint) {
-        let session = self.state.get_session(&hint.session).filter(|session| {
-            session.is_unverified
-                && session.deleted_at_epoch.is_none()
-                && session.first_epoch == hint.first_epoch
-        });
-        let Some(mut session) = session.map(Arc::unwrap_or_clone) else { return };
-        let mut merged = session.to_record_hint();
-        merged.merge_hint(hint);
-        session.idle_timeout = merged.idle_timeout;
-        let version4 = &mut session.extension_mut().version4;
-        version4.idle_timeout_version = merged.idle_timeout_version;
-        version4.last_rollback = merged.last_rollback;
-        self.store_session(session);
+    /// Applies `hint` now, or once the record of its session is rebuilt from a VM or a later search.
+    pub(super) fn add_record_hint(&mut self, hint: RecordHint) {
+        let session = self.state.copy_record(&hint.session);
+        self.state.version4.unapplied_hints.insert(hint.session.clone(), hint);
+        if let Some(session) = session {
+            self.store_session(session);
+        }
     }
 }

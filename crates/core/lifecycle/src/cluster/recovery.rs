@@ -177,7 +177,7 @@ impl Transaction<'_> {
                 phase
             }
             (phase @ Some(RecoveryPhase::Reconciling { .. }), RecoveryStep::ApplyHints(hints)) => {
-                hints.iter().for_each(|hint| self.apply_record_hint(hint));
+                hints.into_iter().for_each(|hint| self.add_record_hint(hint));
                 phase
             }
             (Some(RecoveryPhase::Reconciling { .. }), RecoveryStep::StartAdoption) => {
@@ -198,6 +198,7 @@ impl Transaction<'_> {
     fn raise_counters(&mut self, unix_micros: u64) {
         let floor = self.state.compute_counter_floor(unix_micros);
         (self.state.counter_floor, self.state.version4.lost_log_index) = (floor, None);
+        self.state.version4.unapplied_hints.clear();
         let is_version4 = self.state.rules_version >= RulesVersion::Version4;
         if is_version4 {
             self.require_lookups();

@@ -61,6 +61,7 @@ impl<'a> Transaction<'a> {
 
     pub(super) fn store_session(&mut self, mut session: Session) {
         self.state.erase_obsolete_metadata(&mut session);
+        self.state.apply_record_hint(&mut session);
         let previous = self.state.get_record(&session.id);
         if previous.as_deref() == Some(&session) {
             return;

@@ -254,6 +254,29 @@ fn restore_keeps_an_idle_timeout_that_no_snapshot_has() {
 }
 
 #[test]
+fn restore_keeps_the_idle_timeout_of_a_session_that_only_its_vm_shows() {
+    // After a restore, the first epoch of a new session is not 0.
+    for restore_count in [0, 1] {
+        let get_recovered_timeout = async |script: &Script| {
+            for _ in 0..restore_count {
+                script.restore_backup(script.client.export_backup().await.unwrap()).await;
+            }
+            let backup = script.client.export_backup().await.unwrap();
+            script.create_session().await;
+            script.write_value(1).await;
+            script.client.set_idle_timeout(&script.id, Some(86_400)).await.unwrap();
+            (1..=2).for_each(|it| script.cluster.set_paused(Node::Host(it), true, false));
+            script.cluster.restore_backup(backup);
+            script.wait_for_state(|state| state.recovery_phase().is_none()).await;
+            (1..=2).for_each(|it| script.cluster.set_paused(Node::Host(it), false, false));
+            script.wait_for_session_state(SessionState::Idle).await;
+            script.accept_rollback().await.unwrap().idle_timeout_seconds
+        };
+        assert_result(None, get_recovered_timeout, Some(86_400));
+    }
+}
+
+#[test]
 fn delete_removes_the_hints_about_its_session() {
     let count_hints = async |script: &Script| {
         let count_keys = || {
