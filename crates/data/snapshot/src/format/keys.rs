@@ -101,7 +101,8 @@ impl KeySpace {
 
     /// Returns the key of the hint of `kind` about the session or host `name`.
     pub(crate) fn format_hint_key(&self, kind: &str, name: &str) -> String {
-        format!("{}/hints/{kind}/{name}", self.format_root(name))
+        let escape = if check_listable_name(name).is_ok() { "" } else { "@" };
+        format!("{}/hints/{kind}/{escape}{name}{escape}", self.format_root(name))
     }
 
     /// Returns the prefixes of all hints of `kind`.

@@ -140,3 +140,19 @@ fn session_with_an_unlisted_id_continues_in_an_escaped_directory() {
         });
     }
 }
+
+#[test]
+fn key_of_a_hint_has_no_suffix_that_a_store_omits_from_listings() {
+    run_test(0, async |fixture| {
+        fixture.save_session(&mut Session::with_packs("alice__XLDIR__", 1), true).await;
+        assert_eq!(fixture.store.find_keys("/hints/", "").len(), 1);
+        fixture
+            .engine
+            .write_start_hint(&"host__XLDIR__".parse().unwrap(), &Default::default())
+            .await
+            .unwrap();
+        assert_eq!(fixture.store.find_keys("/hints/", "__XLDIR__"), [""; 0]);
+        fixture.engine.delete_hints(&["alice__XLDIR__".parse().unwrap()]).await.unwrap();
+        assert_eq!(fixture.store.find_keys("/hints/", "").len(), 1);
+    });
+}
