@@ -2,36 +2,89 @@
 
 ## The 23 tests that were loosened before release 9804ebf
 
-A model that wrote none of the code compared each former test with the present code. The last reviewed commit is f29e379.
-Scenarios are named by their files. "Cap" is a `known_max`: the run fails above it.
+A model that wrote none of the code compared each former test with the code of e56c58f, and ran those under [Runs of this review](#runs-of-this-review).
+A cap is a `known_max`, above which the run fails. Each expected failure is in the README's [known issues](../README.md#unmet-bounds).
+This section supersedes the older ones below where they differ.
+
+### Not restored
+
+| # | Test | Former | Present | What is missing |
+|---|---|---|---|---|
+| B3 | Settling bound of `swarm` | No allowance | A host gets 24 s or more for each missing page of a snapshot that stays damaged. A dead host's delayed heartbeat restarts the bound. | An allowance near the time that is needed: a directed eviction took 2.7 s of 6,144 s, and every session of that host gets it. The former check was wrong during lasting damage. Both extensions are finite, and a test shows that a stuck session fails at the allowance's end. 3 of 906 seeds had an allowance, and none used it. |
+| B14 | `.ci/cpu-load` | 16 busy loops on 4 cores, with the cluster at nice 14 | 8 on 2 cores, at equal priority | The lower priority, without which the original failure [did not occur](leases.md#chaos-under-cpu-load). The `not_settled` of `chaos --seed 814` under that load has no cause, fix or expected failure. |
+
+### Restored, replaced or expected to fail
 
 | # | Test | Former | Present | Verdict |
 |---|---|---|---|---|
-| B1 | `heartbeat-partition-store` | 80 blocked and 90 missed requests; reduced, 12 and 14 | The same, with caps of 120 and 220; reduced, 30 and 40 | Expected failure |
-| B2 | Settling bound of a scenario | Fixed at the start | Later uploads extend it without limit | **Not restored** |
-| B3 | Settling bound of `swarm` | No allowance | 24 s or more for each missing page of a damaged snapshot, on that host | **Not restored** |
+| B1 | `heartbeat-partition-store` | 80 blocked and 90 missed requests; reduced, 12 and 14 | The same, with caps of 120 and 220; reduced, 30 and 40 | Expected failure. 2 of 6 reduced seeds need a cap. |
+| B2 | Settling bound of a scenario | Fixed by the pending bytes | Later uploads still extend it, but each session also has a fixed limit on the time in which its own upload does not advance | Replaced by one as strict for a stuck session, whose limit is at most the former bound. For an upload that advances on a saturated store the former test was wrong; that wait is limited by counts of PUTs, not by a time. |
 | B4 | `-past-lost-timeout`, reduced | A 25th | The same, with no missed cold resume | Restored |
-| B5 | `fleet-roll-full` | 60 min, a tenth, 2,460 missed resumes (reduced, 4), 87,300 missed requests; drain at 40 s | The same, but 78,000 missed requests; drain at 80 s | Restored; the drain's start is replaced by one as strict |
-| B6 | `fleet-roll-congested` | 11,100 missed resumes, 810 cold ones; a wave of 3,520 s | The same, with caps of 4,500 and 3,950 s on the last two | The first is restored; the others are expected failures |
-| B7 | `combined` | No missed cold resume; 0.5 s in an interval | The same, with caps of 1 and 0.6 s; reduced, none and 1.2 s | Expected failure |
+| B5 | `fleet-roll-full` | 60 min; a tenth; 2,460 missed resumes (reduced, 4) and 87,300 missed requests; drain at 40 s, then 50 s | The same, but 78,000 missed requests, and the drain at 80 s | Restored. The drain's start is replaced by one as strict: at 50 s the upload for comparison has not ended, and a later wave ends closer to the audit. |
+| B6 | `fleet-roll-congested` | 11,100 missed resumes; 810 cold ones; a wave of 3,520 s | The same, with caps of 4,500 and 3,950 s on the last two | The first is restored, and the others are expected failures. The reduced run allows 380 missed cold resumes, about half, as it did before. |
+| B7 | `combined` | No missed cold resume; 0.5 s in an interval | The same, with caps of 1 and 0.6 s; reduced, no cap and 0.75 s | Expected failure, except for the reduced bound on misses, which is restored. Of 18 reduced seeds, none missed a cold resume, and the worst interval took 0.65 s. |
 | B8 | `host-faults` | 30 missed requests; reduced, 2, and a cold p99 of 0.5 s | The same | Restored |
-| B9 | `-store-eager` | 10 missed requests | The same, with a cap of 70 | Expected failure |
-| B10 | `-dead-hosts` | A 25th | A tenth, which leaves exactly 3 dead hosts; new bounds on intervals and missed cold resumes | Replaced by one as strict |
-| B11 | `-past-lease`, `-past-lost-timeout` | Separate bounds on missed resumes and requests | Their sums are at most the former sums | Replaced by one as strict |
-| B12 | CI at 800 hosts | 13 scenarios for their first 30 to 315 s | `.ci/fleet` runs the three main failures to their end | Replaced |
-| B13 | The load's deadline | A request is cancelled at its deadline | Every request has at least 3 s | **Not restored** |
-| B14 | `.ci/cpu-load` | 16 busy loops on 4 cores, with the cluster at nice 14 | 8 on 2 cores, at equal priority | **Not restored** |
+| B9 | `-store-eager` | 10 missed requests | The same, with a cap of 70 | Expected failure. The cap is above the eased bound of 25, because of the read-back. |
+| B10 | `-dead-hosts`, reduced | A 25th | A tenth, with new bounds of 0.5 s in an interval and no missed cold resume | Replaced by one as strict: a 25th rounds 1.2 dead hosts up to 2. At full size one missed cold resume is an expected failure. |
+| B11 | `-past-lease`, `-past-lost-timeout` | Missed resumes and requests: 620 + 37,600 and 14,900 + 62,700 | 1,200 + 37,000 and 16,600 + 61,000 | Replaced by one as strict. Misses changed their class, and no sum exceeds the former one, at either size. |
+| B12 | CI at 800 hosts | 13 scenarios for their first 30 to 315 s | `.ci/fleet` runs `fleet-roll`, `heartbeat-partition` and `replica-race` to their end, without the bounds on times and missed cold resumes | Restored for these three, which now also reach settling and the audit. The other 14 run only reduced. |
+| B13 | The load's deadline | A request is cancelled at its deadline | The same, but after a failed request of its session it has at least 3 s | Replaced by one as strict: a session's first failure has the former deadline, and a late answer is a miss |
 | B15 | Hedging in the process and E2B tests | Off | The client's default | Restored |
 | B16 | The restore of a backup | Every VM ends without a repeated delete | The same: `save_all_vms` precedes the final deletes | Restored |
-| B17 | Seed bounds of planted bugs | 100 to 2,000 | Eight are 1.5 to 3 times as high | **Not restored** |
-| B18 | `hosts-return-empty` | Hosts off for 30 s; cold p99 0.5 s | The same workload; 0.35 s, with a cap of 4 s | The workload is restored; the latency is an expected failure |
-| B19 | `coordinator-faults` | Cold p99 0.5 s | The same, with a cap of 4.5 s | Expected failure |
-| B20 | `host-faults`, reduced | 0.5 s in an interval | The same, with a cap of 10.5 s | Expected failure |
+| B17 | Seed bounds of eight planted bugs | 100 to 2,000 | The same for seven; 200 for `r8_compaction_drops_unread_pages` | Seven are restored. The eighth replaced another bug, whose bound was 100, and has a [measured rate](planted-bugs.md#bounds-that-had-been-raised): 100 would miss it once in 100 code changes. |
+| B18 | `hosts-return-empty` | Hosts off for 30 s; cold p99 0.5 s | The same workload; 0.35 s, with a cap of 4 s | The workload is restored. The latency is an expected failure: 2.8 s. |
+| B19 | `coordinator-faults` | Cold p99 0.5 s | The same, with a cap of 4.5 s | Expected failure: 3.5 to 4.5 s |
+| B20 | `host-faults`, reduced | 0.5 s in an interval | The same, with a cap of 10.5 s | Expected failure. That cap is the length of a fault, so it limits no smaller regression. |
 | B21 | `idle-wave`, `idle-wave-full`, `fleet-roll-full` | Cold p99 0.19 and 0.21 s; p50 0.13 s | The same, with caps of 0.34, 0.26 and 0.16 s | Expected failure |
-| B22 | `outage_recovery_seconds` | Counts every miss | Omits only a miss that was open when an earlier fault of hosts began | Replaced by one as strict |
-| B23 | Seven limits of engine, client and fleet tests | | Unchanged since 9804ebf | **Not restored** |
+| B22 | `outage_recovery_seconds` | Counts every miss | Omits only a miss that was open when an earlier fault of hosts began | Replaced by one as strict: that miss counts in `missed_cold_resumes` |
+| B23 | `fleet.rs`, `fleet_scaling.rs`, `io_scheduler.rs` | Returns at 4 s; a tolerance of 20%; 8 page times | The same | Restored |
+| B23 | A moved restore | At least 0.15 s | At least 0.125 s, the sum of the two delays that a move needs | Replaced by one as strict: the former minimum refused a correct, faster move |
+| B23 | The window's floor | Starts below a window of 1 | Starts at the floor | Replaced by one as strict: the bound is the same, and its planted bug exceeds it |
+| B23 | `retries.rs` | 11 spaced requests to one replica in 30 s | 11 to each replica in 60 s | Replaced by one as strict on the spacing. The former rate is gone by design. |
+| B23 | `uploads.rs` | Two tests without a cache; 39 requests | One also runs without a cache, as `should_panic`; exactly 41 requests | Expected failure. The second test runs only with a cache, for the same cause. |
 
-The README's known issues name none of these expected failures yet.
+### The expected failures
+
+- A cap excuses only its own measurement. Violations of the promises and every other bound still fail the run, and
+  `value_above_max_is_reported_up_to_known_max_and_excuses_no_other_bound` checks the latter.
+- Most caps on latencies are within 30% of the worst published or measured value, and most caps on misses are 1.2 to 3 times it. Many are above the bounds of
+  9804ebf, which is the [cost of the read-back](read-back.md). Those of `combined` were 5 and 9 times the measured 58 and 42 misses, and are now 130 and 90.
+- The reduced `heartbeat-partition`, `-one-way`, `-store` and `-store-eager` have caps of 4 missed resumes, and all but `-store` of 14 missed requests. None of 6 seeds needed those.
+- A cap that is no longer needed fails nothing. Two `should_panic` tests notice that only for the reduced `heartbeat-partition-store` and `idle-wave`.
+- CI checks the full-size bounds only of the three scenarios of B12. So it never runs those of B1, B5 to B11 and B21.
+- The reduced bounds do not hold on every seed. Of seeds 0 to 5 of 11 fault scenarios, three runs fail, and none breaks a promise:
+  `coordinator-faults` 4 (cold p99 4.508 s for a cap of 4.5), `-one-way` 5 (0.602 s for 0.6) and `-dead-hosts` 3 (5 missed resumes for 4). CI runs seed 0.
+
+### Other changes of fault tests and checkers
+
+These are the listed commits and all from f29e379 to e56c58f. Other changes between 9804ebf and f29e379 were not part of this review.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 911fda0 | A recovery below 2 s on one seed became 7 of 8 seeds, and 2.2 s on all | As strict: it fails more often than before once over 5% of the seeds exceed 2 s |
+| e0e15ab | Former bounds, with caps | See above. It also raised the cap of `fleet-roll`'s first minute from 40 to 65 s, for a measured 41, and added caps to bounds that had none: **looser, as a recorded cost**. |
+| eb2b9e8 | The drain of `hosts-return-empty` may take 110 to 220 s in place of 120 to 180 | Widened after a failure, but only a precondition. The fault and the returns keep their former distances from the poll that sees the drain's end. |
+| f85cc52 | The drain case requires that its resume waits | Stricter |
+| c4d60c3 | A monitoring test waits 3 s before it expects a healthy store | As strict: it now first requires the fault, which a periodic check clears |
+| 5777e14, 80c8fc9 | New tests only | No existing check changed |
+| 4f2cae0, 234f8f4, 706791d, 7b03820 | An empty watch and a truncated history fail; a killed VM and a restore excuse fewer losses | Stricter |
+| 14185d5 | Failed PUTs count against a session's settling clock | Stricter. Before it, PUTs that failed without end stopped the clock of B2. |
+| 28f724a | A wrong store may receive only challenges, from exactly the expected replicas | Stricter |
+| 867cdb3 | The monitor checks a host's VMs at a grant after a lapse | Stricter. `swarm` had stopped catching `r10_grant_unfreezes_all_vms`. |
+| bcb4cb0 | A capture that fails to open also excuses an unsavable VM; a case requires `vm_unsavable` | The case is stricter. The monitor is looser, as the new behavior requires: one failure suffices, and only a directed test requires that they persist. |
+
+### Runs of this review
+
+| Code | Run | Result |
+|---|---|---|
+| f29e379 | 11 reduced fault scenarios, seeds 0 to 5; `combined` up to 17; the 5 waves, seed 0 | The three failures above |
+| f29e379 | `combined` at full size, seed 0 | Only expected failures |
+| f29e379 | Reduced `fleet-roll-full` with the drain at 50 s, seed 0 | Fails its precondition |
+| f29e379 | 906 seeds of `swarm`, with the allowances printed | None settles after the bound without an allowance |
+| f29e379 | Seven planted bugs of B17 | Six are caught by seed 79; the search for `r10_grant_unfreezes_all_vms` was stopped without a catch |
+| bcb4cb0, e56c58f | The tests of B2, B16 and B23, and those of the caps | Pass |
+
+The verdicts on B12 to B15, on B22 and on the other full-size bounds rest on the code and the published figures.
 
 ## The resume path: 3d6628c to 2b660f3
 
