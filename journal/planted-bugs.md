@@ -74,6 +74,23 @@ stopped at its third or fourth catch, so the rates are rough. The table of blind
 | `r16_collects_unrecorded_packs` | 3 of 4 |
 | `r16_references_omit_older_packs` | 4 of 4 |
 
+## Bounds that had been raised
+
+Seven bounds were raised before release 9804ebf, although none had failed. A former bound is restored where a miss is less likely than 1 in 2,000.
+That probability includes the uncertainty of the rate (a Jeffreys prior). The seeds start at 10,000, or at 0 for `r10_grant_unfreezes_all_vms`.
+
+| Bug | Catches | Former bound | A miss below it | Bound |
+|---|---|---|---|---|
+| `r8_compaction_drops_unread_pages` | 33 of 700 | 100 | **1 in 100** | Stays 200, with 1 in 5,000 |
+| `r10_expiry_ignores_drift` | 11 of 593 | 1,000 | 1 in 90,000 | Restored |
+| `r10_grant_unfreezes_all_vms` | 5 of 340 | 2,000 | 1 in 40,000 | Restored |
+| `r11_no_check_before_response` | 38 of 300 | 200 | Under 1 in a million | Restored |
+| `r15_full_capture_lacks_pages` | 35 of 439 | 500 | The same | Restored |
+| `r16_collects_from_stale_state` | 24 of 600 | 500 | The same | Restored |
+| `r23_only_requests_are_unsaved` | 48 of 300 | 200 | The same | Restored |
+
+The measurement showed that `r10_grant_unfreezes_all_vms` was [hardly caught any more](bugs/monitor-misses-vm-that-a-grant-restarts.md). Its row is from after that fix.
+
 ## The test
 
 | Option | Result |

@@ -55,8 +55,8 @@ const fn expect_test(name: &'static str, path: &'static str) -> PlantedBug {
     PlantedBug { name, detection: Detection::Test(path) }
 }
 
-/// Any change of the simulated code changes what each seed does. So a bound is at least 20 times the
-/// mean number of seeds per catch, which `journal/planted-bugs.md` lists.
+/// Any change of the simulated code changes what each seed does. So a bound is about 10 times the
+/// mean number of seeds per catch or more, which `journal/planted-bugs.md` lists.
 const CATALOG: &[PlantedBug] = &[
     expect_swarm("r1_evict_ignores_epoch", P3, "stale_epoch_accepted", 100),
     expect_swarm("r1_host_accepts_old_token", P3, "stale_token_accepted", 100),
@@ -95,13 +95,13 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r8_write_during_upload_is_clean", P1, "saved_contents_differ", 100),
     expect_swarm("r8_unreadable_capture_is_kept", P4, "not_settled", 2000),
     expect_swarm("r9_suspect_host_is_unreachable", P3, "unbound_vm_can_run", 200),
-    expect_swarm("r10_expiry_ignores_drift", P3, "unbound_vm_can_run", 2000),
+    expect_swarm("r10_expiry_ignores_drift", P3, "unbound_vm_can_run", 1000),
     expect_swarm("r10_grant_during_expiry", P3, "unbound_vm_can_run", 1500),
-    expect_swarm("r10_grant_unfreezes_all_vms", P3, "unbound_vm_can_run", 3000),
+    expect_swarm("r10_grant_unfreezes_all_vms", P3, "unbound_vm_can_run", 2000),
     expect_swarm("r10_grant_without_quorum", P3, "unbound_vm_can_run", 2000),
     expect_test("r10_joins_started_round", CONSENSUS_TEST),
     expect_swarm("r10_lease_counts_from_reply", P3, "unbound_vm_can_run", 1500),
-    expect_swarm("r11_no_check_before_response", P3, "answered_while_frozen", 300),
+    expect_swarm("r11_no_check_before_response", P3, "answered_while_frozen", 200),
     expect_swarm("r11_vm_ignores_deadline", P3, "unbound_vm_can_run", 300),
     expect_swarm("r12_absence_is_exit", P4, "needless_loss", 1500),
     expect_swarm("r12_drained_before_search", P2, "drained_with_unsaved_vm", 2000),
@@ -138,7 +138,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("r14_restore_ignores_old_leases", RESTORE_TEST),
     expect_test("r14_restored_session_is_current", RESTORE_TEST),
     expect_test("r15_adopted_vm_is_not_paged", "testing/sim/tests/paging.rs"),
-    expect_swarm("r15_full_capture_lacks_pages", P4, "not_settled", 1000),
+    expect_swarm("r15_full_capture_lacks_pages", P4, "not_settled", 500),
     expect_test("r15_late_install_overwrites_write", PAGING_TEST),
     expect_test("r15_missing_page_reads_as_zeros", PAGING_TEST),
     expect_test("r15_partial_write_skips_load", PAGING_TEST),
@@ -150,7 +150,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r15_zero_page_reads_template", P1, "restored_contents_differ", 500),
     expect_swarm("r16_cache_forgets_sessions_at_restart", P4, "cached_data_leaked", 1000),
     expect_swarm("r16_cache_keeps_deleted_session", P4, "cached_data_leaked", 200),
-    expect_swarm("r16_collects_from_stale_state", P1, "saved_object_deleted", 1500),
+    expect_swarm("r16_collects_from_stale_state", P1, "saved_object_deleted", 500),
     expect_swarm("r16_collects_page_source", P1, "page_source_deleted", 1000),
     expect_swarm("r16_collects_unrecorded_packs", P1, "saved_snapshot_not_restorable", 100),
     expect_swarm("r16_delete_keeps_metadata", P4, "metadata_leaked", 100),
@@ -173,7 +173,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r22_rewrite_skips_clean_pages", P2, "good_copy_not_saved", 2000),
     expect_swarm("r22_rewrite_trusts_template", P2, "good_copy_not_saved", 2000),
     expect_swarm("r22_verdict_ignored_while_active", P1, "damage_overlooked", 1000),
-    expect_swarm("r23_only_requests_are_unsaved", P1, "unsaved_age_too_low", 500),
+    expect_swarm("r23_only_requests_are_unsaved", P1, "unsaved_age_too_low", 200),
     expect_swarm("r23_unknown_count_is_clean", P1, "unsaved_age_too_low", 1000),
     expect_swarm("r25_answers_before_host_applies", P3, "binding_returned_early", 100),
     expect_test("r26_unhealthy_host_is_ineligible", "core/lifecycle/tests/machines/placement.rs"),
