@@ -56,6 +56,9 @@ The 17 reduced scenarios and `fleet-roll` at full size pass on seed 0. A single 
 
 The allowance of `swarm` for damaged packs stays. It depends only on the pages that VMs lack, and no client runs while it settles.
 `stuck_session_on_a_host_with_a_damage_allowance_fails_when_the_allowance_ends` shows that it ends.
+It is far more than is usually needed. In seeds 0 to 906 three runs had one, and all settled without it. A directed eviction with 256 missing, consecutive pages took
+at most 2.7 s, for an allowance of 6,144 s. But 10 of 312,000 seeds [once needed it](simulator-blind-spots.md), the published bound does not cover lasting damage, and no sweep
+of that size was run again to derive a smaller one.
 
 ## The sweep
 
