@@ -40,6 +40,9 @@ One loop and one command, `BindStore`, now cover the first binding, an accepted 
 | A single use of `--accept-empty-store` | A label for each replica in the log | A variable in the process, which a supervisor's restart resets. A file, which a restore onto new disks loses. A required store id, which breaks the released flag and which `dev` does not know. |
 | A predecessor's snapshot | A lookup of its manifest | A store id in the kept record: after a correct move or any restore the id differs, and the snapshot is there. |
 
+A copy that only one node uses changes no id, so `bugs/node-uses-copied-bucket.md` adds a challenge for each node whose
+address is not recorded. `bugs/former-bucket-needs-no-confirmation.md` makes the hosts' confirmation a committed fact.
+
 Not covered: a move that changes no replica's address, and a store that is emptied and accepted between an upload's last
 check and its report.
 

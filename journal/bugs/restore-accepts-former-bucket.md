@@ -14,5 +14,7 @@ A recovery moves to any store with the marker of the backup's id, and then start
 replica, a host that does not answer delays the search and each rollback by 2 s. If no host runs during a recovery from the
 former bucket, it ends with that bucket's sessions, and the backup must be restored again.
 
+The check admitted hosts that gave no answer; see `former-bucket-needs-no-confirmation.md`.
+
 **Tests.** `recovery_from_the_former_bucket_waits_and_continues_with_the_new_one`, also with its planted bug,
 `recovery_from_the_former_bucket_without_hosts_allows_no_rollback_and_can_be_repeated`; the case `operator/restore_accepts_former_bucket`.

@@ -4,7 +4,10 @@ import shutil
 import signal
 import time
 
-from .cluster import Node
+from .cluster import MIB, SHORT_LEASE_FLAGS, Cluster, Node
+from .network import send_request
+from .recovery_support import write_backup
+from .runner import wait_until
 
 
 def copy_store(cluster):
@@ -17,13 +20,19 @@ def copy_store(cluster):
     return store
 
 
+def start_store_copy(cluster):
+    """Like copy_store, but return once the store answers."""
+    store = copy_store(cluster)
+    store.start_process()
+    assert wait_until(lambda: send_request(store.port, "GET", "/").status, 30), "the copied store does not answer"
+    return store
+
+
 def move_bucket(cluster, overlooked_names=()):
     """Stop all nodes, copy all objects, and start the nodes with the new store, except for overlooked_names."""
     for node in cluster.nodes[1:]:
         node.stop_process(signal.SIGTERM)
-    store = copy_store(cluster)
-    store.start_process()
-    time.sleep(1)
+    store = start_store_copy(cluster)
     for node in cluster.nodes[1:]:
         if node.name not in overlooked_names:
             node.set_flag("--s3-endpoint", store.url)
@@ -32,6 +41,38 @@ def move_bucket(cluster, overlooked_names=()):
         assert node.name in overlooked_names or node.wait_until_ready(), f"{node.name} is not ready after the move"
     time.sleep(5)
     return store
+
+
+def prepare_former_bucket_restore():
+    """Save "old" in the session "work", take a backup, move the bucket, and save "new" at 1 MiB and the session "late".
+
+    Return the cluster, the new store and the backup's path. The replicas' next start has the former endpoint.
+    """
+    cluster = Cluster(1, SHORT_LEASE_FLAGS)
+    cluster.create_idle_session("work", b"old")
+    backup_path = write_backup(cluster)
+    store = move_bucket(cluster)
+    cluster.write_disk(cluster.resume_session("work"), b"new", MIB)
+    cluster.evict_session("work")
+    cluster.create_idle_session("late", b"late")
+    assert wait_until(lambda: not cluster.hosts["host-1"].list_vms(), 10), "the VMs were not destroyed"
+    for node in cluster.coordinators:
+        node.set_flag("--s3-endpoint", cluster.store.url)
+    return cluster, store, backup_path
+
+
+def set_profile(cluster, store, **profile):
+    """Like Cluster.set_store_profile, for a copied store."""
+    response = send_request(store.port, "PUT", "/_admin/v1/profile", cluster.tokens["admin"], profile)
+    assert 200 <= response.status < 300, f"store profile {profile}: {response}"
+
+
+def restart_replicas(cluster, store):
+    for node in cluster.coordinators:
+        node.stop_process()
+        node.set_flag("--s3-endpoint", store.url)
+    for node in cluster.coordinators:
+        node.start_process()
 
 
 def get_store_id(cluster):

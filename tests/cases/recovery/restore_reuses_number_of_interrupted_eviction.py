@@ -2,7 +2,7 @@
 """A snapshot that was stored for an eviction before a restore must not end a later eviction with the same number.
 
 Steps: take a backup. Create a session, evict and resume it, and write "old". Evict it again, and kill the replicas
-before the snapshot is recorded. Restore the backup as docs/operations.md says, while the host cannot reach the store.
+before the snapshot is recorded. Restore the backup as docs/operations.md says, while the host can read only the marker.
 Resume with allow_rollback, which returns to the surviving VM, and write "new". Evict the session. Kill the agent and
 its VM, as a power loss does, and start the agent again with access to the store.
 Expected: "new" is lost, so the session has rollback_required and a plain resume gives 409.
@@ -10,6 +10,7 @@ With --control the backup is taken after the first eviction, so the numbers of t
 """
 
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -35,8 +36,11 @@ def check_restore():
     assert wait_until(lambda: host.log_path.read_text().count("snapshot stored") == 2, 10), "nothing was stored"
     cluster.set_store_profile()
 
-    host.store_proxy.is_blocked = True
+    # The recovery waits until the host has found the marker.
+    store_repair = threading.Event()
+    host.store_proxy.request_observer = lambda chunk: b"/cluster-marker " in chunk or store_repair.wait()
     restore_backup(cluster, backup_path)
+    host.store_proxy.is_blocked = True
     response = cluster.accept_rollback("work")
     assert response.status == 200, f"the resume after the restore: {response}"
     cluster.write_disk(response.json, b"new")
@@ -47,7 +51,8 @@ def check_restore():
     supervisor.excluded.add(host.name)
     time.sleep(0.5)
     host.crash_host()
-    host.store_proxy.is_blocked = False
+    host.store_proxy.request_observer, host.store_proxy.is_blocked = None, False
+    store_repair.set()
     supervisor.excluded.clear()
     assert cluster.wait_for_state("work", ["idle"], 40), f"not idle: {cluster.get_session('work')}"
     is_rollback_required = cluster.get_session("work")["rollback_required"]

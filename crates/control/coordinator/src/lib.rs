@@ -10,6 +10,7 @@ mod changes;
 mod collector;
 mod dashboard;
 mod history;
+mod host_stores;
 mod hosts;
 mod initialization;
 mod leases;

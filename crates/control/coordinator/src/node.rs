@@ -90,8 +90,7 @@ pub(crate) struct Node {
     pub(crate) is_store_move_checked: AtomicBool,
     /// Whether this replica's latest two checks of its object store have failed, or one gets no answer.
     pub(crate) is_store_failing: AtomicBool,
-    /// The latest store id whose marker most of the hosts that were asked have found.
-    pub(crate) host_confirmed_store_id: Mutex<Option<sandplane_lifecycle::StoreId>>,
+    pub(crate) host_challenges: crate::host_stores::HostChallenges,
     pub(crate) log_check: LogCheck,
     pub(crate) resume_times: ResumeTimes,
     /// The timers of the latest term that this replica led. Lock order: this, then the state.
@@ -130,7 +129,7 @@ impl Node {
             collection_failure_count: Counter::default(),
             is_store_move_checked: AtomicBool::new(false),
             is_store_failing: AtomicBool::new(false),
-            host_confirmed_store_id: Mutex::default(),
+            host_challenges: Mutex::default(),
             log_check: LogCheck::new(had_stored_state),
             resume_times,
         })

@@ -16,6 +16,7 @@ use sandplane_protocol::rpc::{Message, Rpc, RpcError};
 use serde::{Deserialize, Serialize};
 
 use crate::history::TimedEvent;
+use crate::host_stores::{ChallengeHost, answer_host_challenge};
 use crate::hosts::batches::Batch;
 use crate::hosts::bindings::GetAppliedEpoch;
 use crate::log_check::GetCheckStage;
@@ -81,6 +82,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route(GetStoreAddress::PATH, post(answer_query::<GetStoreAddress>))
         .route(GetStreamStates::PATH, post(answer_query::<GetStreamStates>))
         .route(FindChallenge::PATH, post(answer_challenge))
+        .route(ChallengeHost::PATH, post(answer_host_challenge))
         .route(ReadSnapshot::PATH, post(answer_snapshot_read))
         .route_layer(from_fn_with_state(node.config.replica.node_tokens.clone(), require_token))
         .with_state(node.clone())

@@ -43,6 +43,15 @@ pub(crate) enum RecoveryError {
          endpoint and bucket of each, since the cluster may have moved after the backup"
     )]
     HostsUseOtherStore { denial_count: usize, host_count: usize },
+    #[error(
+        "only {witness_count} of {host_count} hosts have confirmed that they use the replicas' object \
+         store; the others or their stores have not answered, so repair or stop those hosts"
+    )]
+    HostsUnconfirmed { witness_count: usize, host_count: usize },
+    #[error(
+        "no host holds a lease, so none can confirm the replicas' object store; start the hosts"
+    )]
+    NoHostWitness,
     #[error("the object store has not answered within {STORE_TIMEOUT:?}")]
     Timeout,
     #[error(transparent)]
@@ -151,7 +160,11 @@ async fn finish_phase(
             }
         }
         RecoveryPhase::Reconciling { .. } => {
-            check_host_witnesses(node).await?;
+            match check_host_witnesses(node).await {
+                // The first create, delete or rollback repeats the check.
+                Err(RecoveryError::NoHostWitness) => {}
+                result => result?,
+            }
             search_store(node, engine).await?;
             RecoveryStep::StartAdoption
         }

@@ -20,7 +20,7 @@ use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use crate::node::Node;
 use crate::store_move::{is_address_changed, may_majority_have_moved};
-use crate::store_witnesses::find_replica_witnesses;
+use crate::store_witnesses::{find_replica_witnesses, is_address_recorded};
 
 const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// A check that lasts this long is reported as a failure while it continues.
@@ -126,10 +126,8 @@ async fn ensure_store_binding(
     has_had_marker: &mut bool,
 ) -> Result<(), BindingError> {
     let (config, replica_id) = (&node.config, node.config.replica.id);
-    let is_bound = |state: &ClusterState| {
-        state.get_store_address(replica_id) == Some(&config.store_address)
-            && !state.is_store_id_from_backup()
-    };
+    let is_bound =
+        |state: &ClusterState| is_address_recorded(node, state) && !state.is_store_id_from_backup();
     let is_acceptance_recorded = |state: &ClusterState| {
         state.get_used_store_acceptance(replica_id) == config.accept_empty_store.as_deref()
     };

@@ -3,13 +3,17 @@
 //! The copy has the marker too, so until the replicas have replaced the id, a host that still names
 //! the former bucket would save there.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use sandplane_lifecycle::{ClusterState, StoreId, VmEvent, VmReport};
+use sandplane_protocol::host_stream::ConfirmedStore;
+use sandplane_protocol::node::HostIdentity;
 use sandplane_protocol::rpc::Rpc;
 use sandplane_testpoint::is_bug_planted;
 use serde::{Deserialize, Serialize};
 
+use crate::host_stores::check_host_store;
 use crate::node::Node;
 use crate::peers::{PeerQuery, query_replicas};
 
@@ -34,16 +38,17 @@ pub(crate) fn get_announced_store_id(node: &Node, state: &ClusterState) -> Optio
     state.store_id().filter(|_| !may_move)
 }
 
-/// Drops the reports of snapshots that may be in a former store. `host_store_id` is the latest id whose
-/// marker their host has found. It repeats them, and they count once it has found the current one.
+/// Drops the reports of snapshots that may be in a former store or a copy. `sender` repeats them, and
+/// they count once its `store` has the current marker and is known to be no copy.
 pub(crate) fn remove_foreign_snapshots(
-    node: &Node,
+    node: &Arc<Node>,
+    sender: &HostIdentity,
     reports: &mut Vec<VmReport>,
-    host_store_id: Option<StoreId>,
+    store: Option<ConfirmedStore>,
 ) {
-    let Some(host_store_id) = host_store_id else { return };
+    let Some(store) = store else { return };
     let store_id = node.read(|state| get_announced_store_id(node, state));
-    if store_id.is_none_or(|id| id > host_store_id)
+    if (store_id.is_none_or(|id| id > store.id) || !check_host_store(node, sender, &store))
         && !is_bug_planted("r15_former_store_snapshot_is_recorded")
     {
         reports.retain(|report| !matches!(report.event, VmEvent::SnapshotStored(_)));

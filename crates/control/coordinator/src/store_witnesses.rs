@@ -9,9 +9,8 @@ use std::sync::atomic::Ordering;
 
 use axum::extract::State;
 use futures::StreamExt;
-use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use sandplane_lifecycle::{Host, LeaseState};
+use sandplane_lifecycle::{ClusterState, Command, Host, LeaseState, SessionId};
 use sandplane_protocol::node::FindStoreMarker;
 use sandplane_protocol::rpc::{Message, Rpc};
 use sandplane_protocol::{ApiError, ErrorCode};
@@ -21,8 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::hosts::get_identity;
 use crate::node::Node;
-use crate::peers::QUERY_TIMEOUT;
-use crate::recovery::{RecoveryError, STORE_TIMEOUT, wait_for_engine};
+use crate::recovery::{RecoveryError, STORE_TIMEOUT, read_recovered_state, wait_for_engine};
 use crate::store_binding::BindingError;
 
 const MAX_HOST_WITNESSES: usize = 15;
@@ -79,26 +77,72 @@ pub(crate) async fn find_replica_witnesses(
     }
 }
 
-/// Fails if the stores of most hosts that answer lack the current marker. A backup does not know of a
-/// later move, so only the hosts can show that it was restored with the former bucket.
+/// Fails unless this replica's store is the one that a majority of the replicas use. A copy of that store
+/// has the marker too.
+pub(crate) async fn check_replica_store(
+    node: &Node,
+    engine: &SnapshotEngine,
+) -> Result<(), BindingError> {
+    if !node.read(|state| is_address_recorded(node, state)) {
+        find_replica_witnesses(node, engine).await?;
+    }
+    Ok(())
+}
+
+/// Returns whether `state` records this replica's address as one of the cluster's store.
+pub(crate) fn is_address_recorded(node: &Node, state: &ClusterState) -> bool {
+    state.get_store_address(node.config.replica.id) == Some(&node.config.store_address)
+}
+
+/// Fails unless most hosts that hold a lease find the current marker, or have done so since the restore. A
+/// backup does not know of a later move, so only the hosts can show that it was restored with the former
+/// bucket. A host that does not answer counts against the store.
 pub(crate) async fn check_host_witnesses(node: &Node) -> Result<(), RecoveryError> {
-    let state = &node.read(Clone::clone);
-    let confirmed_id = *node.host_confirmed_store_id.lock();
-    let Some(id) = state.store_id().filter(|&id| Some(id) != confirmed_id) else { return Ok(()) };
+    if node.read(ClusterState::get_unconfirmed_store_id).is_none()
+        || is_bug_planted("r14_restore_ignores_hosts_store")
+    {
+        return Ok(());
+    }
+    // The local state can lack the registration of a host.
+    let state = &node.read_linearizable(Clone::clone).await?;
+    let Some(id) = state.get_unconfirmed_store_id() else { return Ok(()) };
     let ask_host = async |host: &Host| {
         let request = FindStoreMarker { recipient: get_identity(state, host).ok()?, id };
-        node.create_host_client(host.id()).call(host.url(), &request, QUERY_TIMEOUT).await.ok()
+        node.create_host_client(host.id()).call(host.url(), &request, STORE_TIMEOUT).await.ok()
     };
     let has_lease = |state| !matches!(state, LeaseState::Expired | LeaseState::Lost);
     let hosts = state.hosts().filter(|host| has_lease(host.lease().state));
-    let calls: Vec<_> = hosts.take(MAX_HOST_WITNESSES).map(ask_host).collect();
-    let replies: Vec<bool> = join_all(calls).await.into_iter().flatten().collect();
-    let denial_count = replies.iter().filter(|&&has_marker| !has_marker).count();
-    if denial_count * 2 > replies.len() && !is_bug_planted("r14_restore_ignores_hosts_store") {
-        return Err(RecoveryError::HostsUseOtherStore { denial_count, host_count: replies.len() });
+    let mut replies: FuturesUnordered<_> = hosts.take(MAX_HOST_WITNESSES).map(ask_host).collect();
+    let (host_count, mut witness_count, mut denial_count) = (replies.len(), 0, 0);
+    while let Some(has_marker) = replies.next().await {
+        witness_count += usize::from(has_marker == Some(true));
+        denial_count += usize::from(has_marker == Some(false));
+        if witness_count * 2 > host_count {
+            node.propose(Command::ConfirmStore(id)).await??;
+            return Ok(());
+        }
     }
-    if denial_count * 2 < replies.len() {
-        *node.host_confirmed_store_id.lock() = Some(id);
+    Err(match (host_count, denial_count) {
+        (0, _) => RecoveryError::NoHostWitness,
+        (_, 0) => RecoveryError::HostsUnconfirmed { witness_count, host_count },
+        _ => RecoveryError::HostsUseOtherStore { denial_count, host_count },
+    })
+}
+
+/// Applies [`check_host_witnesses`] to a create or delete of `id`. A second restore, with the right bucket,
+/// would undo the delete, or prefer the new VM to a stored session with that id.
+pub(crate) async fn check_restored_store(node: &Node, id: &SessionId) -> Result<(), ApiError> {
+    let is_confirmed = |state: &ClusterState| {
+        state.recovery_phase().is_none() && state.get_unconfirmed_store_id().is_none()
+    };
+    // A replica that has not caught up can lack the restore.
+    if node.replica.has_caught_up() && node.read(is_confirmed) {
+        return Ok(());
     }
-    Ok(())
+    read_recovered_state(node).await?;
+    check_host_witnesses(node).await.map_err(|error| {
+        ErrorCode::Unavailable.with_message(format_args!(
+            "cannot create or delete session {id} after a restore: {error}"
+        ))
+    })
 }

@@ -16,6 +16,7 @@ use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use crate::log_check::check_before_start;
 use crate::node::Node;
+use crate::store_witnesses::{check_replica_store, check_restored_store};
 
 /// Each removal voids the lookups in flight, so removals are large and rare.
 const MAX_SESSIONS_PER_REMOVAL: usize = 4096;
@@ -135,9 +136,12 @@ pub(crate) async fn write_tombstone(node: &Node, id: &SessionId) -> Result<(), A
         ))
     };
     let engine = node.engine.get().ok_or_else(|| to_error(&"the replica is starting"))?;
-    let write = engine.write_tombstone(id, node.read(ClusterState::get_counter_floor));
-    let write = node.runtime.timeout(WRITE_TIMEOUT, write);
-    write.await.map_err(|it| to_error(&it))?.map_err(|it| to_error(&it))
+    let write = async {
+        check_replica_store(node, engine).await.map_err(|it| to_error(&it))?;
+        let floor = node.read(ClusterState::get_counter_floor);
+        engine.write_tombstone(id, floor).await.map_err(|it| to_error(&it))
+    };
+    node.runtime.timeout(WRITE_TIMEOUT, write).await.map_err(|it| to_error(&it))?
 }
 
 /// Commits the creation of a session, unless its id belonged to one whose record was removed.
@@ -146,6 +150,7 @@ pub(crate) async fn propose_creation(
     request: NewSession,
 ) -> Result<Outcome, ApiError> {
     check_before_start(node, &request.id).await?;
+    check_restored_store(node, &request.id).await?;
     for _ in 0..MAX_LOOKUP_COUNT {
         let id = &request.id;
         let (is_lookup_needed, removal_index) =
@@ -216,9 +221,13 @@ pub(crate) async fn has_tombstone(node: &Node, id: &SessionId) -> Result<bool, A
     };
     let engine = node.engine.get().ok_or_else(|| to_error(&"the replica is starting"))?;
     let reads = futures::future::try_join(engine.has_tombstone(id), engine.has_cluster_marker());
-    let result = node.runtime.timeout(LOOKUP_TIMEOUT, reads).await.map_err(|it| to_error(&it))?;
-    match result.map_err(|error| to_error(&error))? {
-        (_, false) => Err(to_error(&"it lacks this cluster's marker")),
-        (is_found, true) => Ok(is_found && !is_bug_planted("r7_ignores_tombstone")),
-    }
+    let look_up = async {
+        let (is_found, has_marker) = reads.await.map_err(|it| to_error(&it))?;
+        if !has_marker {
+            return Err(to_error(&"it lacks this cluster's marker"));
+        }
+        check_replica_store(node, engine).await.map_err(|it| to_error(&it))?;
+        Ok(is_found && !is_bug_planted("r7_ignores_tombstone"))
+    };
+    node.runtime.timeout(LOOKUP_TIMEOUT, look_up).await.map_err(|it| to_error(&it))?
 }

@@ -65,6 +65,15 @@ pub enum HostMessage {
     Health(HostHealth),
 }
 
+/// The object store that holds a host's uploads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConfirmedStore {
+    /// The id of the latest marker that the host has found in it.
+    pub id: StoreId,
+    /// Its endpoint and bucket.
+    pub address: String,
+}
+
 /// A request from the host.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HostRequest {
@@ -77,8 +86,8 @@ pub enum HostRequest {
         silence: Duration,
     },
     /// Commits events. The assignments that reflect them precede the reply.
-    /// The id is that of the latest marker which the host has found in its store.
-    Report(Vec<VmReport>, Option<StoreId>),
+    /// A host that has found no marker names no store, and has completed no upload.
+    Report(Vec<VmReport>, Option<ConfirmedStore>),
     /// Asks which of the sessions in the host's cache are deleted or unknown. The reply may be
     /// stale, which only delays a removal or costs a cache miss.
     FindDeletedSessions(Vec<SessionId>),

@@ -119,6 +119,20 @@ impl Rpc for FindStoreMarker {
     type Reply = bool;
 }
 
+/// Coordinator to host: asks whether the host's object store has a challenge.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FindStoreChallenge {
+    /// The agent that may answer.
+    pub recipient: HostIdentity,
+    /// The random number in the challenge's key.
+    pub nonce: u64,
+}
+
+impl Rpc for FindStoreChallenge {
+    const PATH: &'static str = "/node/v4/find-challenge";
+    type Reply = bool;
+}
+
 /// Leader to host: asks whether it can carry out restores. The host answers when a read of the object
 /// store has ended, so the delay of the reply is part of the answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -75,6 +75,11 @@ pub struct S3Config {
 }
 
 impl S3Config {
+    /// Returns the endpoint and bucket as one string.
+    pub fn format_address(&self) -> String {
+        format!("{}/{}", self.endpoint.as_deref().unwrap_or("s3:/"), self.bucket)
+    }
+
     /// Uses the region `us-east-1`, a stall timeout of 20 seconds and no spare connection.
     pub fn new(
         endpoint: Option<String>,

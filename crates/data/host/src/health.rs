@@ -9,7 +9,7 @@ use futures::future::{join, select_ok};
 use parking_lot::Mutex;
 use sandplane_lifecycle::HostHealth;
 use sandplane_protocol::node::ProbeHost;
-use sandplane_runtime::{Disk, Instant, Runtime};
+use sandplane_runtime::{Disk, Instant, Runtime, StoreError};
 
 use crate::host::Host;
 use crate::write_access::WriteAccess;
@@ -28,6 +28,8 @@ const DISK_PROBE_FILE: &str = "write-probe";
 const DRIVER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a probe waits for the assignment of the VM that it names.
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a missed challenge counts. A paused host can miss one that was deleted meanwhile.
+const MISSED_CHALLENGE_TIMEOUT: Duration = Duration::from_secs(600);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The latest findings about the host.
@@ -37,12 +39,20 @@ pub(crate) struct HealthMonitor {
     /// The start of the disk probe that has not ended.
     disk_probe_start: Arc<Mutex<Option<Instant>>>,
     pub(crate) write_access: Arc<WriteAccess>,
+    /// When the host looked for the latest challenge, if its store lacked it.
+    challenge_missed_at: Mutex<Option<Instant>>,
     health: Mutex<HostHealth>,
 }
 
 impl HealthMonitor {
     pub(crate) fn new(disk: Arc<dyn Disk>, write_access: Arc<WriteAccess>) -> Self {
-        Self { disk, disk_probe_start: Arc::default(), write_access, health: Mutex::default() }
+        Self {
+            disk,
+            disk_probe_start: Arc::default(),
+            write_access,
+            challenge_missed_at: Mutex::default(),
+            health: Mutex::default(),
+        }
     }
 
     /// Starts a write to the disk, unless one is open: each that blocks occupies a thread.
@@ -79,6 +89,10 @@ impl HealthMonitor {
         self.disk_probe_start.lock().is_some_and(|start| now - start > DISK_TIMEOUT)
     }
 
+    fn is_store_a_copy(&self, now: Instant) -> bool {
+        self.challenge_missed_at.lock().is_some_and(|time| now - time < MISSED_CHALLENGE_TIMEOUT)
+    }
+
     async fn is_disk_full(&self) -> bool {
         self.disk.get_space().await.is_ok_and(|space| space.available_bytes < MIN_AVAILABLE_BYTES)
     }
@@ -88,6 +102,13 @@ impl Host {
     /// Returns the result of the latest check.
     pub(crate) fn get_health(&self) -> HostHealth {
         *self.health_monitor.health.lock()
+    }
+
+    /// Answers a `FindStoreChallenge`.
+    pub(crate) async fn find_challenge(&self, nonce: u64) -> Result<bool, StoreError> {
+        let is_found = self.engine.has_challenge(nonce).await?;
+        *self.health_monitor.challenge_missed_at.lock() = (!is_found).then(|| self.runtime.now());
+        Ok(is_found)
     }
 
     /// Answers a `ProbeHost`.
@@ -123,6 +144,7 @@ impl Host {
             (true, _) => HostHealth::DiskFull,
             _ if monitor.is_disk_stalled(self.runtime.now()) => HostHealth::DiskStalled,
             (false, false) => HostHealth::StoreUnreachable,
+            _ if monitor.is_store_a_copy(self.runtime.now()) => HostHealth::StoreUnreachable,
             _ if monitor.write_access.get_denial().is_some() => HostHealth::WriteDenied,
             _ if monitor.write_access.are_puts_stalled() => HostHealth::StoreUnreachable,
             (false, true) => HostHealth::Healthy,

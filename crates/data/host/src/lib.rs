@@ -78,6 +78,8 @@ pub struct HostConfig {
     pub eviction_grace_period: Duration,
     /// When running VMs are saved without a request.
     pub checkpoints: CheckpointPolicy,
+    /// The endpoint and bucket of its object store.
+    pub store_address: String,
     /// Settings of uploads and restores.
     pub snapshot: EngineConfig,
     /// When a restored VM is activated.

@@ -8,8 +8,8 @@ use axum::middleware::from_fn_with_state;
 use axum::routing::{any, get, post};
 use sandplane_lifecycle::{HostHealth, VmKey};
 use sandplane_protocol::node::{
-    FindStoreMarker, GUEST_PATH_PREFIX, HostIdentity, ListUploads, ListVms, ProbeHost,
-    UploadProgress,
+    FindStoreChallenge, FindStoreMarker, GUEST_PATH_PREFIX, HostIdentity, ListUploads, ListVms,
+    ProbeHost, UploadProgress,
 };
 use sandplane_protocol::proxy::GuestPath;
 use sandplane_protocol::rpc::{Message, Rpc};
@@ -33,6 +33,7 @@ pub(crate) fn create_router(
     let router = Router::new()
         .route(ProbeHost::PATH, post(answer_probe))
         .route(FindStoreMarker::PATH, post(find_store_marker))
+        .route(FindStoreChallenge::PATH, post(find_store_challenge))
         .route(ListVms::PATH, post(list_vms))
         .route(ListUploads::PATH, post(list_uploads))
         .route_layer(from_fn_with_state(config.host_tokens.clone(), require_token))
@@ -75,6 +76,15 @@ async fn find_store_marker(
 ) -> Result<Message<bool>, ApiError> {
     let result =
         get_recipient(&registered, &request.recipient)?.engine.has_marker(request.id).await;
+    result.map(Message).map_err(|error| ErrorCode::Unavailable.with_message(error))
+}
+
+async fn find_store_challenge(
+    State(registered): State<Registered>,
+    Message(request): Message<FindStoreChallenge>,
+) -> Result<Message<bool>, ApiError> {
+    let result =
+        get_recipient(&registered, &request.recipient)?.find_challenge(request.nonce).await;
     result.map(Message).map_err(|error| ErrorCode::Unavailable.with_message(error))
 }
 

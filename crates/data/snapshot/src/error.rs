@@ -29,6 +29,9 @@ pub enum RestoreError {
     /// The store is unavailable. This says nothing about the snapshot.
     #[error(transparent)]
     Stalled(#[from] StallError),
+    /// The store is not the cluster's. This says nothing about the snapshot.
+    #[error("{}", crate::marker::MISSING_MARKER)]
+    MarkerMissing,
     /// The snapshot is intact, but has another format version or geometry.
     #[error("incompatible snapshot: {0}")]
     Incompatible(String),

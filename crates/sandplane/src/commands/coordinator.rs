@@ -131,11 +131,7 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
         sweep_interval: arguments.sweep_interval,
         deleted_retention: arguments.deleted_retention,
         accept_empty_store: arguments.accept_empty_store.filter(|label| label != "false"),
-        store_address: format!(
-            "{}/{}",
-            s3_config.endpoint.as_deref().unwrap_or("s3:/"),
-            s3_config.bucket
-        ),
+        store_address: s3_config.format_address(),
         max_requests: arguments.max_requests.min(get_connection_limit()),
     };
     let store = Arc::new(S3Store::new(s3_config)?);

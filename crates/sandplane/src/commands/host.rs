@@ -121,9 +121,11 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
     transport.check_urls("--advertise-url", &arguments.advertise_url)?;
     arguments.capacity.validate()?;
     let (host_tokens, metrics_tokens) = arguments.tokens.read_tokens(&arguments.id)?;
+    let s3_config = arguments.s3.read_config()?;
+    let store_address = s3_config.format_address();
     let store = Arc::new(S3Store::new(S3Config {
         spare_connections: arguments.store_spare_connections,
-        ..arguments.s3.read_config()?
+        ..s3_config
     })?);
     let data_disk = DirectoryDisk::open(&arguments.data_dir)?;
     sandplane_vm_process::require_adoptable_vms(&arguments.data_dir).await?;
@@ -159,6 +161,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
             precopy_rounds: arguments.precopy_rounds,
             precopy_min_bytes: arguments.precopy_min_size,
         },
+        store_address,
         snapshot: EngineConfig {
             hedge_percent: arguments.hedge_percent,
             ..EngineConfig::default()

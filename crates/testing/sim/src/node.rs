@@ -263,11 +263,16 @@ impl Cluster {
         ReplicaConfig { tuning: self.config().tuning.clone(), ..replica }
     }
 
+    /// Returns the address at which `replica` would reach the store of `node`.
+    fn format_store_address(&self, node: Node, replica: Node) -> String {
+        let has_wrong_store = self.has_wrong_store(node);
+        format!("{replica}/{}", if has_wrong_store { "wrong-store" } else { "store" })
+    }
+
     /// Returns the error that ended the coordinator.
     async fn run_coordinator(&self, node: Node, process: &Process) -> String {
         let settings = self.config();
         let backup = self.monitor().state.lock().backup.clone();
-        let has_wrong_store = self.has_wrong_store(node);
         let accept_empty_store = self.get_server(node).state.lock().store_acceptance.clone();
         let config = CoordinatorConfig {
             replica: ReplicaConfig { backup, ..self.create_replica_config(node) },
@@ -276,10 +281,7 @@ impl Cluster {
             sweep_interval: settings.sweep_interval,
             deleted_retention: settings.deleted_retention,
             accept_empty_store,
-            store_address: format!(
-                "{node}/{}",
-                if has_wrong_store { "wrong-store" } else { "store" }
-            ),
+            store_address: self.format_store_address(node, node),
             max_requests: settings.max_requests,
         };
         let machine = process.machine();
@@ -305,6 +307,7 @@ impl Cluster {
             platform: None,
             eviction_grace_period: settings.eviction_grace_period,
             checkpoints: settings.checkpoints,
+            store_address: self.format_store_address(Node::Host(number), Node::Replica(1)),
             snapshot: settings.engine.clone(),
             restore_mode: settings.restore_mode,
             cache_bytes: settings.cache_bytes,

@@ -22,6 +22,7 @@ use super::waiters::Priority;
 use crate::node::Node;
 use crate::record_hints::store_record_hint;
 use crate::recovery::read_recovered_state;
+use crate::store_witnesses::check_restored_store;
 use crate::tombstones::{propose_creation, write_tombstone};
 
 const MAX_METADATA_BYTES: usize = SessionSpec::MAX_METADATA_BYTES;
@@ -214,6 +215,7 @@ pub(super) async fn delete_session(
             "the body has epoch {epoch}, but a delete takes it from the query; send ?epoch={epoch}"
         )));
     }
+    check_restored_store(&node, &id).await?;
     commit(&node, Command::Delete(id.clone(), query.epoch)).await?;
     let destruction = wait_for_session(
         &node,

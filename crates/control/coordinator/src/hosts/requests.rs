@@ -42,7 +42,7 @@ pub(super) async fn answer_forwarded_heartbeats(
 }
 
 pub(super) async fn answer_request(
-    node: &Node,
+    node: &Arc<Node>,
     stream: &OpenStream,
     applied_index: LogIndex,
     request: HostRequest,
@@ -60,8 +60,8 @@ pub(super) async fn answer_request(
             let heartbeat = Heartbeat { sender: stream.identity.clone(), applied_index, silence };
             HostReply::Heartbeat(answer_heartbeat(node, heartbeat).await?)
         }
-        HostRequest::Report(mut reports, store_id) => {
-            remove_foreign_snapshots(node, &mut reports, store_id);
+        HostRequest::Report(mut reports, store) => {
+            remove_foreign_snapshots(node, &stream.identity, &mut reports, store);
             stream.push_after(node, commit_reports(node, &stream.identity, reports)).await?;
             HostReply::Committed
         }

@@ -146,7 +146,7 @@ pub(super) async fn accept_host_stream(
 }
 
 async fn serve_stream(
-    node: &Node,
+    node: &Arc<Node>,
     caller: AuthenticatedHost,
     sender: MessageSender<ReplicaMessage>,
     mut receiver: MessageReceiver<HostMessage>,
@@ -184,7 +184,7 @@ async fn serve_stream(
 
 /// Never waits for a request before it reads the next, so no heartbeat queues behind a report.
 async fn receive_messages(
-    node: &Node,
+    node: &Arc<Node>,
     stream: &Arc<OpenStream>,
     mut receiver: MessageReceiver<HostMessage>,
     idle_timeout: Duration,

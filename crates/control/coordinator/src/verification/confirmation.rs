@@ -42,7 +42,9 @@ pub(super) fn is_restorable(result: &Result<(), RestoreError>) -> Option<bool> {
     match result {
         Ok(()) => Some(true),
         Err(RestoreError::Corrupt(_) | RestoreError::Incompatible(_)) => Some(false),
-        Err(RestoreError::Stalled(_) | RestoreError::Writer(_)) => None,
+        Err(RestoreError::Stalled(_) | RestoreError::MarkerMissing | RestoreError::Writer(_)) => {
+            None
+        }
     }
 }
 

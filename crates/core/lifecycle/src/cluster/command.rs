@@ -190,6 +190,8 @@ pub enum Command {
     HastenDrain(SessionId, Epoch),
     /// Refuses every later registration of the upload with this id, unless its name is registered.
     AbandonUpload(TemplateName, u64),
+    /// Records that most hosts have found the marker of this id, if it is the current one.
+    ConfirmStore(crate::StoreId),
 }
 
 impl Command {
@@ -202,6 +204,7 @@ impl Command {
             | Self::RecordSilence { .. }
             | Self::ReportInventory { .. }
             | Self::RecordLostLog(_)
+            | Self::ConfirmStore(_)
             | Self::RecordLookup { .. } => phase != RecoveryPhase::Restored,
             Self::ConfirmLost(..) => {
                 phase != RecoveryPhase::Restored && rules >= RulesVersion::Version4

@@ -90,6 +90,8 @@ pub(super) struct Version4ClusterFields {
     pub(super) store_addresses: imbl::OrdMap<u64, String>,
     /// The `store_id` of the backup that was restored last.
     pub(super) backup_store_id: Option<super::StoreId>,
+    /// Whether a recovery has bound the store, and the hosts have not confirmed it since.
+    pub(super) is_store_unconfirmed: bool,
     /// The label of the acceptance of an empty store that each replica has used.
     pub(super) used_store_acceptances: imbl::OrdMap<u64, String>,
     /// The log index at which a loss of committed commands was recorded, until the next restore.

@@ -127,6 +127,7 @@ impl ClusterState {
                 Ok(())
             }
             Command::BindStore(id, addresses) => transaction.state.bind_store(id, addresses),
+            Command::ConfirmStore(id) => transaction.state.confirm_store(id),
             Command::RecordStoreAcceptance(replica_id, label) => {
                 transaction.state.record_store_acceptance(replica_id, label);
                 Ok(())

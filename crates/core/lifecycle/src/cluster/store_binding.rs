@@ -72,6 +72,12 @@ impl ClusterState {
         self.recovery_phase.is_some() && self.store_id() == self.version4.backup_store_id
     }
 
+    /// Returns the current id, if a recovery has bound the store and the hosts have not confirmed it.
+    /// It may then be a bucket from which the lost cluster had moved.
+    pub fn get_unconfirmed_store_id(&self) -> Option<StoreId> {
+        self.store_id().filter(|_| self.version4.is_store_unconfirmed)
+    }
+
     /// Returns the address at which `replica_id` has reached the store of the current id.
     pub fn get_store_address(&self, replica_id: u64) -> Option<&str> {
         self.version4.store_addresses.get(&replica_id).map(String::as_str)
@@ -93,12 +99,21 @@ impl ClusterState {
             }
             self.version4.store_id = Some(id);
             self.version4.store_addresses.clear();
+            self.version4.is_store_unconfirmed |= self.recovery_phase.is_some();
             // The steps of a recovery so far may have used another store.
             self.recovery_phase = self.recovery_phase.map(|_| RecoveryPhase::Restored);
         }
         for (replica_id, address) in addresses {
             self.version4.store_addresses.entry(replica_id).or_insert(address);
         }
+        Ok(())
+    }
+
+    pub(super) fn confirm_store(&mut self, id: StoreId) -> Result<(), Refusal> {
+        if self.store_id() != Some(id) {
+            return Err(Refusal::StaleObservation);
+        }
+        self.version4.is_store_unconfirmed = false;
         Ok(())
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use sandplane_lifecycle::{
     AssignmentUpdate, Instant, LogIndex, Observation, Timeouts, VmEvent, VmReport,
 };
+use sandplane_protocol::host_stream::ConfirmedStore;
 use sandplane_testpoint::record_coverage;
 
 use crate::coordinator::inventory::record_committed_report;
@@ -41,8 +42,9 @@ impl LinkHandler for Host {
         self.engine.set_store_id(id);
     }
 
-    fn get_confirmed_store_id(&self) -> Option<sandplane_lifecycle::StoreId> {
-        self.engine.get_confirmed_store_id()
+    fn get_confirmed_store(&self) -> Option<ConfirmedStore> {
+        let id = self.engine.get_confirmed_store_id()?;
+        Some(ConfirmedStore { id, address: self.config.store_address.clone() })
     }
 
     fn record_heartbeat_failure(&self) {

@@ -49,6 +49,13 @@ async fn create_restored_vm(
     slot: &Arc<VmSlot>,
     assignment: &Assignment,
 ) -> Result<Arc<dyn Vm>, RestoreError> {
+    // The cache could supply a snapshot that is older than those in this host's store.
+    if assignment.saved.is_some()
+        && host.engine.is_marker_unconfirmed()
+        && !host.engine.read_cluster_marker().await?
+    {
+        return Err(RestoreError::MarkerMissing);
+    }
     match (assignment.parent(), host.config.restore_mode) {
         (Some(snapshot), RestoreMode::Lazy) => {
             restore_lazily(host, slot, assignment, snapshot).await

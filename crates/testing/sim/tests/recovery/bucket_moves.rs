@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use sandplane_lifecycle::{ClusterState, SessionState, StoreId};
+use sandplane_lifecycle::{ClusterState, HostHealth, SessionState, StoreId};
+use sandplane_protocol::api::CreateSession;
 use sandplane_sim::Node;
 
 use crate::backups::{copy_store, store_snapshot_after_copy};
@@ -79,6 +80,162 @@ fn recovery_from_the_former_bucket_without_hosts_allows_no_rollback_and_can_be_r
         script.read_value().await
     };
     assert_result(None, read_recovered_value, 2);
+}
+
+#[test]
+fn recovery_from_the_former_bucket_allows_no_rollback_unless_most_hosts_confirm_it() {
+    for is_tie in [false, true] {
+        let is_rollback_required = async |script: &Script| {
+            let cluster = &script.cluster;
+            restore_with_former_bucket(script, true).await;
+            cluster.set_wrong_store(Node::Host(1), !is_tie);
+            for host in [Node::Host(1), Node::Host(2)] {
+                cluster.get_wrong_store().set_blocked(cluster.get_machine(host), !is_tie);
+                cluster.start_node(host);
+            }
+            get_settled_store_id(script).await;
+            script.accept_rollback().await.ok();
+            cluster.read_committed_state(|it| it.get_session(&script.id).unwrap().is_unverified())
+        };
+        assert_result(None, is_rollback_required, true);
+    }
+}
+
+#[test]
+fn recovery_from_the_former_bucket_allows_no_create_or_delete() {
+    let list_refusals = async |script: &Script| {
+        restore_with_former_bucket(script, true).await;
+        (1..=2).for_each(|number| script.cluster.start_node(Node::Host(number)));
+        get_settled_store_id(script).await;
+        let (memory_bytes, disk_bytes) = (Some(4096), Some(4096));
+        let request = CreateSession {
+            memory_bytes,
+            disk_bytes,
+            ..CreateSession::new("late".parse().unwrap())
+        };
+        let errors = [
+            script.client.create_session(&request).await.err(),
+            script.client.delete_session(&script.id, None).await.err(),
+        ];
+        errors.map(|error| error.is_some_and(|it| it.to_string().contains("another object store")))
+    };
+    assert_result(None, list_refusals, [true; 2]);
+}
+
+#[test]
+fn recovery_without_hosts_allows_a_delete_only_once_hosts_confirm_the_store() {
+    let list_delete_results = async |script: &Script| {
+        let (cluster, hosts) = (&script.cluster, [Node::Host(1), Node::Host(2)]);
+        script.create_idle_session(1).await;
+        let backup = script.client.export_backup().await.unwrap();
+        hosts.iter().for_each(|&host| cluster.kill_node(host));
+        cluster.list_replicas().for_each(|node| cluster.kill_node(node));
+        cluster.restore_backup(backup);
+        get_settled_store_id(script).await;
+        assert_eq!(cluster.read_committed_state(ClusterState::recovery_phase), None);
+        let is_deleted = async || script.client.delete_session(&script.id, None).await.is_ok();
+        let without_hosts = is_deleted().await;
+        hosts.iter().for_each(|&host| cluster.start_node(host));
+        get_settled_store_id(script).await;
+        let with_hosts = is_deleted().await;
+        cluster.list_servers().for_each(|node| cluster.kill_node(node));
+        cluster.list_replicas().for_each(|node| cluster.start_node(node));
+        // The repeated delete precedes the removal of the record.
+        [without_hosts, with_hosts, is_deleted().await]
+    };
+    assert_result(None, list_delete_results, [false, true, true]);
+}
+
+#[test]
+fn host_whose_store_lacks_the_marker_restores_no_snapshot_from_its_cache() {
+    let is_resumed = async |script: &Script| {
+        script.create_idle_session(1).await;
+        script.resume_on_host(1).await.unwrap();
+        script.read_value().await;
+        script.evict_session().await;
+        script.cluster.set_wrong_store(Node::Host(1), true);
+        get_settled_store_id(script).await;
+        script.resume_on_host(1).await.is_ok()
+    };
+    assert_result(None, is_resumed, false);
+}
+
+#[test]
+fn replica_with_a_copy_writes_no_tombstone() {
+    for number in 1..=3 {
+        let has_copy_tombstone = async |script: &Script| {
+            let cluster = &script.cluster;
+            script.create_idle_session(1).await;
+            copy_store(cluster);
+            cluster.set_wrong_store(Node::Replica(number), true);
+            get_settled_store_id(script).await;
+            script.client.delete_session(&script.id, None).await.unwrap();
+            let engine = cluster.create_client_engine().await;
+            assert_eq!(engine.has_tombstone(&script.id).await, Ok(true));
+            cluster.get_wrong_store().list_keys().iter().any(|key| key.contains("/tombstones/"))
+        };
+        assert_result(None, has_copy_tombstone, false);
+    }
+}
+
+#[test]
+fn host_with_a_copy_that_no_replica_uses_ends_no_eviction() {
+    let get_evicted_state = async |script: &Script| {
+        let (cluster, host) = (&script.cluster, Node::Host(1));
+        script.create_idle_session(1).await;
+        script.resume_on_host(1).await.unwrap();
+        copy_store(cluster);
+        cluster.set_wrong_store(host, true);
+        cluster.world().sleep(Duration::from_secs(10)).await;
+        script.write_value(2).await;
+        script.client.evict_session(&script.id, script.get_session().await.epoch).await.unwrap();
+        cluster.world().sleep(Duration::from_secs(60)).await;
+        let state = script.get_session().await.state;
+        if state == SessionState::Evicting {
+            let id = cluster.get_host_id(1);
+            let health = cluster.read_committed_state(|it| it.get_host(&id).unwrap().health());
+            assert_eq!(health, HostHealth::StoreUnreachable);
+            cluster.set_wrong_store(host, false);
+            script.evict_session().await;
+            script.resume_on_host(2).await.unwrap();
+            assert_eq!(script.read_value().await, 2);
+        }
+        state
+    };
+    assert_result(None, get_evicted_state, SessionState::Evicting);
+    let planted_bug = Some("r15_former_store_snapshot_is_recorded");
+    assert_result(planted_bug, get_evicted_state, SessionState::Idle);
+}
+
+/// Simulated hosts have the store address of replica 1, which here keeps the former bucket.
+#[test]
+fn host_whose_address_no_replica_has_recorded_saves_after_a_challenge() {
+    let count_remaining_challenges = async |script: &Script| {
+        let cluster = &script.cluster;
+        script.create_idle_session(1).await;
+        cluster.list_servers().for_each(|node| cluster.kill_node(node));
+        copy_store(cluster);
+        for node in cluster.list_servers() {
+            cluster.set_wrong_store(node, node != Node::Replica(1));
+            cluster.start_node(node);
+        }
+        get_settled_store_id(script).await;
+        assert!(cluster.read_committed_state(|state| state.get_store_address(1).is_none()));
+        let count_challenges = || {
+            cluster
+                .get_wrong_store()
+                .list_keys()
+                .iter()
+                .filter(|it| it.contains("/replicas/"))
+                .count()
+        };
+        let copied_count = count_challenges();
+        script.write_value(2).await;
+        script.evict_session().await;
+        get_settled_store_id(script).await;
+        count_challenges() - copied_count
+    };
+    assert_result(None, count_remaining_challenges, 0);
 }
 
 #[test]

@@ -60,8 +60,8 @@ pub trait LinkHandler: Send + Sync {
     fn record_heartbeat_reply(&self, timeouts: Timeouts, granted_at: Option<Instant>);
     /// A heartbeat was answered with the id of the cluster's store.
     fn record_store_id(&self, _id: sandplane_lifecycle::StoreId) {}
-    /// Returns the id of the latest marker that the host has found in its store.
-    fn get_confirmed_store_id(&self) -> Option<sandplane_lifecycle::StoreId> {
+    /// Returns the host's store, once the host has found a marker in it.
+    fn get_confirmed_store(&self) -> Option<sandplane_protocol::host_stream::ConfirmedStore> {
         None
     }
     /// The latest heartbeat got no reply.

@@ -66,14 +66,13 @@ async fn commit_batch(
     let send_batch = |index: usize, timeout| async move {
         let applied_index = link.state.lock().applied_index;
         // An id that is confirmed after the selection says nothing about the selected snapshots.
-        let store_id = link.handler.upgrade().and_then(|handler| handler.get_confirmed_store_id());
+        let store = link.handler.upgrade().and_then(|handler| handler.get_confirmed_store());
         let reports = link.reports.select_batch(link.runtime.now());
         if !reports.is_empty() {
             if reports.iter().any(|report| report.event == VmEvent::Restored) {
                 confirm_reception(link, index, timeout).await?;
             }
-            link.call_or_leave(index, HostRequest::Report(reports.clone(), store_id), timeout)
-                .await?;
+            link.call_or_leave(index, HostRequest::Report(reports.clone(), store), timeout).await?;
             if index != first_index {
                 link.leave_replica(first_index, index);
             }
