@@ -21,8 +21,8 @@ use super::messages::{Outcome, ProcessConfig, StartRequest};
 
 pub(super) const COUNT_AFTER_END: usize = 2;
 pub(super) const COUNT_WITHOUT_INPUT: usize = 4;
-/// Includes the source of the exit status, and two connections.
-pub(super) const MAX_COUNT_PER_COMMAND: u64 = 8;
+/// Includes two for the exit status, and two connections.
+pub(super) const MAX_COUNT_PER_COMMAND: u64 = 9;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Record {

@@ -2,19 +2,24 @@
 //! the output survives a restart of the agent.
 //!
 //! The file has a [`Header`], and then entries: a source byte, a 32-bit length and the data.
-//! Offsets only grow. The pages of discarded entries are deallocated.
+//! Offsets only grow. The pages of discarded entries are deallocated. Bytes beyond the header's
+//! `end_offset` are a staged entry, whose length is not written yet.
 
 use std::fs::File;
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 
 use bytes::Buf;
 use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
+use rustix::pipe::{SpliceFlags, splice};
 
 const HEADER_BYTES: u64 = 24;
 const ENTRY_HEADER_BYTES: usize = 5;
 const MERGE_BYTES: u64 = 32 << 10;
+const CHUNK_BYTES: usize = 32 << 10;
+const TERMINAL_GAP_TEXT: &[u8] =
+    b"\r\n[sandplane: output can be missing here, because the guest agent restarted]\r\n";
 pub(super) const PAGE_BYTES: u64 = 4096;
 
 /// What an entry contains.
@@ -72,7 +77,24 @@ impl LogFile {
         file.read_exact_at(&mut bytes, 0)?;
         let mut bytes = &bytes[..];
         let [start_offset, end_offset, confirmed_offset] = [(); 3].map(|()| bytes.get_u64());
-        Ok(Self { file, header: Header { start_offset, end_offset, confirmed_offset } })
+        let mut log = Self { file, header: Header { start_offset, end_offset, confirmed_offset } };
+        log.recover_staged_entry()?;
+        Ok(log)
+    }
+
+    /// Commits the output that an agent had taken from its command when it was killed.
+    fn recover_staged_entry(&mut self) -> io::Result<()> {
+        let data_offset = self.get_staged_data_offset();
+        let Some(mut length) = self.file.metadata()?.len().checked_sub(data_offset) else {
+            return Ok(());
+        };
+        let (source, _) = self.read_entry_header(self.header.end_offset)?;
+        // A terminal's output passes through the agent's memory.
+        if source == Source::Terminal {
+            self.file.write_all_at(TERMINAL_GAP_TEXT, data_offset + length)?;
+            length += TERMINAL_GAP_TEXT.len() as u64;
+        }
+        self.commit_entry(length as usize)
     }
 
     pub(super) fn write_header(&mut self, header: Header) -> io::Result<()> {
@@ -82,10 +104,42 @@ impl LogFile {
         Ok(())
     }
 
-    pub(super) fn append_entry(&mut self, source: Source, data: &[u8]) -> io::Result<()> {
-        let entry = [&[source as u8][..], &(data.len() as u32).to_be_bytes(), data].concat();
-        self.file.write_all_at(&entry, self.header.end_offset)?;
-        let end_offset = self.header.end_offset + entry.len() as u64;
+    /// Moves the next output from `stream` into an entry, and returns its length, which is 0 at the
+    /// end of `stream`. Fails with `WouldBlock` if there is no output yet.
+    pub(super) fn append_entry(&mut self, source: Source, stream: BorrowedFd) -> io::Result<usize> {
+        let result = self.stage_entry(source, stream);
+        self.commit_entry(*result.as_ref().unwrap_or(&0))?;
+        result
+    }
+
+    fn get_staged_data_offset(&self) -> u64 {
+        self.header.end_offset + ENTRY_HEADER_BYTES as u64
+    }
+
+    fn stage_entry(&self, source: Source, stream: BorrowedFd) -> io::Result<usize> {
+        self.file.write_all_at(&[source as u8, 0, 0, 0, 0], self.header.end_offset)?;
+        let mut offset = self.get_staged_data_offset();
+        if source != Source::Terminal {
+            // Each byte is either in the pipe or in the file, whenever this process is killed.
+            let flags = SpliceFlags::NONBLOCK;
+            return Ok(splice(stream, None, &self.file, Some(&mut offset), CHUNK_BYTES, flags)?);
+        }
+        let mut buffer = [0; CHUNK_BYTES];
+        let length = match rustix::io::read(stream, &mut buffer) {
+            // A terminal reports its end as an error.
+            Err(error) if error != rustix::io::Errno::AGAIN => 0,
+            result => result?,
+        };
+        self.file.write_all_at(&buffer[..length], offset).map(|()| length)
+    }
+
+    /// Removes the staged entry if its `length` is 0.
+    fn commit_entry(&mut self, length: usize) -> io::Result<()> {
+        if length == 0 {
+            return self.file.set_len(self.header.end_offset);
+        }
+        self.file.write_all_at(&(length as u32).to_be_bytes(), self.header.end_offset + 1)?;
+        let end_offset = self.get_staged_data_offset() + length as u64;
         self.write_header(Header { end_offset, ..self.header })
     }
 
@@ -138,5 +192,34 @@ impl LogFile {
             fallocate(&self.file, flags, first, end - first)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::os::fd::AsFd;
+
+    use super::*;
+
+    #[test]
+    fn output_that_a_killed_agent_had_read_is_kept() {
+        for (source, suffix) in [(Source::Stderr, &[][..]), (Source::Terminal, TERMINAL_GAP_TEXT)] {
+            let descriptor = LogFile::create_descriptor().unwrap();
+            let open_log = || LogFile::from_descriptor(descriptor.try_clone().unwrap()).unwrap();
+            let (reader, mut writer) = io::pipe().unwrap();
+            writer.write_all(b"one").unwrap();
+            open_log().append_entry(source, reader.as_fd()).unwrap();
+            writer.write_all(b"two").unwrap();
+            open_log().stage_entry(source, reader.as_fd()).unwrap();
+            writer.write_all(b"three").unwrap();
+            drop(writer);
+            for expected_length in [5, 0] {
+                let length = open_log().append_entry(source, reader.as_fd()).unwrap();
+                assert_eq!(length, expected_length);
+            }
+            let entry = open_log().read_entries(HEADER_BYTES).unwrap();
+            assert_eq!(entry.data, [b"onetwo", suffix, b"three"].concat());
+        }
     }
 }

@@ -10,6 +10,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use futures::stream::BoxStream;
@@ -181,11 +182,11 @@ impl Output {
         }
     }
 
-    /// Discards no output that a stream still has to read.
-    pub(super) fn append_data(&self, source: Source, data: &[u8]) -> io::Result<()> {
+    /// Calls [`LogFile::append_entry`]. Discards no output that a stream still has to read.
+    pub(super) fn append_data(&self, source: Source, pipe: impl AsFd) -> io::Result<usize> {
         self.update_state(|state| {
-            state.file.append_entry(source, data)?;
-            state.trim_log()
+            let length = state.file.append_entry(source, pipe.as_fd())?;
+            state.trim_log().map(|()| length)
         })
     }
 
@@ -291,21 +292,25 @@ impl Drop for Reader {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+
     use futures::FutureExt;
 
     use super::*;
 
     #[tokio::test]
     async fn backlog_delays_the_command_at_its_budget_and_is_released_with_its_stream() {
-        let (budget, chunk) = (BacklogBudget::new(2 << 20), vec![0; 64 << 10]);
+        let (budget, chunk) = (BacklogBudget::new(2 << 20), vec![0; 32 << 10]);
+        let (reader, mut writer) = io::pipe().unwrap();
         let file = LogFile::from_descriptor(LogFile::create_descriptor().unwrap()).unwrap();
         let request = serde_json::from_str(r#"{ "process": {} }"#).unwrap();
         let output = Output::new(file, &request, budget.clone());
         let unread_events = output.open_stream(1, 1);
         let mut events = std::pin::pin!(output.open_stream(2, 1).events.skip(1));
         let mut chunk_count = 0;
-        while chunk_count < 100 && output.wait_for_capacity().now_or_never().is_some() {
-            output.append_data(Source::Stdout, &chunk).unwrap();
+        while chunk_count < 200 && output.wait_for_capacity().now_or_never().is_some() {
+            writer.write_all(&chunk).unwrap();
+            assert_eq!(output.append_data(Source::Stdout, &reader).unwrap(), chunk.len());
             events.next().await.unwrap().unwrap();
             chunk_count += 1;
         }

@@ -1,7 +1,7 @@
 //! A running command. It does not depend on any connection: clients read its [`Output`].
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::ExitStatusExt;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,8 +10,11 @@ use std::time::Duration;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::FutureExt;
 use futures::future::{self, Either, FusedFuture};
-use rustix::process::{Pid, Signal, test_kill_process};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use rustix::process::{
+    Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, pidfd_open, test_kill_process, waitid,
+};
+use tokio::io::unix::AsyncFd;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::unix::pipe;
 use tokio::process::Child;
 use tokio_util::sync::CancellationToken;
@@ -24,7 +27,6 @@ use super::signals::signal_session;
 use super::spawn::resize_terminal;
 use crate::error::{AgentError, Code, reject_argument};
 
-const OUTPUT_CHUNK_BYTES: usize = 32 << 10;
 /// The most that a pipe or a terminal buffers.
 const MAX_PIPE_BYTES: usize = 1 << 20;
 /// How long a command that exceeded its timeout may take to exit before that is reported.
@@ -42,15 +44,42 @@ impl StatusSource {
         pipe::Receiver::from_owned_fd(descriptor).map(Self::Pipe)
     }
 
-    async fn read_wait_status(&mut self) -> io::Result<i32> {
+    /// Reaps a child only after `store_status`, so that process 1 gets the status even if this process
+    /// is killed.
+    async fn read_wait_status(&mut self, store_status: impl Fn(i32)) -> io::Result<i32> {
         match self {
-            Self::Child(child) => Ok(child.wait().await?.into_raw()),
+            Self::Child(child) => {
+                // This fails at the limit on open files, which must not fail the command.
+                let is_stored = peek_wait_status(child).await.map(&store_status).is_ok();
+                let status = child.wait().await?.into_raw();
+                if !is_stored {
+                    store_status(status);
+                }
+                Ok(status)
+            }
             Self::Pipe(pipe) => {
                 let mut bytes = [0; size_of::<i32>()];
                 pipe.read_exact(&mut bytes).await.map(|_| i32::from_ne_bytes(bytes))
             }
         }
     }
+}
+
+/// Waits for the exit of `child`, and leaves it a zombie.
+async fn peek_wait_status(child: &Child) -> io::Result<i32> {
+    let pid = child.id().and_then(|id| Pid::from_raw(id.cast_signed()));
+    let descriptor = pidfd_open(pid.ok_or(io::ErrorKind::NotFound)?, PidfdFlags::empty())?;
+    // SAFETY: the `AsyncFd` owns the descriptor, and nothing closes or replaces it.
+    let descriptor = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
+    let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    let status = descriptor.async_io(Interest::READABLE, |descriptor| {
+        waitid(WaitId::PidFd(descriptor.as_fd()), options)?.ok_or(io::ErrorKind::WouldBlock.into())
+    });
+    let status = status.await?;
+    let core_flag = i32::from(status.dumped()) << 7;
+    Ok(status.exit_status().unwrap_or(0) << 8
+        | core_flag
+        | status.terminating_signal().unwrap_or(0))
 }
 
 pub(super) struct Process {
@@ -91,19 +120,18 @@ impl Process {
     }
 
     /// Copies the output until the command ends, and kills it after its timeout. Calls
-    /// `store_status` with the wait status as soon as the command has been reaped.
+    /// `store_status` with the wait status as soon as the command has exited.
     pub(super) async fn wait_for_end(
         &self,
         mut status_source: StatusSource,
         pipes: &[(Source, pipe::Receiver)],
-        store_status: impl FnOnce(i32),
+        store_status: impl Fn(i32),
     ) -> Outcome {
         let _guard = self.end_token.drop_guard_ref();
         let mut reap = pin!(
             async {
-                let status = status_source.read_wait_status().await?;
+                let status = status_source.read_wait_status(store_status).await?;
                 self.is_reaped.store(true, Ordering::Relaxed);
-                store_status(status);
                 io::Result::Ok(status)
             }
             .fuse()
@@ -145,15 +173,13 @@ impl Process {
     }
 
     async fn copy_output(&self, source: Source, pipe: &pipe::Receiver) -> io::Result<()> {
-        let mut buffer = vec![0; OUTPUT_CHUNK_BYTES];
         loop {
             pipe.readable().await?;
             self.output.wait_for_capacity().await;
-            match pipe.try_read(&mut buffer) {
-                Ok(length @ 1..) => self.output.append_data(source, &buffer[..length])?,
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                // A terminal reports its end as an error.
-                _ => return Ok(()),
+            match pipe.try_io(|| self.output.append_data(source, pipe)) {
+                Ok(0) => return Ok(()),
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+                _ => {}
             }
             // A pipe that is always readable must not starve the other tasks.
             tokio::task::consume_budget().await;
@@ -162,12 +188,13 @@ impl Process {
 
     /// Copies what the command wrote before it ended.
     fn copy_buffered_output(&self, source: Source, pipe: &pipe::Receiver) -> io::Result<()> {
-        let (mut buffer, mut total_bytes) = (vec![0; OUTPUT_CHUNK_BYTES], 0);
-        while total_bytes < MAX_PIPE_BYTES
-            && let Ok(length @ 1..) = rustix::io::read(pipe, &mut buffer)
-        {
-            self.output.append_data(source, &buffer[..length])?;
-            total_bytes += length;
+        let mut total_bytes = 0;
+        while total_bytes < MAX_PIPE_BYTES {
+            match self.output.append_data(source, pipe) {
+                Ok(length @ 1..) => total_bytes += length,
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+                _ => break,
+            }
         }
         Ok(())
     }
@@ -227,5 +254,24 @@ impl Process {
     ) -> AgentError {
         Code::FailedPrecondition
             .with_message(format_args!("cannot {operation} process {}: {cause}", self.pid))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn status_is_stored_before_the_command_is_reaped() {
+        for (script, expected) in [("exit 7", 7 << 8), ("kill -TERM $$", 15)] {
+            let child = tokio::process::Command::new("sh").args(["-c", script]).spawn().unwrap();
+            let pid = Pid::from_raw(child.id().unwrap().cast_signed()).unwrap();
+            let stored = Cell::new(None);
+            let store_status = |status| stored.set(Some((status, test_kill_process(pid).is_ok())));
+            let status = StatusSource::Child(child).read_wait_status(store_status).await.unwrap();
+            assert_eq!((status, stored.get()), (expected, Some((expected, true))));
+        }
     }
 }
