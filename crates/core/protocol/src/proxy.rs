@@ -55,8 +55,23 @@ fn check_transfer_codings(headers: &HeaderMap) -> Result<(), String> {
             "the transfer coding {} cannot be forwarded; use Content-Encoding",
             coding.escape_ascii()
         )),
+        None if has_undecoded_chunks(headers) => {
+            Err("chunked must be the last transfer coding, and occur once".to_owned())
+        }
         None => Ok(()),
     }
+}
+
+/// hyper decodes `chunked` once, and only if it ends the last line. A proxy that repeats the line does
+/// not encode again.
+fn has_undecoded_chunks(headers: &HeaderMap) -> bool {
+    let is_chunked = |token: &[u8]| token.trim_ascii().eq_ignore_ascii_case(b"chunked");
+    let mut is_encoded = false;
+    headers.get_all(header::TRANSFER_ENCODING).iter().any(|line| {
+        let mut tokens = line.as_bytes().rsplit(|&it| it == b',');
+        let was_encoded = std::mem::replace(&mut is_encoded, tokens.next().is_some_and(is_chunked));
+        tokens.any(is_chunked) || (was_encoded && !is_encoded)
+    })
 }
 
 fn remove_hop_by_hop_headers(headers: &mut HeaderMap, is_upgrade: bool) {
@@ -120,7 +135,8 @@ pub fn rewrite_response(mut response: Response) -> Response {
         let headers = version.map(|version| [(GUEST_AGENT_HEADER, version)]);
         return (StatusCode::BAD_GATEWAY, headers, axum::Json(error)).into_response();
     }
-    let is_upgrade = response.status() == StatusCode::SWITCHING_PROTOCOLS;
+    let is_upgrade =
+        matches!(response.status(), StatusCode::SWITCHING_PROTOCOLS | StatusCode::UPGRADE_REQUIRED);
     remove_hop_by_hop_headers(response.headers_mut(), is_upgrade);
     response
 }
@@ -149,11 +165,24 @@ mod tests {
     }
 
     #[test]
+    fn response_that_requires_an_upgrade_names_its_protocol() {
+        for (status, is_kept) in [(StatusCode::UPGRADE_REQUIRED, true), (StatusCode::OK, false)] {
+            let response = rewrite_response((status, [("upgrade", "websocket")]).into_response());
+            assert_eq!(response.headers().contains_key("upgrade"), is_kept, "{status}");
+        }
+    }
+
+    #[test]
     fn transfer_coding_that_no_hop_decodes_is_refused() {
-        for (value, expected_status) in [("Chunked", 200), ("gzip, chunked", 502), ("gzip", 502)] {
+        let refused_values =
+            ["gzip, chunked", "gzip", "chunked, identity", "chunked,", "chunked, chunked"];
+        let accepted_values = ["Chunked", "identity", "identity, chunked"].map(|it| (it, 200));
+        for (value, expected_status) in
+            refused_values.map(|it| (it, 502)).into_iter().chain(accepted_values)
+        {
             let headers = [("transfer-encoding", value), (GUEST_AGENT_HEADER, "1")];
             let response = rewrite_response((headers, "body").into_response());
-            assert_eq!(response.status(), expected_status);
+            assert_eq!(response.status(), expected_status, "{value}");
             assert!(response.headers().contains_key(GUEST_AGENT_HEADER));
             let request = http::Request::post("/a").header("transfer-encoding", value);
             let result = rewrite_request(request.body(Body::empty()).unwrap(), 0, "http://host");

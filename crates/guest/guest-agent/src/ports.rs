@@ -2,10 +2,12 @@
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr};
+use std::pin::pin;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::response::Response;
+use futures::future::{self, Either};
 use http::{HeaderValue, header};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
@@ -54,8 +56,16 @@ async fn exchange_request(port: u16, request: Request) -> io::Result<Response> {
         .handshake(TokioIo::new(stream))
         .await
         .map_err(io::Error::other)?;
-    tokio::spawn(connection.with_upgrades());
-    let mut response = sender.send_request(request).await.map_err(io::Error::other)?.map(Body::new);
+    // In a task of its own, the connection would end in an orderly way if the request is dropped.
+    let response = pin!(sender.send_request(request));
+    let response = match future::select(response, Box::pin(connection.with_upgrades())).await {
+        Either::Left((response, connection)) => {
+            tokio::spawn(connection);
+            response
+        }
+        Either::Right((_, response)) => response.await,
+    };
+    let mut response = response.map_err(io::Error::other)?.map(Body::new);
     if let Some(tunnel) = tunnel {
         tunnel.start_if_accepted(&mut response)?;
     }

@@ -39,9 +39,12 @@ impl PendingTunnel {
             return Ok(None);
         }
         let offer = request.headers_mut().remove(FRAMING_OFFERED_HEADER);
+        let server_socket = duplicate_socket(server)?;
+        // This also resets the server's connection if the request is dropped or the agent is killed.
+        server_socket.require_shutdown()?;
         Ok(Some(Self {
             caller: hyper::upgrade::on(request),
-            server_socket: duplicate_socket(server)?,
+            server_socket,
             framing: if offer.is_some() { Framing::Agent } else { Framing::Plain },
         }))
     }
@@ -51,8 +54,6 @@ impl PendingTunnel {
         if response.status() != StatusCode::SWITCHING_PROTOCOLS {
             return Ok(());
         }
-        // This also resets the server's connection if the agent is killed.
-        self.server_socket.require_shutdown()?;
         if self.framing == Framing::Agent {
             response.headers_mut().insert(FRAMING_ACCEPTED_HEADER, HeaderValue::from_static("1"));
         }

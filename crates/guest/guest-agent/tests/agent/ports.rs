@@ -55,8 +55,18 @@ async fn close_of_a_framed_tunnel_without_a_last_frame_resets_the_guest_port() {
     assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
 }
 
-/// Returns the caller's and the server's end, after a byte has passed in each direction.
-async fn open_tunnel(is_framed: bool) -> (TcpStream, TcpStream) {
+#[tokio::test]
+async fn close_of_an_unanswered_upgrade_resets_the_guest_port() {
+    let (caller, mut connection) = request_upgrade(false).await;
+    drop(caller);
+    let error = connection.read(&mut [0]).await.unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+}
+
+const UPGRADE_HEADERS: &str = "connection: upgrade\r\nupgrade: websocket\r\n\r\n";
+
+/// Returns the caller's and the server's end, after the server has read the request.
+async fn request_upgrade(is_framed: bool) -> (TcpStream, TcpStream) {
     let agent = TestAgent::new();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
@@ -64,11 +74,9 @@ async fn open_tunnel(is_framed: bool) -> (TcpStream, TcpStream) {
     let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let port = server.local_addr().unwrap().port();
 
-    let upgrade = "connection: upgrade\r\nupgrade: websocket\r\n\r\n";
-    let (offer, frame_header) =
-        if is_framed { ("sandplane-framing-offered: 1\r\n", &[0, 1][..]) } else { ("", &[][..]) };
+    let offer = if is_framed { "sandplane-framing-offered: 1\r\n" } else { "" };
     let request = format!(
-        "GET /ports/{port}/a%20b?c HTTP/1.1\r\nx-forwarded-host: app\r\nsandplane-forwarded-host: front\r\n{offer}{upgrade}"
+        "GET /ports/{port}/a%20b?c HTTP/1.1\r\nx-forwarded-host: app\r\nsandplane-forwarded-host: front\r\n{offer}{UPGRADE_HEADERS}"
     );
     caller.write_all(request.as_bytes()).await.unwrap();
     let (mut connection, _) = server.accept().await.unwrap();
@@ -78,7 +86,17 @@ async fn open_tunnel(is_framed: bool) -> (TcpStream, TcpStream) {
         "{head}"
     );
     assert!(head.contains("\nx-forwarded-host: front\r") && !head.contains("framing"), "{head}");
-    connection.write_all(format!("HTTP/1.1 101 OK\r\n{upgrade}A").as_bytes()).await.unwrap();
+    (caller, connection)
+}
+
+/// Returns the caller's and the server's end, after a byte has passed in each direction.
+async fn open_tunnel(is_framed: bool) -> (TcpStream, TcpStream) {
+    let (mut caller, mut connection) = request_upgrade(is_framed).await;
+    let frame_header: &[u8] = if is_framed { &[0, 1] } else { &[] };
+    connection
+        .write_all(format!("HTTP/1.1 101 OK\r\n{UPGRADE_HEADERS}A").as_bytes())
+        .await
+        .unwrap();
     let head = read_head(&mut caller).await;
     assert!(head.starts_with("HTTP/1.1 101"));
     assert_eq!(head.contains("sandplane-framing-accepted"), is_framed);
