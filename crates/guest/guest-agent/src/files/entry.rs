@@ -4,7 +4,9 @@ use std::borrow::Cow;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
 
+use jiff::Timestamp;
 use serde_json::{Value, json};
 
 use crate::account::Accounts;
@@ -36,10 +38,17 @@ pub(super) fn describe_entry(accounts: &Accounts, path: &Path) -> io::Result<Val
         "permissions": format!("{type_letter}{}", format_permissions(metadata.mode())),
         "owner": accounts.get_user_name(metadata.uid()),
         "group": accounts.get_group_name(metadata.gid()),
-        "modifiedTime": jiff::Timestamp::try_from(metadata.modified()?).ok(),
+        "modifiedTime": clamp_time(metadata.modified()?),
         "isSymlink": metadata.is_symlink(),
         "symlinkTarget": link_target.as_deref().map(Path::to_string_lossy),
     }))
+}
+
+/// The SDKs cannot decode a listing that has a time outside the years 1 to 9999.
+fn clamp_time(time: SystemTime) -> Timestamp {
+    const MIN_TIME: Timestamp = Timestamp::constant(-62_135_596_800, 0);
+    let limit = if time < UNIX_EPOCH { MIN_TIME } else { Timestamp::MAX };
+    Timestamp::try_from(time).map_or(limit, |it| it.max(MIN_TIME))
 }
 
 pub(super) fn get_file_name(path: &Path) -> Cow<'_, str> {
@@ -49,4 +58,23 @@ pub(super) fn get_file_name(path: &Path) -> Cow<'_, str> {
 fn format_permissions(mode: u32) -> String {
     let letters = "rwxrwxrwx".char_indices();
     letters.map(|(index, letter)| if mode & (0o400 >> index) == 0 { '-' } else { letter }).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn modification_time_stays_within_the_years_that_the_sdks_decode() {
+        for (time, expected_date) in [
+            (UNIX_EPOCH - Duration::from_secs(1 << 50), "0001-01-01"),
+            (UNIX_EPOCH - Duration::from_secs(1 << 36), "0001-01-01"),
+            (UNIX_EPOCH, "1970-01-01"),
+            (UNIX_EPOCH + Duration::from_secs(1 << 50), "9999-12-30"),
+        ] {
+            assert_eq!(&clamp_time(time).to_string()[..10], expected_date);
+        }
+    }
 }
