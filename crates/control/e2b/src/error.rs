@@ -46,6 +46,15 @@ impl From<ClientError> for E2bError {
 }
 
 impl E2bError {
+    /// Returns whether the sandbox may be running, and the status means `unavailable` in the Connect
+    /// protocol.
+    pub(crate) fn is_unavailable(&self) -> bool {
+        match self {
+            Self::Native(error) => matches!(error.code.status().as_u16(), 429 | 502..=504),
+            _ => matches!(self, Self::GuestUnavailable(_)),
+        }
+    }
+
     /// Converts the error for a request to a guest, where 404 means a missing file or process.
     pub(crate) fn into_guest_error(self) -> Self {
         match self {

@@ -38,15 +38,20 @@ pub(crate) async fn intercept_guest_request(
     })?;
     let id = parse_id(id)?;
     let is_stream = port == AGENT_PORT && is_streaming_call(request.headers());
-    match adapter.serve_guest_request(&id, port, request).await.map_err(E2bError::into_guest_error)
-    {
+    let is_javascript = get_header_text(request.headers(), "user-agent")
+        .is_some_and(|text| text.starts_with("e2b-js-sdk/"));
+    match adapter.serve_guest_request(&id, port, request).await {
         Err(E2bError::Native(error))
             if is_stream
                 && matches!(error.code, ErrorCode::RollbackRequired | ErrorCode::SessionDead) =>
         {
             Ok(refuse_stream(error))
         }
-        result => result,
+        // The JavaScript SDK reads such a status as a missing sandbox, whatever its message.
+        Err(error) if is_stream && is_javascript && error.is_unavailable() => {
+            Ok(refuse_stream(error))
+        }
+        result => result.map_err(E2bError::into_guest_error),
     }
 }
 
@@ -109,7 +114,9 @@ impl Adapter {
         let session = self.find_session(id).await?;
         match get_state(&session) {
             Some(SandboxState::Running) => {
-                self.require_reachable_host(&session).await?;
+                // The SDKs read 502 as a sandbox that is not running.
+                let result = self.require_reachable_host(&session).await;
+                result.map_err(|error| ErrorCode::Unavailable.with_message(error))?;
                 Ok(StatusCode::NO_CONTENT.into_response())
             }
             _ if session.rollback_required => {

@@ -510,9 +510,30 @@ async fn sandbox_whose_host_does_not_answer_is_not_reported_as_running() {
         adapter.call_agent("GET /health", &sandbox),
     );
     adapter.cluster.continue_node(host.as_str()).unwrap();
-    for reply in <[Reply; 2]>::from(replies) {
-        assert!(matches!(reply.status, 412 | 502), "{reply:?}");
-    }
+    assert!(matches!(replies.0.status, 412 | 502), "{:?}", replies.0);
+    // The SDKs' `is_running` reads 502 as `false`.
+    assert!(matches!(replies.1.status, 412 | 503), "{:?}", replies.1);
+}
+
+#[tokio::test]
+async fn javascript_stream_is_unavailable_only_for_a_sandbox_that_is_not_found() {
+    let adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let id = get_id(&sandbox);
+    let start_command = async |user_agent| {
+        let headers = [
+            ("e2b-sandbox-id", id.as_str()),
+            ("x-access-token", sandbox["envdAccessToken"].as_str().unwrap()),
+            ("content-type", "application/connect+json"),
+            ("user-agent", user_agent),
+        ];
+        adapter.send_request("POST /process.Process/Start", &headers, json!({})).await
+    };
+    // A stand-in VM has no guest agent.
+    start_command("e2b-js-sdk/2.52.0").await.expect_error(200, "did not answer");
+    start_command("e2b-python-sdk/2.52.0").await.expect_error(502, "did not answer");
+    adapter.call_sandbox("DELETE", &sandbox, "").await.expect_status(204);
+    start_command("e2b-js-sdk/2.52.0").await.expect_error(502, "was not found");
 }
 
 #[tokio::test]
@@ -994,9 +1015,9 @@ async fn evicting_sandbox_of_a_stopped_host_is_not_reported_as_running() {
     );
     adapter.cluster.continue_node(host.as_str()).unwrap();
     assert_eq!(session.state, SessionState::Evicting);
-    for reply in <[Reply; 2]>::from(replies) {
-        assert!(matches!(reply.status, 412 | 502), "{reply:?}");
-    }
+    assert!(matches!(replies.0.status, 412 | 502), "{:?}", replies.0);
+    // The SDKs' `is_running` reads 502 as `false`.
+    assert!(matches!(replies.1.status, 412 | 503), "{:?}", replies.1);
     let probe = Request::get(format!("{}/healthz", session.host_url.unwrap()));
     create_runtime().send(probe.body(Body::empty()).unwrap()).await.unwrap();
 }
