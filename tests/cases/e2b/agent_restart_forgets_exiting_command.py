@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """A command that exits while the guest agent is killed must keep its output and exit code (e2b.md: Restarts).
 
-Steps: COMMAND_COUNT disconnected commands print a line and wait. They are all ended, and 30 to 150 ms later the agent gets
-SIGTERM. `commands.connect` then reads each. This is repeated until the first loss. No sandbox reaches 256 ended commands.
+Steps: COMMAND_COUNT disconnected commands print a line and wait. They are all ended, and 30 to 150 ms later the agent
+gets SIGTERM. `commands.connect` then reads each. This is repeated until the first loss. No sandbox reaches 256 ended
+commands.
 Expected: each has its line and its exit status. With --control the agent's signal comes 3 s later.
 """
 

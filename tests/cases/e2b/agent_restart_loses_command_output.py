@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """A restart of the guest agent must not remove a part of a command's output without a notice (e2b.md: Restarts).
 
-Steps: a command prints 880 KiB of numbered lines, which is below the retained 1 MiB, and the agent gets SIGTERM meanwhile.
-`commands.connect` then reads the output. This is repeated until the first loss, at most MAX_TRIAL_COUNT times.
+Steps: a command prints 880 KiB of numbered lines, which is below the retained 1 MiB, and the agent gets SIGTERM
+meanwhile. `commands.connect` then reads the output. This is repeated until the first loss, at most MAX_TRIAL_COUNT
+times.
 Expected: all lines, or the notice of discarded output. With --control the signal follows the output.
 """
 

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""The JavaScript SDK must not report a live sandbox as not found (BUGS.md 3.2: "the reported state or error is false").
+"""The JavaScript SDK must not report a live sandbox as not found.
 
-Steps: stop the host agent with SIGTERM, as an upgrade does; the VM keeps running. Call `commands.run`, `commands.connect`,
-`pty.create` and `isRunning`. Start the agent again, and run a command.
+Steps: stop the host agent with SIGTERM, as an upgrade does; the VM keeps running. Call `commands.run`,
+`commands.connect`, `pty.create` and `isRunning`. Start the agent again, and run a command.
 Expected: no call gives SandboxNotFoundError, which is the error for a killed sandbox, and `isRunning` is true or fails.
 With --control the agent keeps running. NODE_PATH must contain the npm package e2b (examples/e2b/node_modules).
 """

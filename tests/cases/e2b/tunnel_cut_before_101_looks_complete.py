@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A server whose tunnel is cut before its 101 must get a reset, not EOF (api.md: Guest requests).
 
-Steps: a guest server takes 4 s to accept an upgrade, and then reads until EOF. After 2 s the adapter is killed; in a second
-round the sandbox is paused instead. The client has not ended its direction.
+Steps: a guest server takes 4 s to accept an upgrade, and then reads until EOF. After 2 s the adapter is killed; in a
+second round the sandbox is paused instead. The client has not ended its direction.
 Expected: the server gets an error, so it does not take the empty input for complete.
 With --control the server accepts at once, so the same faults cut an established tunnel.
 """
