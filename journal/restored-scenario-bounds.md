@@ -67,3 +67,9 @@ skip the read-back that protects the only good copy, so the bounds are expected 
 Seed 0 misses one request at full size, which was not traced. Seed 4 misses two at the reduced size, and one at the detailed size. The last belongs to a session that was resumed for the first time during the forced wave.
 Its host installed pages at least every 80 ms throughout, so it is slow and does not hang. With coarse pages one fault took 12 s, because the model charges the
 read-back of a pack up to 16 connections for one slot of the window. One connection would understate its speed as much, so the model was left.
+
+## The caps of `combined`
+
+The full size allowed 300 missed resumes and 400 missed requests, for a measured 58 to 65 and 42 to 43. It now allows 130 and 90.
+Release 9804ebf allowed 0.75 s in an interval of the reduced size. As a cap that passed 19 seeds, and then failed 2 of seeds 100 to 113, with 0.81 and 0.93 s.
+So the cap stays at 1.2 s, and the bound of 0.5 s stays an expected failure.
