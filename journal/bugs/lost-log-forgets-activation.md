@@ -16,13 +16,16 @@ log has it as starting. After a restart of all replicas, each command that repla
 |---|---|
 | A move, and a silent host's change to `suspect` | Is not proposed |
 | A drain | Waits 10 s, and then gets 503 |
-| A registration | Waits 1 s for the store. It then gets 503, unless the agent has a log position. |
+| A registration | Waits 1 s for the store. It then gets 503, unless the agent has a log position or follows one of an earlier release. |
 | An agent's shutdown | Has its log position compared first |
 
 Replicas share the result, so a leader without a store does not block them. Hosts without a starting VM are not affected.
 
 **Rejected.** Treating every starting VM as lost after such a restart needs no hint. But an intact cluster with one dead host would
 then require rollbacks, and a create would end `dead`.
+
+**Failed attempt.** The first version refused every agent without a log position. That kept an upgraded host out while the store was
+unusable, which `store_that_has_only_the_marker_of_a_release_is_not_adopted` showed.
 
 **What stays.** The gap of `lost-log-forgets-silent-vm.md`: a host that completes no PUT after the activation leaves no evidence.
 

@@ -39,7 +39,8 @@ pub(super) async fn register_host(
     {
         node.replica.read_barrier().await.map_err(ApiError::from)?;
         check_log_loss(&node, &position.identity, position.applied_index).await?;
-    } else {
+    } else if node.read(|it| it.get_host(&request.host).and_then(Host::get_inventory).is_some()) {
+        // An agent of an earlier release has sent no inventory, and has stored no log position.
         restore_check?;
     }
     // The first heartbeat of a new cluster's host then carries the id, and no upload waits for another.
