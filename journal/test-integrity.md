@@ -2,7 +2,7 @@
 
 ## The 23 tests that were loosened before release 9804ebf
 
-A model that wrote none of the code compared each former test with the code of e56c58f, and ran those under [Runs of this review](#runs-of-this-review).
+A model that wrote none of the code compared each former test with the code of d696891, and ran those under [Runs of this review](#runs-of-this-review).
 A cap is a `known_max`, above which the run fails. Each expected failure is in the README's [known issues](../README.md#unmet-bounds).
 This section supersedes the older ones below where they differ.
 
@@ -22,7 +22,7 @@ This section supersedes the older ones below where they differ.
 | B4 | `-past-lost-timeout`, reduced | A 25th | The same, with no missed cold resume | Restored |
 | B5 | `fleet-roll-full` | 60 min; a tenth; 2,460 missed resumes (reduced, 4) and 87,300 missed requests; drain at 40 s, then 50 s | The same, but 78,000 missed requests, and the drain at 80 s | Restored. The drain's start is replaced by one as strict: at 50 s the upload for comparison has not ended, and a later wave ends closer to the audit. |
 | B6 | `fleet-roll-congested` | 11,100 missed resumes; 810 cold ones; a wave of 3,520 s | The same, with caps of 4,500 and 3,950 s on the last two | The first is restored, and the others are expected failures. The reduced run allows 380 missed cold resumes, about half, as it did before. |
-| B7 | `combined` | No missed cold resume; 0.5 s in an interval | The same, with caps of 1 and 0.6 s; reduced, no cap and 0.75 s | Expected failure, except for the reduced bound on misses, which is restored. Of 18 reduced seeds, none missed a cold resume, and the worst interval took 0.65 s. |
+| B7 | `combined` | No missed cold resume; 0.5 s in an interval | The same, with caps of 1 and 0.6 s; reduced, no cap and 1.2 s | Expected failure, except for the reduced bound on misses, which is restored. Of 18 reduced seeds, none missed a cold resume, and the worst interval took 0.65 s. The eased 0.75 s was tried as the cap, and failed 2 of 14 further seeds, with up to 0.93 s. |
 | B8 | `host-faults` | 30 missed requests; reduced, 2, and a cold p99 of 0.5 s | The same | Restored |
 | B9 | `-store-eager` | 10 missed requests | The same, with a cap of 70 | Expected failure. The cap is above the eased bound of 25, because of the read-back. |
 | B10 | `-dead-hosts`, reduced | A 25th | A tenth, with new bounds of 0.5 s in an interval and no missed cold resume | Replaced by one as strict: a 25th rounds 1.2 dead hosts up to 2. At full size one missed cold resume is an expected failure. |
@@ -47,17 +47,17 @@ This section supersedes the older ones below where they differ.
 
 - A cap excuses only its own measurement. Violations of the promises and every other bound still fail the run, and
   `value_above_max_is_reported_up_to_known_max_and_excuses_no_other_bound` checks the latter.
-- Most caps on latencies are within 30% of the worst published or measured value, and most caps on misses are 1.2 to 3 times it. Many are above the bounds of
+- Apart from B20, the caps on latencies are at most 1.6 times the worst published or measured value, and most caps on misses are 1.2 to 3 times it. Many are above the bounds of
   9804ebf, which is the [cost of the read-back](read-back.md). Those of `combined` were 5 and 9 times the measured 58 and 42 misses, and are now 130 and 90.
 - The reduced `heartbeat-partition`, `-one-way`, `-store` and `-store-eager` have caps of 4 missed resumes, and all but `-store` of 14 missed requests. None of 6 seeds needed those.
 - A cap that is no longer needed fails nothing. Two `should_panic` tests notice that only for the reduced `heartbeat-partition-store` and `idle-wave`.
-- CI checks the full-size bounds only of the three scenarios of B12. So it never runs those of B1, B5 to B11 and B21.
+- CI checks the full-size bounds only of the three scenarios of B12. For the others, it checks only the reduced bounds.
 - The reduced bounds do not hold on every seed. Of seeds 0 to 5 of 11 fault scenarios, three runs fail, and none breaks a promise:
   `coordinator-faults` 4 (cold p99 4.508 s for a cap of 4.5), `-one-way` 5 (0.602 s for 0.6) and `-dead-hosts` 3 (5 missed resumes for 4). CI runs seed 0.
 
 ### Other changes of fault tests and checkers
 
-These are the listed commits and all from f29e379 to e56c58f. Other changes between 9804ebf and f29e379 were not part of this review.
+These are the listed commits and all from f29e379 to d696891. Other changes between 9804ebf and f29e379 were not part of this review.
 
 | Commit | Change | Verdict |
 |---|---|---|
@@ -71,7 +71,11 @@ These are the listed commits and all from f29e379 to e56c58f. Other changes betw
 | 14185d5 | Failed PUTs count against a session's settling clock | Stricter. Before it, PUTs that failed without end stopped the clock of B2. |
 | 28f724a | A wrong store may receive only challenges, from exactly the expected replicas | Stricter |
 | 867cdb3 | The monitor checks a host's VMs at a grant after a lapse | Stricter. `swarm` had stopped catching `r10_grant_unfreezes_all_vms`. |
-| bcb4cb0 | A capture that fails to open also excuses an unsavable VM; a case requires `vm_unsavable` | The case is stricter. The monitor is looser, as the new behavior requires: one failure suffices, and only a directed test requires that they persist. |
+| bcb4cb0 | A capture that fails to open also excuses an unsavable VM; a case requires `vm_unsavable` | The case is stricter. The monitor is looser, as the new behavior requires: one failure suffices, as it did for a read, and only a directed test requires that failures persist. |
+| bcb4cb0 | `fail_captures` supplies a verdict if one is pending | As strict: the later assertions are unchanged, and a new test requires that verification |
+| e0dca48, 839c1c4, a2868ff, e56c58f, b1ec061 | New tests and variants; the existing ones keep their steps | As strict |
+| 2515e64 | Two cases of a restore get a host that can confirm the store: a second host, or access to the marker | Their workloads changed, as the new refusal requires, and their assertions did not. Neither covers a restore without such a host any more. |
+| 5fb863a | The health check of an unreachable sandbox may give 503 in place of 502 | As strict: 502 now fails |
 
 ### Runs of this review
 
@@ -82,7 +86,7 @@ These are the listed commits and all from f29e379 to e56c58f. Other changes betw
 | f29e379 | Reduced `fleet-roll-full` with the drain at 50 s, seed 0 | Fails its precondition |
 | f29e379 | 906 seeds of `swarm`, with the allowances printed | None settles after the bound without an allowance |
 | f29e379 | Seven planted bugs of B17 | Six are caught by seed 79; the search for `r10_grant_unfreezes_all_vms` was stopped without a catch |
-| bcb4cb0, e56c58f | The tests of B2, B16 and B23, and those of the caps | Pass |
+| bcb4cb0 and e56c58f | The tests of B2, B16 and B23, and those of the caps | Pass |
 
 The verdicts on B12 to B15, on B22 and on the other full-size bounds rest on the code and the published figures.
 
