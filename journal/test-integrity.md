@@ -47,7 +47,7 @@ This section supersedes the older ones below where they differ.
 
 - A cap excuses only its own measurement. Violations of the promises and every other bound still fail the run, and
   `value_above_max_is_reported_up_to_known_max_and_excuses_no_other_bound` checks the latter.
-- Apart from B20, the caps on latencies are at most 1.6 times the worst published or measured value, and most caps on misses are 1.2 to 3 times it. Many are above the bounds of
+- Most caps on latencies are at most 1.6 times the worst published or measured value, and most caps on misses are 1.2 to 3 times it. Many are above the bounds of
   9804ebf, which is the [cost of the read-back](read-back.md). Those of `combined` were 5 and 9 times the measured 58 and 42 misses, and are now 130 and 90.
 - The reduced `heartbeat-partition`, `-one-way`, `-store` and `-store-eager` have caps of 4 missed resumes, and all but `-store` of 14 missed requests. None of 6 seeds needed those.
 - A cap that is no longer needed fails nothing. Two `should_panic` tests notice that only for the reduced `heartbeat-partition-store` and `idle-wave`.
