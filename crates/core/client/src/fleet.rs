@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use http::Method;
 use sandplane_lifecycle::{CallId, Generation, HostId, SessionId, TemplateName};
-use sandplane_protocol::api::{ExpectedGeneration, Host, Session, VmComparison};
+use sandplane_protocol::api::{ExpectedGeneration, Host, HostVerification, Session, VmComparison};
 use sandplane_protocol::resume_fence::REQUEST_ID_HEADER;
 
 use crate::exchange::{Request, decode_json};
@@ -45,6 +45,12 @@ impl Client {
             .with_json(&ExpectedGeneration { generation });
         request.headers.insert(REQUEST_ID_HEADER, request_id.0.into());
         decode_json(self.send_with_failover(&request, Latency::Consensus).await?)
+    }
+
+    /// Tests that a host answers at its URL and can write to the object store.
+    pub async fn verify_host(&self, id: &HostId) -> Result<HostVerification, ClientError> {
+        let request = Request::new(Method::POST, format!("/v1/hosts/{id}/verify"));
+        decode_json(self.send_with_failover(&request, Latency::Transfer).await?)
     }
 
     /// Compares the VMs that a host's driver lists with the coordinators' table.

@@ -213,6 +213,9 @@ pub struct Host {
     /// Whether it is marked for a drain, which `state` shows only while it sends heartbeats.
     #[serde(default)]
     pub is_draining: bool,
+    /// Whether it drains only because its machine shuts down, so that the agent's next start ends that.
+    #[serde(default)]
+    pub is_shutdown_drain: bool,
     /// `healthy`, `unresponsive`, `store_unreachable`, `write_denied`, `disk_full`, `disk_stalled`,
     /// `driver_stalled` or `restore_failed`. It affects only the placement of new VMs.
     #[schema(value_type = String)]
@@ -252,6 +255,13 @@ pub struct VmComparison {
     pub missing: Vec<Vm>,
     /// The listed VMs that are not in the table.
     pub stray: Vec<Vm>,
+}
+
+/// Response of `POST /v1/hosts/{id}/verify`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HostVerification {
+    /// `null` if the host's agent has answered at its URL and has written to the object store.
+    pub problem: Option<String>,
 }
 
 /// Body of drain and undrain.

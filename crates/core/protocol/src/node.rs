@@ -105,6 +105,22 @@ impl Rpc for ListVms {
     type Reply = Vec<VmKey>;
 }
 
+/// Coordinator to host: succeeds only if the host's URL leads to its agent, and that accepts the
+/// token from which the coordinator derives bindings.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VerifyHost {
+    /// The agent that may answer.
+    pub recipient: HostIdentity,
+    /// Whether the host writes to the object store before it answers.
+    pub checks_write_access: bool,
+}
+
+impl Rpc for VerifyHost {
+    const PATH: &'static str = "/node/v1/verify";
+    /// The cause if the write has failed.
+    type Reply = Result<(), String>;
+}
+
 /// Coordinator to host: asks whether the host's object store has a marker.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FindStoreMarker {

@@ -69,6 +69,27 @@ impl RpcClient {
         timeout: Duration,
     ) -> Result<M::Reply, RpcError> {
         let request = self.create_request(base_url, M::PATH, encode_message(message).into())?;
+        self.send_request(request, timeout).await
+    }
+
+    /// Like [`Self::call`], but closes the connection afterwards. One that periodic calls kept open
+    /// would hide the expiry of the node's certificate.
+    pub async fn call_and_close<M: Rpc>(
+        &self,
+        base_url: &str,
+        message: &M,
+        timeout: Duration,
+    ) -> Result<M::Reply, RpcError> {
+        let mut request = self.create_request(base_url, M::PATH, encode_message(message).into())?;
+        request.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        self.send_request(request, timeout).await
+    }
+
+    async fn send_request<T: DeserializeOwned>(
+        &self,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<T, RpcError> {
         let exchange = async { Ok(decode_reply(self.runtime.send(request).await?).await?) };
         self.runtime.timeout(timeout, exchange).await.unwrap_or(Err(RpcError::Timeout(timeout)))
     }

@@ -9,7 +9,7 @@ use axum::routing::{any, get, post};
 use sandplane_lifecycle::{HostHealth, VmKey};
 use sandplane_protocol::node::{
     FindStoreChallenge, FindStoreMarker, GUEST_PATH_PREFIX, HostIdentity, ListUploads, ListVms,
-    ProbeHost, UploadProgress,
+    ProbeHost, UploadProgress, VerifyHost,
 };
 use sandplane_protocol::proxy::GuestPath;
 use sandplane_protocol::rpc::{Message, Rpc};
@@ -32,6 +32,7 @@ pub(crate) fn create_router(
     let require_metrics_token = from_fn_with_state(metrics_tokens, require_any_token);
     let router = Router::new()
         .route(ProbeHost::PATH, post(answer_probe))
+        .route(VerifyHost::PATH, post(verify_host))
         .route(FindStoreMarker::PATH, post(find_store_marker))
         .route(FindStoreChallenge::PATH, post(find_store_challenge))
         .route(ListVms::PATH, post(list_vms))
@@ -68,6 +69,21 @@ async fn answer_probe(
 ) -> Result<Message<HostHealth>, ApiError> {
     let host = get_recipient(&registered, &probe.recipient)?;
     Ok(Message(host.answer_probe(probe).await))
+}
+
+async fn verify_host(
+    State(registered): State<Registered>,
+    Message(request): Message<VerifyHost>,
+) -> Result<Message<Result<(), String>>, ApiError> {
+    let host = get_recipient(&registered, &request.recipient)?;
+    if !request.checks_write_access {
+        return Ok(Message(Ok(())));
+    }
+    Ok(Message(match host.engine.probe_write_access().await {
+        Ok(true) => Ok(()),
+        Ok(false) => Err("it has not found the cluster's marker".to_owned()),
+        Err(error) => Err(error.to_string()),
+    }))
 }
 
 async fn find_store_marker(

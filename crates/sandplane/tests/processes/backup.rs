@@ -258,3 +258,25 @@ async fn shutdown_continues_after_a_restore_has_fenced_the_agent() {
     sandbox.accept_rollback().await;
     sandbox.verify().await;
 }
+
+#[tokio::test]
+async fn backup_follows_symbolic_links_and_replaces_only_a_regular_file() {
+    let cluster = TestCluster::start_with(|options| options.host_count = 1).await;
+    let directory = cluster.get_directory();
+    let target = directory.join("volume/backup.bin");
+    fs::create_dir(directory.join("volume")).unwrap();
+    std::os::unix::fs::symlink("volume/latest", directory.join("link")).unwrap();
+    std::os::unix::fs::symlink("backup.bin", directory.join("volume/latest")).unwrap();
+    // The first backup creates the target, and the second replaces it.
+    for _ in 0..2 {
+        let summary = cluster.run_cli("fleet backup link --json").expect_json();
+        assert!(directory.join("link").is_symlink());
+        assert_eq!(summary["bytes"], fs::read(&target).unwrap().len());
+        fs::write(&target, "stale").unwrap();
+    }
+
+    std::os::unix::fs::symlink("loop", directory.join("loop")).unwrap();
+    cluster.run_cli("fleet backup loop").expect_failure(1, &["symbolic links"]);
+    let _listener = std::os::unix::net::UnixListener::bind(directory.join("socket")).unwrap();
+    cluster.run_cli("fleet backup socket").expect_failure(1, &["not a regular file"]);
+}

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use sandplane_lifecycle::{Capacity, HostId, Incarnation, LogIndex};
+use sandplane_lifecycle::{Capacity, HostHealth, HostId, Incarnation, LogIndex};
 use sandplane_local_cluster::read_secret_file;
 use sandplane_protocol::host_stream::{
     HostMessage, HostReply, HostRequest, HostStream, ReplicaMessage, RequestId,
@@ -78,6 +78,7 @@ async fn client_and_metrics_tokens_open_only_their_routes() {
         "POST /v1/hosts/host-1/drain",
         "POST /v1/hosts/host-1/undrain",
         "POST /v1/hosts/host-1/confirm-lost",
+        "POST /v1/hosts/host-1/verify",
         "GET /v1/hosts/host-1/vms",
         "GET /v1/backup",
         "POST /v1/templates",
@@ -215,5 +216,34 @@ async fn client_tokens_reload_and_an_invalid_file_changes_nothing() {
         for (token, expected) in [&old_token, new_token].into_iter().zip(expected_statuses) {
             assert_eq!(get_status(&url, "GET /v1/cluster", token).await, expected, "{log_message}");
         }
+    }
+}
+
+#[tokio::test]
+async fn hosts_with_an_outdated_token_or_the_url_of_another_host_get_no_sessions() {
+    let cluster = TestCluster::start_with(|options| options.host_count = 3).await;
+    let new_token = cluster.run_cli("token generate").expect_text();
+    let old_token = read_token(&cluster, "node-token");
+    write_tokens(&cluster, "node-token", &format!("{new_token}{old_token}"));
+    let reloaded_hosts = ["host-1", "host-3"];
+    for id in reloaded_hosts {
+        let command = format!("token host {id} --node-token-file secrets/node-token");
+        write_tokens(&cluster, &format!("{id}-token"), &cluster.run_cli(&command).expect_text());
+    }
+    for id in REPLICA_IDS.into_iter().chain(reloaded_hosts) {
+        cluster.reload_and_wait(id, "credentials reloaded").await;
+    }
+    cluster.kill_node("host-3").await.unwrap();
+    cluster.set_node_setting("host-3", "advertise_url", cluster.get_node("host-1").unwrap().url);
+    cluster.restart_and_wait("host-3").await;
+
+    wait_until("host-2 and host-3 are unresponsive", async || {
+        let hosts = cluster.client.list_hosts().await.unwrap();
+        let expected = [HostHealth::Healthy, HostHealth::Unresponsive, HostHealth::Unresponsive];
+        hosts.iter().map(|host| host.health).eq(expected)
+    })
+    .await;
+    for id in ["s1", "s2", "s3"] {
+        assert_eq!(Sandbox::create(&cluster.client, id).await.get_host().as_str(), "host-1");
     }
 }

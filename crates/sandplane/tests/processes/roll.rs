@@ -4,6 +4,7 @@ use std::fs;
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
+use rustix::process::{Pid, Signal, kill_process};
 use sandplane_lifecycle::{HostId, HostState};
 
 use crate::support::{Sandbox, TestCluster, create_command, wait_until};
@@ -202,4 +203,67 @@ async fn applied_drain_of_a_lost_host_does_not_exit_as_a_refusal() {
     cluster.kill_node("host-1").await.unwrap();
     wait_until("the host is lost", async || list_states(&cluster).await == [HostState::Lost]).await;
     cluster.run_cli("fleet drain host-1 --wait").expect_failure(3, &["host-1 is lost"]);
+}
+
+async fn wait_for_step(cluster: &TestCluster, step: &str) {
+    let has_step = async || read_file(cluster, "sandplane-roll.json").contains(step);
+    wait_until(step, has_step).await;
+}
+
+/// Rolls the fleet, restarts host-1, and expects the roll to stop there with `cause`.
+async fn check_roll_stops_at_first_host(cluster: &TestCluster, cause: &str) {
+    let directory = cluster.get_directory();
+    let mut command = create_command("fleet roll --step-timeout 15s -- /bin/sh -c");
+    command.arg(SCRIPT).current_dir(directory).env("SANDPLANE_CLUSTER", directory);
+    let log_file = fs::File::create(directory.join("roll.log")).unwrap();
+    let mut roll = command.stderr(log_file).spawn().unwrap();
+    wait_for_step(cluster, "await_return").await;
+    cluster.kill_node("host-1").await.unwrap();
+    cluster.restart_and_wait("host-1").await;
+    assert_eq!(wait_for_exit_code(&mut roll).await, Some(1));
+    assert_eq!(read_file(cluster, "rolled"), "host-1\n");
+    assert_eq!(list_states(cluster).await, [HostState::Drained, HostState::Ready]);
+    let log = read_file(cluster, "roll.log");
+    assert!(log.contains(cause), "{log}");
+}
+
+#[tokio::test]
+async fn roll_stops_at_a_host_that_returns_with_the_url_of_another() {
+    let cluster = TestCluster::start().await;
+    cluster.set_node_setting("host-1", "advertise_url", cluster.get_node("host-2").unwrap().url);
+    check_roll_stops_at_first_host(&cluster, "--advertise-url").await;
+}
+
+#[tokio::test]
+async fn roll_stops_at_a_host_whose_puts_fail() {
+    let cluster = TestCluster::start().await;
+    let list_probes = async || cluster.list_objects("write-probe").await;
+    wait_until("the probe object exists", async || !list_probes().await.is_empty()).await;
+    // The store cannot replace a directory.
+    let (path, _) = list_probes().await.remove(0);
+    wait_until("a directory has the probe object's path", async || {
+        fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).is_ok()
+    })
+    .await;
+    check_roll_stops_at_first_host(&cluster, "cannot write to the object store").await;
+}
+
+#[tokio::test]
+async fn roll_undrains_a_host_that_it_found_shutting_down() {
+    let cluster = TestCluster::start().await;
+    let pid = cluster.get_node("host-1").unwrap().pid;
+    let mut sandbox = Sandbox::create(&cluster.client, "s").await;
+    sandbox.evict().await;
+    sandbox.resume(Some(&"host-1".parse().unwrap())).await;
+    sandbox.write(sandplane_client::Device::Disk, 0, 100).await;
+    cluster.pause_node("store").unwrap();
+    kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::USR1).unwrap();
+    let is_draining = async || list_states(&cluster).await[0] == HostState::Draining;
+    wait_until("the shutdown has begun", is_draining).await;
+    let mut roll = start_roll(&cluster, "--only host-1 --no-restart");
+    wait_for_step(&cluster, "is_owned").await;
+    cluster.continue_node("store").unwrap();
+    wait_until("the agent has exited", async || cluster.restart_node("host-1").is_ok()).await;
+    assert_eq!(wait_for_exit_code(&mut roll).await, Some(0));
+    assert_eq!(list_states(&cluster).await, [HostState::Ready; 2]);
 }

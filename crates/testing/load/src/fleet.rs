@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use sandplane_client::{Client, ClientConfig};
 use sandplane_lifecycle::{HostHealth, HostId};
 use sandplane_protocol::Token;
-use sandplane_protocol::node::ProbeHost;
+use sandplane_protocol::node::{ProbeHost, VerifyHost};
 use sandplane_protocol::rpc::{Message, Rpc};
 use sandplane_runtime::Runtime;
 
@@ -46,12 +46,17 @@ impl SyntheticFleet {
         Ok(Self { runtime, config: Arc::new(config) })
     }
 
-    /// Returns the route through which the leader probes a host. Its constant reply needs no token.
+    /// Returns the routes through which the leader probes a host. Their constant replies need no token.
     pub fn router(&self) -> Router {
-        Router::new().route(
-            ProbeHost::PATH,
-            post(async |_: Message<ProbeHost>| Message(HostHealth::Healthy)),
-        )
+        Router::new()
+            .route(
+                ProbeHost::PATH,
+                post(async |_: Message<ProbeHost>| Message(HostHealth::Healthy)),
+            )
+            .route(
+                VerifyHost::PATH,
+                post(async |_: Message<VerifyHost>| Message(Ok::<(), String>(()))),
+            )
     }
 
     /// Registers all hosts at once, and runs them until one is fenced.

@@ -151,6 +151,8 @@ pub(crate) struct StoreState {
     pub(crate) corrupt_readers: BTreeSet<usize>,
     /// Indexes of the machines whose writes are denied.
     pub(crate) denied_writers: BTreeSet<usize>,
+    /// Every PUT of at least this many bytes fails.
+    pub(crate) min_failing_put_length: Option<usize>,
     /// Outbound and inbound link of each machine.
     interfaces: BTreeMap<usize, [Link; 2]>,
 }
@@ -166,6 +168,7 @@ impl SimStore {
             blocked: BTreeSet::new(),
             corrupt_readers: BTreeSet::new(),
             denied_writers: BTreeSet::new(),
+            min_failing_put_length: None,
             interfaces: BTreeMap::new(),
         };
         Ok(Self(Arc::new(StoreCore {
@@ -238,6 +241,11 @@ impl SimStore {
     /// Starts or ends the denial of every write from `machine`.
     pub fn set_writes_denied(&self, machine: &Machine, is_denied: bool) {
         set_membership(&mut self.0.state.lock().denied_writers, machine.0.index, is_denied);
+    }
+
+    /// Makes every PUT of at least `min_length` bytes fail at once. `None` ends that.
+    pub fn set_puts_failing(&self, min_length: Option<usize>) {
+        self.0.state.lock().min_failing_put_length = min_length;
     }
 
     /// Damages the object `key`, if it exists, for all clients. Inspection still finds it intact.

@@ -79,6 +79,12 @@ impl StoreClient {
             self.admit(RequestKind::Write, &key).await?.release();
             return Err(StoreError::Denied("the key may not write".to_owned()));
         }
+        let min_failing_length = self.store.0.state.lock().min_failing_put_length;
+        if writes[0].data.as_ref().zip(min_failing_length).is_some_and(|(it, min)| it.len() >= min)
+        {
+            self.admit(RequestKind::Write, &key).await?.release();
+            return Err(StoreError::Failed("internal error".to_owned()));
+        }
         let mut request = WriteRequest { client: self, writes };
         let admission = self.admit(RequestKind::Write, &key).await;
         if matches!(admission, Err(StoreError::Throttled)) {

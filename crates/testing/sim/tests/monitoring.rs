@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use http::{Method, StatusCode};
+use rand::Rng;
 use sandplane_client::{Client, ClientConfig, Device};
 use sandplane_lifecycle::{EventCause, HostHealth, HostState, SessionId, SessionState};
 use sandplane_protocol::api::{CreateSession, ResumeSession};
@@ -379,6 +380,69 @@ fn host_whose_url_does_not_work_is_unresponsive_and_keeps_its_lease() {
             );
             let count = read_metric(cluster, cluster.resolve_node(Node::Leader), "unhealthy_hosts");
             assert_eq!(count.await, f64::from(expected != HostHealth::Healthy));
+        }
+    });
+}
+
+async fn has_store_fault(client: &Client) -> bool {
+    client.list_hosts().await.unwrap()[0].health.is_store_fault()
+}
+
+#[test]
+fn store_that_fails_all_or_all_large_puts_is_reported_and_refuses_no_session() {
+    for min_length in [0, 16 << 10] {
+        run_cluster(async |cluster, client, id| {
+            let mut data = vec![0; 256 << 10];
+            cluster.client_runtime().create_rng().fill_bytes(&mut data);
+            client.open_guest(id).write(Device::Disk, 0, data.into()).await.unwrap();
+            cluster.store().set_puts_failing(Some(min_length));
+            client.evict_session(id, client.get_session(id).await.unwrap().epoch).await.unwrap();
+            cluster.world().sleep(70 * SECOND).await;
+            assert!(has_store_fault(client).await, "min_length is {min_length}");
+
+            let (small_id, size): (SessionId, _) = ("small".parse().unwrap(), Some(1 << 20));
+            let request = CreateSession {
+                memory_bytes: size,
+                disk_bytes: size,
+                ..CreateSession::new(small_id.clone())
+            };
+            client.create_session(&request).await.unwrap();
+            if min_length > 0 {
+                evict_session(client, &small_id).await;
+            }
+            for _ in 0..30 {
+                cluster.world().sleep(SECOND).await;
+                assert!(has_store_fault(client).await, "min_length is {min_length}");
+            }
+
+            // After the deletions no upload is left that could show the store's recovery.
+            // A deletion itself needs a short PUT.
+            cluster.store().set_puts_failing(Some(16 << 10));
+            for id in [id, &small_id] {
+                client.delete_session(id, None).await.unwrap();
+            }
+            cluster.world().sleep(SECOND).await;
+            cluster.store().set_puts_failing(None);
+            cluster.world().sleep(25 * SECOND).await;
+            assert!(!has_store_fault(client).await, "min_length is {min_length}");
+        });
+    }
+}
+
+#[test]
+fn separate_short_periods_of_failing_puts_are_no_store_fault() {
+    run_cluster(async |cluster, client, id| {
+        for _ in 0..3 {
+            client.open_guest(id).write(Device::Disk, 0, "next".into()).await.unwrap();
+            cluster.store().set_puts_failing(Some(0));
+            let check = async {
+                for _ in 0..40 {
+                    cluster.world().sleep(SECOND).await;
+                    assert!(!has_store_fault(client).await);
+                }
+                cluster.store().set_puts_failing(None);
+            };
+            futures::join!(evict_session(client, id), check);
         }
     });
 }

@@ -118,6 +118,7 @@ pub(super) fn to_api_host(host: &Host) -> api::Host {
         generation: host.generation(),
         state: host.state(),
         is_draining: host.is_draining(),
+        is_shutdown_drain: host.is_shutdown_drain(),
         health: host.health(),
         vm_count: host.vm_count(),
     }

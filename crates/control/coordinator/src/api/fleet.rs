@@ -1,14 +1,16 @@
-//! Backing up the state, and comparing it with a host's VMs.
+//! Backing up the state, verifying a host, and comparing the state with its VMs.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
 use bytes::Bytes;
 use sandplane_lifecycle::{Assignment, ClusterState, Host, HostId, Intent, LogIndex, VmKey};
 use sandplane_protocol::json::Checked;
-use sandplane_protocol::node::ListVms;
+use sandplane_protocol::node::{ListVms, VerifyHost};
+use sandplane_protocol::rpc::RpcError;
 use sandplane_protocol::{ApiError, ErrorCode, api};
 
 use super::conversions::to_api_error;
@@ -16,6 +18,9 @@ use super::wait::HOST_TIMEOUT;
 use crate::hosts::get_identity;
 use crate::node::{Node, get_cluster_id};
 use crate::recovery::read_recovered_state;
+
+/// Covers a GET and a PUT of the host on a congested store.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(25);
 
 /// Export the coordinators' state, with every command that was acknowledged before the call.
 #[utoipa::path(
@@ -28,6 +33,32 @@ use crate::recovery::read_recovered_state;
 pub(super) async fn export_backup(State(node): State<Arc<Node>>) -> Result<Bytes, ApiError> {
     get_cluster_id(&read_recovered_state(&node).await?)?;
     Ok(node.replica.export_backup().await?)
+}
+
+/// Test that a host answers at its URL, accepts the current token and can write to the object store.
+#[utoipa::path(
+    post, path = "/v1/hosts/{id}/verify", params(("id" = String, Path)),
+    responses((status = 200, description = "The result", body = api::HostVerification), (status = "default", description = "Error", body = ApiError))
+)]
+pub(super) async fn verify_host(
+    State(node): State<Arc<Node>>,
+    Checked(Path(id)): Checked<Path<HostId>>,
+) -> Result<Json<api::HostVerification>, ApiError> {
+    let state = node.read_linearizable(Clone::clone).await?;
+    let host = state.require_host(&id).map_err(to_api_error)?;
+    let request = VerifyHost { recipient: get_identity(&state, host)?, checks_write_access: true };
+    let (client, url) = (node.create_host_client(&id), host.url());
+    let problem = match client.call_and_close(url, &request, VERIFICATION_TIMEOUT).await {
+        Ok(Ok(())) => None,
+        Ok(Err(cause)) => Some(format!("the host cannot write to the object store: {cause}")),
+        Err(error @ RpcError::Timeout(_)) => {
+            Some(format!("the host at {url} or its object store does not answer: {error}"))
+        }
+        Err(error) => Some(format!(
+            "the request to {url} failed: {error}; check the host's --advertise-url, certificate and token"
+        )),
+    };
+    Ok(Json(api::HostVerification { problem }))
 }
 
 /// Compare the VMs that a host's driver lists with the coordinators' table.

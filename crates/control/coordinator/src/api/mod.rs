@@ -43,7 +43,7 @@ use crate::node::Node;
         verification::report_template_damage,
         hosts::list_hosts, hosts::drain_host, hosts::undrain_host,
         hosts::confirm_host_lost, cluster::list_templates, cluster::add_template,
-        cluster::get_cluster, fleet::export_backup, fleet::compare_vms,
+        cluster::get_cluster, fleet::export_backup, fleet::compare_vms, fleet::verify_host,
         inspection::get_session_history, inspection::get_overview, uploads::list_uploads,
     )
 )]
@@ -80,6 +80,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/hosts/{id}/drain", post(hosts::drain_host))
         .route("/v1/hosts/{id}/undrain", post(hosts::undrain_host))
         .route("/v1/hosts/{id}/confirm-lost", post(hosts::confirm_host_lost))
+        .route("/v1/hosts/{id}/verify", post(fleet::verify_host))
         .route("/v1/hosts/{id}/vms", get(fleet::compare_vms))
         .route("/v1/templates", post(cluster::add_template))
         .route_layer(admit(Role::Operator, &admission.operator_requests))

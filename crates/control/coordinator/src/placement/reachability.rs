@@ -1,15 +1,17 @@
-//! Finding the hosts whose advertised URL does not work, such as after the expiry of a certificate.
+//! Finding the hosts whose bindings cannot work: their advertised URL leads nowhere or to another
+//! node, their certificate has expired, or they lack the token of the current node token.
 //! Their streams still work, because a host opens its stream itself.
 
 use std::time::Duration;
 
 use futures::future::join_all;
 use sandplane_lifecycle::{Host, HostHealth, LeaseState};
+use sandplane_protocol::node::VerifyHost;
 use sandplane_protocol::rpc::RpcError;
-use sandplane_runtime::{Body, TransportError};
+use sandplane_runtime::TransportError;
 
-use super::health::list_live_hosts;
 use super::{PROBE_TIMEOUT, is_stream_working, record_health};
+use crate::hosts::get_identity;
 use crate::node::Node;
 
 const BATCH_INTERVAL: Duration = Duration::from_secs(10);
@@ -18,7 +20,8 @@ const MAX_BATCH_LENGTH: usize = 256;
 const ATTEMPT_COUNT: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// Checks the URLs of the healthy hosts in batches, while this replica leads.
+/// Checks the URLs of the live hosts in batches, while this replica leads. The answer of an unhealthy
+/// host serves only as evidence that the leader's network works.
 pub(super) async fn check_host_urls(node: &Node) {
     let mut start_index = 0;
     loop {
@@ -27,7 +30,8 @@ pub(super) async fn check_host_urls(node: &Node) {
             continue;
         }
         let state = node.read(Clone::clone);
-        let hosts: Vec<_> = list_live_hosts(&state, true).collect();
+        let hosts: Vec<_> =
+            state.hosts().filter(|host| host.lease().state == LeaseState::Live).collect();
         // The batch wraps around, so that the last host is not compared only with itself.
         let batch = hosts.iter().cycle().skip(start_index % hosts.len().max(1));
         let batch: Vec<Host> =
@@ -40,15 +44,21 @@ pub(super) async fn check_host_urls(node: &Node) {
 
 async fn check_batch(node: &Node, hosts: &[Host]) {
     let results = join_all(hosts.iter().map(|host| check_url(node, host))).await;
-    let has_any_answered = results.iter().any(Result::is_ok);
+    let has_any_answered = results.iter().any(|it| matches!(it, Ok(()) | Err(RpcError::Remote(_))));
     let record_result = async |(host, result): (&Host, Result<(), RpcError>)| {
         let Err(error) = result else { return };
         // If no host answers, the leader's network may be at fault. But certificates expire together.
         let is_insecure = matches!(error, RpcError::Transport(TransportError::Insecure(_)));
-        let is_live = node.read(|state| {
-            state.get_host(host.id()).is_some_and(|it| it.lease().state == LeaseState::Live)
+        let is_in_use = node.read(|state| {
+            state.get_host(host.id()).is_some_and(|it| {
+                it.lease().state == LeaseState::Live && it.health() == HostHealth::Healthy
+            })
         });
-        if (has_any_answered || is_insecure) && is_live && is_stream_working(node, host) {
+        if (has_any_answered || is_insecure)
+            && is_in_use
+            && host.health() == HostHealth::Healthy
+            && is_stream_working(node, host)
+        {
             tracing::warn!(host = %host.id(), url = host.url(), %error, "the host's URL does not work");
             record_health(node, host, HostHealth::Unresponsive).await;
         }
@@ -56,7 +66,7 @@ async fn check_batch(node: &Node, hosts: &[Host]) {
     join_all(hosts.iter().zip(results).map(record_result)).await;
 }
 
-/// Fails if no attempt gets a response, of any status.
+/// Fails if no attempt is accepted by the agent of `host`.
 async fn check_url(node: &Node, host: &Host) -> Result<(), RpcError> {
     for _ in 1..ATTEMPT_COUNT {
         if send_health_request(node, host).await.is_ok() {
@@ -68,11 +78,8 @@ async fn check_url(node: &Node, host: &Host) -> Result<(), RpcError> {
 }
 
 async fn send_health_request(node: &Node, host: &Host) -> Result<(), RpcError> {
-    // A connection that these requests kept open would hide the expiry of the certificate.
-    let request = http::Request::get(format!("{}/healthz", host.url()))
-        .header(http::header::CONNECTION, "close")
-        .body(Body::empty())
-        .map_err(|error| TransportError::NotSent(error.to_string()))?;
-    let result = node.runtime.timeout(PROBE_TIMEOUT, node.runtime.send(request)).await;
-    Ok(result.map_err(|_| RpcError::Timeout(PROBE_TIMEOUT))?.map(drop)?)
+    let recipient = node.read(|state| get_identity(state, host))?;
+    let request = VerifyHost { recipient, checks_write_access: false };
+    let client = node.create_host_client(host.id());
+    client.call_and_close(host.url(), &request, PROBE_TIMEOUT).await.map(drop)
 }

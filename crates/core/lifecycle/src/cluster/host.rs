@@ -112,6 +112,11 @@ impl Host {
         self.start_nonce
     }
 
+    /// Returns whether it drains only because its machine is shutting down.
+    pub fn is_shutdown_drain(&self) -> bool {
+        self.is_draining() && !self.is_draining
+    }
+
     /// Returns the version of its drain setting.
     pub fn generation(&self) -> Generation {
         self.generation

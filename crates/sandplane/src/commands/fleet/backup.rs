@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use sandplane_client::Client;
@@ -18,13 +18,29 @@ pub(super) async fn write_backup(
 ) -> anyhow::Result<()> {
     let bytes = client.export_backup().await?;
     let state = decode_backup(&bytes).context("the coordinator sent an invalid backup")?;
-    replace_file_durably(path, &bytes)
+    resolve_output_path(path)
+        .and_then(|target| replace_file_durably(&target, &bytes))
         .with_context(|| format!("cannot write {}", path.display()))?;
     let session_count = state.list_sessions(None, None, None).count();
     let summary =
         json!({"cluster": state.id(), "session_count": session_count, "bytes": bytes.len()});
     let text = format!("wrote {session_count} sessions to {}", path.display());
     format.print_result(&summary, text)
+}
+
+/// Returns the regular file, existing or not, to which `path` leads. A rename onto `path` itself
+/// would replace a symbolic link or a device.
+fn resolve_output_path(path: &Path) -> io::Result<PathBuf> {
+    // This also fails for a loop of links.
+    match path.metadata() {
+        Ok(metadata) if !metadata.is_file() => return Err(io::Error::other("not a regular file")),
+        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+        _ => {}
+    }
+    if !path.is_symlink() {
+        return Ok(path.to_owned());
+    }
+    resolve_output_path(&path.with_file_name("").join(path.read_link()?))
 }
 
 /// Leaves either the previous file or the complete new one, with mode 0600.

@@ -27,8 +27,7 @@ use crate::arguments::{format_duration, parse_duration};
 use crate::output::{OutputFormat, create_progress_bar, print_diagnostic};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// Covers a new agent's first check of the store, which ends within 4 s, and the commit of its result.
-const HEALTH_REPORT_DELAY: Duration = Duration::from_secs(6);
+const VERIFICATION_INTERVAL: Duration = Duration::from_secs(1);
 const FOREIGN_DRAIN_MESSAGE: &str = "another client drained or undrained the host; to start it anew, \
     set its step to \"start\" in the state file, and undrain it if it should return to service";
 
@@ -129,10 +128,11 @@ impl Roll<'_> {
     async fn run_step(&self, id: &HostId, step: Step) -> anyhow::Result<Step> {
         Ok(match step {
             Step::Start => {
-                let Host { state, generation, .. } = self.client.get_host(id).await?;
+                let Host { state, generation, is_shutdown_drain, .. } =
+                    self.client.get_host(id).await?;
                 let is_owned = match state {
                     HostState::Ready => true,
-                    HostState::Draining | HostState::Drained => false,
+                    HostState::Draining | HostState::Drained => is_shutdown_drain,
                     _ => bail!("the host is {state}; wait for it, or skip it in the state file"),
                 };
                 let request_id = Some(CallId(create_runtime().random_u64()));
@@ -160,11 +160,7 @@ impl Roll<'_> {
                         && (self.arguments.no_restart || host.incarnation > previous_incarnation)
                 };
                 self.wait_for_host(id, drain, "the agent's restart", has_returned).await?;
-                if !self.arguments.no_restart {
-                    // A registration resets the health to `healthy`.
-                    tokio::time::sleep(HEALTH_REPORT_DELAY).await;
-                }
-                self.wait_for_store_access(id, drain).await?;
+                self.wait_for_verification(id, drain).await?;
                 Step::Undrain { drain }
             }
             Step::Undrain { drain } => {
@@ -182,15 +178,28 @@ impl Roll<'_> {
         })
     }
 
-    /// Waits while the host cannot save sessions. The same command would break each further host.
-    async fn wait_for_store_access(&self, id: &HostId, drain: Drain) -> anyhow::Result<()> {
-        let health = self.get_host_under(id, drain).await?.health;
-        if health.is_store_fault() {
-            self.report(id, &format!("waiting for the end of {health}"));
-            let description = format!("the recovery from {health}");
-            self.wait_for_host(id, drain, &description, |it| !it.health.is_store_fault()).await?;
-        }
-        Ok(())
+    /// Waits until the host has shown that it can be reached and can save sessions, because the same
+    /// command would break each further host. Its health is no evidence: a registration resets that.
+    async fn wait_for_verification(&self, id: &HostId, drain: Drain) -> anyhow::Result<()> {
+        let mut last_problem = None;
+        let polling = async {
+            loop {
+                let problem = self.client.verify_host(id).await?.problem;
+                let Host { state, health, .. } = self.get_host_under(id, drain).await?;
+                let problem = match problem {
+                    Some(problem) => problem,
+                    None if state != HostState::Drained => format!("the host is {state}"),
+                    None if health.is_store_fault() => format!("the host reports {health}"),
+                    None => return Ok(()),
+                };
+                if last_problem.as_ref() != Some(&problem) {
+                    self.report(id, &format!("waiting, because {problem}"));
+                }
+                last_problem = Some(problem);
+                tokio::time::sleep(VERIFICATION_INTERVAL).await;
+            }
+        };
+        self.limit_step("the test of the host's URL and store access", polling).await
     }
 
     /// Drains the host, also if it is drained already: the new generation voids the undrain of any
@@ -233,8 +242,16 @@ impl Roll<'_> {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         };
+        self.limit_step(description, polling).await
+    }
+
+    async fn limit_step<T>(
+        &self,
+        description: &str,
+        step: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
         let timeout = self.arguments.step_timeout;
-        tokio::time::timeout(timeout, polling)
+        tokio::time::timeout(timeout, step)
             .await
             .with_context(|| format!("{description} took over {}", format_duration(timeout)))?
     }
