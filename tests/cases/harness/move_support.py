@@ -13,7 +13,10 @@ from .runner import wait_until
 def copy_store(cluster):
     """Return a store that has a copy of all objects, and is not started yet."""
     store = Node(cluster.directory, "new-store")
+    # A running store renames and removes files.
+    cluster.store.process.send_signal(signal.SIGSTOP)
     shutil.copytree(cluster.store.data_directory, store.data_directory, dirs_exist_ok=True)
+    cluster.store.process.send_signal(signal.SIGCONT)
     store.arguments = list(cluster.store.arguments)
     store.set_flag("--listen", f"127.0.0.1:{store.port}")
     store.set_flag("--data-dir", store.data_directory)

@@ -16,7 +16,9 @@ use super::commit;
 use crate::abandoned_uploads::check_upload_after_restore;
 use crate::metrics::collect_metrics;
 use crate::node::{Node, get_cluster_id};
+use crate::recovery::{STORE_TIMEOUT, wait_for_engine};
 use crate::store_records::write_template_record;
+use crate::store_witnesses::check_replica_store;
 
 /// List all templates.
 #[utoipa::path(
@@ -63,9 +65,36 @@ pub(super) async fn add_template(
         },
     };
     check_upload_after_restore(&node, &request.name, request.upload_id).await?;
+    check_upload_is_stored(&node, &template).await?;
     let accepted = commit(&node, Command::AddTemplate(template.clone())).await?;
     write_template_record(&node, &template).await?;
     Ok((if accepted.is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(request)))
+}
+
+/// Fails if the name of `template` is new, and the cluster's store lacks its manifest. The builder may have
+/// uploaded it to a copy of the bucket, which has the marker too.
+async fn check_upload_is_stored(node: &Node, template: &Template) -> Result<(), ApiError> {
+    let name = &template.name;
+    if node.read(|state| state.templates().any(|it| it.name == *name)) {
+        return Ok(());
+    }
+    let to_error = |cause: &dyn std::fmt::Display| {
+        ErrorCode::Unavailable.with_message(format_args!(
+            "cannot look up the manifest of template {name} in the object store: {cause}"
+        ))
+    };
+    let look_up = async {
+        let engine = wait_for_engine(node).await;
+        check_replica_store(node, engine).await.map_err(|it| to_error(&it))?;
+        Ok::<_, ApiError>(engine.wait_for_manifest_lookup(&template.snapshot).await)
+    };
+    if node.runtime.timeout(STORE_TIMEOUT, look_up).await.map_err(|it| to_error(&it))?? {
+        return Ok(());
+    }
+    Err(ErrorCode::InvalidState.with_message(format_args!(
+        "the cluster's object store lacks the upload of template {name}; check --s3-endpoint and \
+         --s3-bucket, and build the template again"
+    )))
 }
 
 /// Get the cluster's id and this replica's view of the leader.

@@ -179,6 +179,19 @@ fn replica_with_a_copy_writes_no_tombstone() {
 }
 
 #[test]
+fn template_that_only_a_copy_has_is_not_registered() {
+    let is_registered = async |script: &Script| {
+        let (template, store) = (script.upload_template(1).await, script.cluster.store());
+        copy_store(&script.cluster);
+        for key in store.list_keys().iter().filter(|key| key.contains("/templates/")) {
+            store.remove_object(key);
+        }
+        script.client.register_template(&template).await.is_ok()
+    };
+    assert_result(None, is_registered, false);
+}
+
+#[test]
 fn host_with_a_copy_that_no_replica_uses_ends_no_eviction() {
     let get_evicted_state = async |script: &Script| {
         let (cluster, host) = (&script.cluster, Node::Host(1));
