@@ -9,10 +9,11 @@ All three hosts were rolled and undrained, and no session could be saved or reac
 faults take up to 55 s to show.
 
 **Fix:** The roll repeats `POST /v1/hosts/{id}/verify` until it succeeds or `--step-timeout` ends. The coordinator calls
-the agent at its URL with its token and identity, and the agent reads the marker and writes the probe object.
+the agent at its URL with its token and identity, and the agent reads the marker and writes the probe object. A copy of the
+bucket would pass that, so the agent must also find a replica's challenge.
 
-**Test:** `roll_stops_at_a_host_that_returns_with_the_url_of_another`, `roll_stops_at_a_host_whose_puts_fail` and the case
-`operator/roll_passes_broken_hosts`.
+**Test:** `roll_stops_at_a_host_that_returns_with_the_url_of_another`, `roll_stops_at_a_host_whose_puts_fail`,
+`host_with_a_copy_fails_the_verification_of_a_roll` and the case `operator/roll_passes_broken_hosts`.
 
 **Cost:** A new operator route, so the roll needs coordinators of its own release. The sleep of 6 s is gone.
 

@@ -89,6 +89,13 @@ pub(crate) fn check_host_store(
     false
 }
 
+/// Returns whether `host` finds a new challenge, whatever its store address and earlier results.
+pub(crate) async fn run_host_challenge(node: &Node, host: HostIdentity) -> Result<bool, ApiError> {
+    let store_id = node.read(ClusterState::store_id);
+    let store_id = store_id.ok_or_else(|| to_error("the cluster is not bound to a store"))?;
+    challenge_from_any_replica(node, &ChallengeHost(host, store_id)).await
+}
+
 /// Returns the first replica's result, since this one may be cut off from the store or the host.
 async fn challenge_from_any_replica(
     node: &Node,

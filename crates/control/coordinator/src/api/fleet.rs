@@ -15,6 +15,7 @@ use sandplane_protocol::{ApiError, ErrorCode, api};
 
 use super::conversions::to_api_error;
 use super::wait::HOST_TIMEOUT;
+use crate::host_stores::run_host_challenge;
 use crate::hosts::get_identity;
 use crate::node::{Node, get_cluster_id};
 use crate::recovery::read_recovered_state;
@@ -49,7 +50,14 @@ pub(super) async fn verify_host(
     let request = VerifyHost { recipient: get_identity(&state, host)?, checks_write_access: true };
     let (client, url) = (node.create_host_client(&id), host.url());
     let problem = match client.call_and_close(url, &request, VERIFICATION_TIMEOUT).await {
-        Ok(Ok(())) => None,
+        Ok(Ok(())) => match run_host_challenge(&node, request.recipient).await {
+            Ok(true) => None,
+            Ok(false) => Some(
+                "the host uses a copy of the object store; check its endpoint and bucket"
+                    .to_owned(),
+            ),
+            Err(error) => Some(format!("the host's object store cannot be identified: {error}")),
+        },
         Ok(Err(cause)) => Some(format!("the host cannot write to the object store: {cause}")),
         Err(error @ RpcError::Timeout(_)) => {
             Some(format!("the host at {url} or its object store does not answer: {error}"))

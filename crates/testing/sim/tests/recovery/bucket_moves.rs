@@ -336,3 +336,20 @@ fn snapshot_that_an_accepted_empty_store_lacks_is_uploaded_again() {
     };
     assert_result(None, read_resumed_value, 2);
 }
+
+#[test]
+fn host_with_a_copy_fails_the_verification_of_a_roll() {
+    let find_problems = async |script: &Script| {
+        let (cluster, id) = (&script.cluster, script.cluster.get_host_id(1));
+        script.create_idle_session(1).await;
+        copy_store(cluster);
+        let mut has_problems = Vec::new();
+        for uses_copy in [true, false] {
+            cluster.set_wrong_store(Node::Host(1), uses_copy);
+            cluster.world().sleep(Duration::from_secs(10)).await;
+            has_problems.push(script.client.verify_host(&id).await.unwrap().problem.is_some());
+        }
+        has_problems
+    };
+    assert_result(None, find_problems, vec![true, false]);
+}
