@@ -1,4 +1,4 @@
-# A HEAD response of a guest port gains `Content-Length: 0` (open)
+# A HEAD response of a guest port gained `Content-Length: 0`
 
 **Found by:** A model that wrote none of the code, testing the latest fixes.
 
@@ -6,6 +6,7 @@
 
 **Cause:** Each hop's axum router sets the header from the size of the empty body.
 
-**Not attempted:** The guest agent, the host, the coordinator and both routers of the adapter would have to hide that size.
+**Fix:** The guest agent, and the function with which the host, the coordinator and the adapter rewrite a response, hide that size. The
+case still failed after that: the adapter's reloadable router is inside a second one, which needs the same.
 
-**Test:** The case `e2b/head_response_gains_length`, an expected failure.
+**Test:** `head_response_without_a_length_gains_none`, `response_without_a_length_gains_none` and the case `e2b/head_response_gains_length`.

@@ -5,7 +5,7 @@ use axum::response::IntoResponse;
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri, header};
 use sandplane_lifecycle::SessionId;
-use sandplane_runtime::{Request, Response};
+use sandplane_runtime::{Body, Request, Response};
 
 use crate::guest::GUEST_AGENT_HEADER;
 use crate::tunnel::UpgradeRequest;
@@ -138,13 +138,23 @@ pub fn rewrite_response(mut response: Response) -> Response {
     let is_upgrade =
         matches!(response.status(), StatusCode::SWITCHING_PROTOCOLS | StatusCode::UPGRADE_REQUIRED);
     remove_hop_by_hop_headers(response.headers_mut(), is_upgrade);
+    preserve_missing_length(response)
+}
+
+/// Keeps a router from adding `Content-Length: 0` to the response to a HEAD request, by hiding the size
+/// of its empty body.
+pub fn preserve_missing_length(response: Response) -> Response {
+    if !response.headers().contains_key(header::CONTENT_LENGTH)
+        && http_body::Body::size_hint(response.body()).exact() == Some(0)
+        && !matches!(response.status().as_u16(), ..200 | 204 | 304)
+    {
+        return response.map(|body| Body::from_stream(body.into_data_stream()));
+    }
     response
 }
 
 #[cfg(test)]
 mod tests {
-    use sandplane_runtime::Body;
-
     use super::*;
 
     #[test]
@@ -170,6 +180,12 @@ mod tests {
             let response = rewrite_response((status, [("upgrade", "websocket")]).into_response());
             assert_eq!(response.headers().contains_key("upgrade"), is_kept, "{status}");
         }
+    }
+
+    #[test]
+    fn response_without_a_length_gains_none() {
+        let response = rewrite_response(Response::new(Body::empty()));
+        assert_eq!(http_body::Body::size_hint(response.body()).exact(), None);
     }
 
     #[test]

@@ -27,11 +27,16 @@ pub(crate) async fn forward_request(mut request: Request) -> Result<Response, Ag
     let default_host =
         HeaderValue::try_from(format!("localhost:{port}")).map_err(reject_argument)?;
     request.headers_mut().entry(header::HOST).or_insert(default_host);
+    let is_head = request.method() == http::Method::HEAD;
     let mut response = exchange_request(port, request).await.map_err(|error| {
         Code::Unavailable.with_message(format_args!("guest port {port} did not answer: {error}"))
     })?;
     // The version describes the server's connection, not the caller's.
     *response.version_mut() = http::Version::HTTP_11;
+    if is_head {
+        // The router would send a known size, 0, in place of a missing `Content-Length`.
+        response = response.map(|body| Body::from_stream(body.into_data_stream()));
+    }
     Ok(response)
 }
 

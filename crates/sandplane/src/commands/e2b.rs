@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use parking_lot::Mutex;
+use sandplane_protocol::proxy::preserve_missing_length;
 use sandplane_runtime::Request;
 use tower::ServiceExt;
 
@@ -53,7 +54,7 @@ pub(crate) async fn run_adapter(arguments: E2bArguments) -> anyhow::Result<()> {
     });
     let router = Router::new().fallback(async move |request: Request| {
         let router = current_router.lock().clone();
-        router.oneshot(request).await
+        router.oneshot(request).await.map(preserve_missing_length)
     });
     process.serve_router(router, std::future::pending(), async {}).await
 }

@@ -124,6 +124,20 @@ async fn response_with_many_headers_is_forwarded() {
 }
 
 #[tokio::test]
+async fn head_response_without_a_length_gains_none() {
+    let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let request = http::Request::head(format!("/ports/{}/", server.local_addr().unwrap().port()));
+    let answer = async {
+        let (mut connection, _) = server.accept().await.unwrap();
+        read_head(&mut connection).await;
+        connection.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await.unwrap();
+    };
+    let agent = TestAgent::new();
+    let (response, ()) = futures::join!(agent.open_response(request, ""), answer);
+    assert_eq!(response.headers().get("content-length"), None);
+}
+
+#[tokio::test]
 async fn response_that_precedes_the_end_of_its_request_is_forwarded() {
     const CHUNK_COUNT: usize = 1024;
     let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
