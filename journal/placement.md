@@ -107,6 +107,6 @@ The worst case, hosts without the store, takes 0.43 to 0.48 s against a roofline
 |---|---|
 | `coordinator-faults`: 2.6 s after all replicas return | Start and election take 0.55 s, which is the roofline. A client that asks just before their end waits up to 1.5 s. |
 | `combined`: 0.55 s in a host fault, and one missed cold resume | It measures up to 0.49 s, 5 s into a drain and an idle wave. One run of seven missed a resume that began just before the partition. Its 60 s spanned six outages, so recovery times now leave misses to their own bound. |
-| `heartbeat-partition-store-eager`: p99 of 41 to 44 s | An eager restore installs everything: 8 to 11 s at p50 with the measured install rate. The tail is in the restore itself, in every interval; its cause was not established. |
+| `heartbeat-partition-store-eager`: p99 of 41 to 44 s | An eager restore installs everything: 8 to 11 s at p50 with the measured install rate. The tail is in the restore itself, in every interval; [an uncached template causes it](unexplained-runs.md#the-tail-of-eager-restores). |
 | `heartbeat-partition-store`: 147 to 178 blocked requests, from at most 61 missed | Inferred: VMs depend on the store for longer, with a limited background load and templates read on demand |
 | Past the lease: about 550 more missed resumes; past the lost timeout, about 2,000 | Inferred: the load now counts returns to unreachable sessions as resumes. Missed resumes and requests together are within their earlier range. |

@@ -70,6 +70,6 @@ read-back of a pack up to 16 connections for one slot of the window. One connect
 
 ## The caps of `combined`
 
-The full size allowed 300 missed resumes and 400 missed requests, for a measured 58 to 65 and 42 to 43. It now allows 130 and 90.
+The full size allowed 300 missed resumes and 400 missed requests, for a measured 58 to 77 and 42 to 44. It now allows 130 and 90.
 Release 9804ebf allowed 0.75 s in an interval of the reduced size. As a cap that passed 19 seeds, and then failed 2 of seeds 100 to 113, with 0.81 and 0.93 s.
 So the cap stays at 1.2 s, and the bound of 0.5 s stays an expected failure.
