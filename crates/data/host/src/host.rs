@@ -20,6 +20,7 @@ use sandplane_vm::{PageSets, Vm, VmDriver};
 use tokio::sync::Notify;
 
 use crate::HostConfig;
+use crate::coordinator::foreign_vms::ForeignVms;
 use crate::coordinator::link::{CoordinatorLink, Registration};
 use crate::coordinator::report_schedule::ChangedVms;
 use crate::coordinator::start_hint::LatestStarts;
@@ -68,6 +69,7 @@ pub(crate) struct HostState {
     /// Index of the latest applied assignment update.
     pub(crate) applied_index: LogIndex,
     pub(crate) vms: BTreeMap<(SessionId, VmId), Arc<VmSlot>>,
+    pub(crate) foreign_vms: ForeignVms,
 }
 
 /// One VM that is assigned to the host or was found on it.
@@ -113,6 +115,7 @@ impl Host {
             is_heartbeat_failing: false,
             applied_index: LogIndex::default(),
             vms: BTreeMap::new(),
+            foreign_vms: ForeignVms::new(),
         };
         Arc::new_cyclic(|host: &Weak<Self>| Self {
             engine,

@@ -30,7 +30,7 @@ use sandplane_snapshot::{EngineConfig, ObjectCache};
 use sandplane_vm::{VmDriver, VmError};
 
 pub use crate::coordinator::link;
-use crate::coordinator::{handler, log_position, registration, reporter, start_hint};
+use crate::coordinator::{foreign_vms, handler, log_position, registration, reporter, start_hint};
 use crate::host::Host;
 
 /// Default of [`HostConfig::eviction_grace_period`].
@@ -184,6 +184,7 @@ async fn run_agent(
     };
     let _space_task = host.runtime.spawn(cache.clone().watch_free_space());
     let _report_task = host.runtime.spawn(reporter::examine_vms(host.clone()));
+    let _foreign_vm_task = host.runtime.spawn(foreign_vms::watch_foreign_vms(host.clone()));
     let _lease_task = host.runtime.spawn(handler::watch_lease(host.clone()));
     let _health_task = host.runtime.spawn(health::watch_health(host.clone()));
     let _clean_time_task = host

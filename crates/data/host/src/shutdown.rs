@@ -6,7 +6,7 @@ use std::time::Duration;
 use sandplane_runtime::Runtime;
 use sandplane_vm::VmDriver;
 
-use crate::host::Host;
+use crate::host::{Host, HostState};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -26,7 +26,12 @@ pub(crate) async fn evict_all_vms(
         runtime.sleep(POLL_INTERVAL).await;
     };
     host.link.announce_shutdown();
-    while !host.state.lock().vms.values().all(|slot| slot.machine.lock().has_nothing_to_save()) {
+    while has_unsaved_vms(&host.state.lock()) {
         runtime.sleep(POLL_INTERVAL).await;
     }
+}
+
+fn has_unsaved_vms(state: &HostState) -> bool {
+    !state.foreign_vms.is_empty()
+        || state.vms.values().any(|slot| !slot.machine.lock().has_nothing_to_save())
 }

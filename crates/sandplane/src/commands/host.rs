@@ -191,7 +191,8 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
     let failure = async {
         tokio::select! {
             error = agent.wait_for_failure() => return match error {
-                AgentError::Fenced(Fenced::StateRestored | Fenced::MissedRemoval) if is_shutting_down.get() => {
+                AgentError::Fenced(Fenced::StateRestored | Fenced::MissedRemoval | Fenced::OtherCluster)
+                    if is_shutting_down.get() => {
                     tracing::warn!(%error, "restarting the agent to continue the shutdown");
                     restart_agent()
                 }

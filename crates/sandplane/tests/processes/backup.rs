@@ -4,7 +4,7 @@ use std::fs;
 
 use rustix::process::{Pid, Signal, kill_process};
 use sandplane_client::Device;
-use sandplane_lifecycle::{DeadReason, SessionState};
+use sandplane_lifecycle::{DeadReason, HostState, SessionState};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::CreateSession;
 
@@ -279,4 +279,62 @@ async fn backup_follows_symbolic_links_and_replaces_only_a_regular_file() {
     cluster.run_cli("fleet backup loop").expect_failure(1, &["symbolic links"]);
     let _listener = std::os::unix::net::UnixListener::bind(directory.join("socket")).unwrap();
     cluster.run_cli("fleet backup socket").expect_failure(1, &["not a regular file"]);
+}
+
+/// Returns a cluster whose replicas have lost their directories and initialized a new cluster. The
+/// session's VM has a write that is neither saved nor in `backup.bin`, and its host is draining.
+async fn drain_host_of_lost_cluster() -> (TestCluster, Sandbox) {
+    let cluster = TestCluster::start_without_checkpoints(|options| {
+        (options.host_count, options.timeouts.lease_duration) = (1, 4 * SECOND);
+    });
+    let cluster = cluster.await;
+    let mut sandbox = Sandbox::create(&cluster.client, "unsaved").await;
+    cluster.run_cli("fleet backup backup.bin --json").expect_json();
+    sandbox.write(Device::Disk, 0, 100).await;
+    for id in REPLICA_IDS {
+        cluster.kill_node(id).await.unwrap();
+        fs::remove_dir_all(cluster.get_node(id).unwrap().data_dir).unwrap();
+    }
+    REPLICA_IDS.into_iter().for_each(|id| cluster.restart_node(id).unwrap());
+    wait_until("the agent has exited", async || cluster.restart_node("host-1").is_ok()).await;
+    cluster.wait_for_node("host-1").await.unwrap();
+    cluster.run_cli("fleet drain host-1 --json").expect_json();
+    wait_until("the agent has sent its inventory", async || {
+        get_host_status(&cluster).await != (HostState::Draining, 0)
+    })
+    .await;
+    assert_eq!(get_host_status(&cluster).await, (HostState::Draining, 1));
+    (cluster, sandbox)
+}
+
+async fn get_host_status(cluster: &TestCluster) -> (HostState, u64) {
+    let host = cluster.client.get_host(&"host-1".parse().unwrap()).await.unwrap();
+    (host.state, host.vm_count)
+}
+
+#[tokio::test]
+async fn drain_waits_for_the_vm_of_a_lost_cluster_until_it_is_killed() {
+    let (cluster, sandbox) = drain_host_of_lost_cluster().await;
+    for pid in cluster.list_vm_pids(&sandbox.get_host()) {
+        kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
+    }
+    let is_drained = async || get_host_status(&cluster).await == (HostState::Drained, 0);
+    wait_until("the host is drained", is_drained).await;
+}
+
+#[tokio::test]
+async fn shutdown_saves_the_vm_of_a_lost_cluster_once_that_is_restored() {
+    let (cluster, mut sandbox) = drain_host_of_lost_cluster().await;
+    let pid = cluster.get_node("host-1").unwrap().pid;
+    kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::USR1).unwrap();
+    let has_logged = async |message| cluster.read_log("host-1").contains(message);
+    wait_until("the shutdown has begun", async || has_logged("saving all VMs").await).await;
+
+    restore_backup(&cluster, &[]).await;
+    wait_until("the shutdown has ended", async || has_logged("all VMs are saved").await).await;
+    assert_eq!(cluster.list_vm_pids(&sandbox.get_host()), [0u32; 0]);
+    wait_until("the agent has exited", async || cluster.restart_node("host-1").is_ok()).await;
+    sandbox.wait_for_state(SessionState::Idle).await;
+    sandbox.accept_rollback().await;
+    sandbox.verify().await;
 }

@@ -1,6 +1,6 @@
 //! A VM that another cluster left on a host, and that no agent may touch.
 
-use sandplane_lifecycle::{SessionId, VmId, VmKey, VmSize};
+use sandplane_lifecycle::{HostState, SessionId, VmId, VmKey, VmSize};
 use sandplane_vm_sim::VmEvent;
 
 use crate::Cluster;
@@ -16,6 +16,20 @@ impl Cluster {
         let driver = self.get_vms(number).create_driver(self.operator_runtime());
         let key = VmKey { cluster, session, vm: VmId(1) };
         driver.create_vm(&key, size).await.expect("the host has no fault");
+    }
+
+    /// Kills each VM of another cluster that is the last VM of a draining host, as an operator does.
+    pub(crate) fn kill_blocking_foreign_vms(&self) {
+        let state = self.monitor().get_committed_state();
+        for number in 1..=self.config().host_count {
+            let host = state.get_host(&self.get_host_id(number));
+            if host.is_some_and(|it| it.state() == HostState::Draining && it.vm_count() == 1) {
+                let machine = self.get_vms(number);
+                for vm in machine.get_vms().iter().filter(|vm| is_foreign(vm.key())) {
+                    machine.crash_vm(vm.key());
+                }
+            }
+        }
     }
 }
 

@@ -15,7 +15,7 @@ use crate::{HostId, Incarnation, LogIndex};
 pub struct VmInventory {
     /// Rises with each change, so that a late duplicate replaces nothing.
     pub sequence: u64,
-    /// Number of those VMs whose process may exist.
+    /// Number of those VMs whose process may exist, including those of other clusters.
     pub unassigned_count: u32,
     /// The index up to which the agent had applied its assignments, unless `unassigned_count` is 0.
     pub applied_index: LogIndex,

@@ -10,7 +10,8 @@ use crate::host::{Host, HostState};
 /// ever will.
 pub(crate) fn update_inventory(host: &Host) -> bool {
     let state = host.state.lock();
-    let (mut unassigned_count, mut is_reported, mut may_change) = (0, true, false);
+    let mut unassigned_count = state.foreign_vms.len() as u32;
+    let (mut is_reported, mut may_change) = (true, unassigned_count > 0);
     for slot in state.vms.values() {
         let machine = slot.machine.lock();
         may_change |= machine.assignment().is_none();

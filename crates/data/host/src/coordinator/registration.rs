@@ -44,9 +44,6 @@ pub(crate) async fn register_host(
     let (own_vms, foreign_vms): (Vec<_>, Vec<_>) = listed_vms.into_iter().partition(|key| {
         key.cluster == identity.cluster || is_bug_planted("r14_adopts_foreign_vms")
     });
-    if !foreign_vms.is_empty() {
-        tracing::warn!(vm_count = foreign_vms.len(), "leaving the VMs of other clusters untouched");
-    }
     let engine = SnapshotEngine::with_cache(
         runtime.clone(),
         store,
@@ -55,6 +52,7 @@ pub(crate) async fn register_host(
         Some(cache),
     );
     let host = Host::new(config, runtime, driver, engine, &registration, health_monitor);
+    host.state.lock().foreign_vms = foreign_vms.into_iter().map(|key| (key, None)).collect();
     host.load_vms(own_vms, registration.update);
     drop(cache_pin);
     Ok(host)

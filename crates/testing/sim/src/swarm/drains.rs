@@ -16,6 +16,7 @@ impl Plan {
     pub(super) async fn finish_drains(&self, cluster: &Cluster, healed_at: Duration) {
         let bound = self.compute_settling_bound();
         let check = |ignored_hosts: &_| {
+            cluster.kill_blocking_foreign_vms();
             check_drains_ended(cluster, ignored_hosts).map_err(|finding| (None, finding))
         };
         let set_all_draining = async |is_draining| {
