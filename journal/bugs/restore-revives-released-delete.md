@@ -13,3 +13,6 @@ Found by a model that wrote none of the code, testing restores on real processes
 
 **Tests.** `leader_writes_the_tombstone_that_an_earlier_release_omitted`; the case
 `recovery/restore_revives_released_delete`.
+
+**Limit.** If all replicas are lost before that write, only a backup that follows the delete knows of it. With one deleted record
+the write came 0.8 s after `/readyz`. After a restore 2 s or 5 s later a create of the id got 410, and after an immediate one 201.

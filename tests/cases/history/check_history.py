@@ -15,6 +15,8 @@ from pathlib import Path
 
 SECTOR, TEMPLATE_TAG = 512, 1
 INFINITY = float("inf")
+MIN_ATTEMPT_COUNT = 5  # A fault kind must have an effect once in a run with this many attempts.
+MAX_HISTORY_COUNT = 256  # If none of this many histories explains a lineage, that is a violation.
 STATE_RANKS = {"resuming": 0, "active": 1, "evicting": 1, "unreachable": 2, "idle": 3, "dead": 3}
 CRASH_FAULTS = {"crash_host", "crash_host_confirmed", "crash_host_empty_disk"}
 SILENCING_FAULTS = CRASH_FAULTS | set(
@@ -145,7 +147,15 @@ class Checker:
             checker.check_all()
         self.check_lists(checkers)
         self.check_hosts()
+        self.check_fault_effects()
         self.counts["sessions"] = sum(bool(it.observations) for it in checkers.values())
+
+    def check_fault_effects(self):
+        for kind in sorted({it["fault"] for it in self.events["attempt"]}):
+            effects = [it["has_effect"] for it in self.events["attempt"] if it["fault"] == kind]
+            self.counts[f"effective_{kind}"] = sum(effects)
+            if len(effects) >= MIN_ATTEMPT_COUNT and not any(effects):
+                self.report("fault_without_effect", None, f"{len(effects)} attempts of {kind}")
 
     def check_error_format(self, event):
         if event["status"] >= 300:
@@ -265,7 +275,8 @@ class SessionChecker:
         ]
         if revivals:
             self.report("restore_revived_deleted_session", revivals[0])
-        return [it for it in events if it["end"] < restore_start]
+        # A delete can take effect before the restore, and end after it.
+        return [it for it in events if it["start" if it.get("command") == "delete" else "end"] < restore_start]
 
     @staticmethod
     def get_rank(event):
@@ -725,11 +736,12 @@ class SessionChecker:
     def check_data(self):
         answers, unknown_writes, last = self.assign_lineages()
         # history[n] is the write with write_sequence n + 1, or the list of its candidates if it had no answer.
-        history, floor, previous_events = [], (0, None), []
+        # Such a write hides where a rollback forked, so `histories` yields each one that explains the lineages so far.
+        histories, floor, previous_events = [[]], (0, None), []
         for lineage in range(last + 1):
             events, unknown = answers[lineage], unknown_writes[lineage]
             if not events:
-                history = history + [unknown] * len(unknown) if lineage == 0 else history
+                histories = [[unknown] * len(unknown)] if lineage == 0 else histories
                 continue
             maxima = PrefixMaximum(events, lambda it: it["sequence"])
             for event in events:
@@ -747,14 +759,10 @@ class SessionChecker:
                 self.check_restored_writes(previous_events, events, first)
             previous_events = events
             early_count = sum(it["start"] < first_end for it in unknown)
-            attempts = []
-            for fork in range(
-                min(first, len(history)), max(-1, min(first - min(early_count, 6), len(history)) - 1), -1
-            ):
-                attempts.append(self.replay_lineage(history[:fork], events, unknown) + (fork,))
-                if not attempts[-1][0]:
-                    break
-            violations, history, read_count, fork = min(attempts, key=lambda it: len(it[0]))
+            min_fork = max(first - min(early_count, 6), min(first, floor[0]))
+            violations, histories, read_count = self.select_histories(
+                self.replay_forks(histories, (min_fork, first), events, unknown)
+            )
             self.counts["verified_reads"] += read_count
             self.counts["acknowledged_writes"] += sum(it["operation"] == "write" for it in events)
             for violation in violations[:2]:
@@ -762,6 +770,27 @@ class SessionChecker:
             floor = max(
                 (max(0, first - early_count), None), self.compute_saved_floor(lineage, events), key=lambda it: it[0]
             )
+
+    def replay_forks(self, histories, fork_bounds, events, unknown):
+        """Yield the result of replay_lineage for each distinct prefix whose length is within fork_bounds."""
+        seen_prefixes = set()
+        for history in itertools.islice(histories, MAX_HISTORY_COUNT):
+            min_fork, max_fork = (min(it, len(history)) for it in fork_bounds)
+            for fork in range(max_fork, min_fork - 1, -1):
+                if (key := tuple(map(id, history[:fork]))) not in seen_prefixes:
+                    seen_prefixes.add(key)
+                    yield self.replay_lineage(history[:fork], events, unknown)
+
+    @staticmethod
+    def select_histories(replays):
+        """Return the violations and the read count of the best replay, with its history and the other valid ones."""
+        best = None
+        for violations, history, read_count in replays:
+            if not violations:
+                return [], itertools.chain([history], (it[1] for it in replays if not it[0])), read_count
+            if not best or len(violations) < len(best[0]):
+                best = violations, [history], read_count
+        return best
 
     def check_restored_writes(self, previous_events, events, first_sequence):
         """If restores are the only faults, every VM survives, and a rollback loses no acknowledged write."""

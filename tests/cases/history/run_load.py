@@ -13,6 +13,7 @@ import multiprocessing
 import os
 import queue
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -64,6 +65,7 @@ PROCESS_FAULTS = [
     "crash_host",
     "crash_host_confirmed",
 ]
+VM_FAULTS = ("kill_vm", "stop_vm")
 DISK_FAULTS = ["crash_host_empty_disk", "empty_disk_live_vms", "old_host_disk", "damage_cache"]
 LINK_FAULTS = [
     "partition_host",
@@ -208,14 +210,18 @@ def stall_volume(node, seconds):
 
 
 def fill_volume(node, seconds):
+    """Return whether less than 1 MiB was free at any time."""
     assert node.data_directory.is_mount(), f"{node.data_directory} is not a volume"
     path, deadline = node.data_directory / "filler", time.monotonic() + seconds
+    was_full = False
     with open(path, "wb") as file:
         while time.monotonic() < deadline:
             with contextlib.suppress(OSError):
                 os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, shutil.disk_usage(path).free)
+            was_full |= shutil.disk_usage(path).free < MIB
             time.sleep(0.05)
     path.unlink()
+    return was_full
 
 
 class Recorder:
@@ -601,7 +607,18 @@ def run_slots(run, indexes):
 def list_vm_sessions(host):
     """Return {pid: session id} for the VM processes of host."""
     names = {pid: read_arguments(pid)[-1] for pid in host.list_vms()}
-    return {pid: name.split("@")[0].split("/")[-1] for pid, name in names.items() if "@" in name}
+    # The last argument is sandplane-vm-v1/HOST/CLUSTER/SESSION/VM/MEMORY/DISK.
+    return {pid: name.split("/")[3] for pid, name in names.items() if name.startswith("sandplane-vm-v1/")}
+
+
+def require_visible_vm(cluster):
+    """Fail unless list_vm_sessions finds a VM of the load. Two faults and two rules depend on it."""
+
+    def has_visible_vm():
+        session_ids = [it for host in cluster.hosts.values() for it in list_vm_sessions(host).values()]
+        return any(re.fullmatch(r"s\d+-\d+", it) for it in session_ids)
+
+    assert wait_until(has_visible_vm, 60, 0.2), "list_vm_sessions found no VM of the load for 60 s"
 
 
 def run_monitor(run):
@@ -644,6 +661,11 @@ class Injector:
         self.run, self.cluster, self.recorder = run, run.cluster, recorder
         self.rng = random.Random(f"{run.options.seed}-injector-{index}")
 
+    def record_attempt(self, kind, has_effect):
+        """Record whether a fault that can miss has had an effect, and return has_effect."""
+        self.recorder.record_event(kind="attempt", fault=kind, has_effect=bool(has_effect), start=time.monotonic())
+        return has_effect
+
     def select_duration(self):
         """Return a duration near one of the cluster's timeouts."""
         suspect, lease, lost = (self.run.settings[key] for key in ("suspect", "lease", "lost"))
@@ -675,6 +697,7 @@ class Injector:
             send_signal(pid, signal.SIGCONT)
 
     def disturb_links(self, proxies, mode, seconds):
+        assert proxies, f"no link was selected for mode {mode}"
         if self.run.options.drop_packets and mode != "reset":
             return self.drop_packets(proxies, mode, seconds)
         end_event = threading.Event()
@@ -728,7 +751,7 @@ class Injector:
             threading.Timer(self.rng.uniform(0, 6), send_change, ({"generation": host["generation"]},)).start()
             return send_change({"generation": host["generation"]})
 
-        wait_until(try_change, 200, 0.3)
+        self.record_attempt(command, wait_until(try_change, 200, 0.3))
 
     def inject_host_fault(self, kind, host, fault):
         cluster, rng, seconds = self.cluster, self.rng, self.select_duration()
@@ -739,7 +762,7 @@ class Injector:
             self.restart_node(host, delay, signal_number=signal.SIGKILL if kind == "kill_agent" else signal.SIGTERM)
         elif kind == "stop_agent":
             self.suspend_processes([host.process.pid], seconds)
-        elif kind in ("kill_vm", "stop_vm") and vms:
+        elif kind in VM_FAULTS and self.record_attempt(kind, vms):
             pid, fault["session"] = rng.choice(list(vms.items()))
             send_signal(pid, signal.SIGKILL) if kind == "kill_vm" else self.suspend_processes([pid], min(seconds, 16))
         elif kind == "crash_host":
@@ -750,7 +773,11 @@ class Injector:
             def confirm_loss():
                 return cluster.call_api("POST", f"hosts/{host.name}/confirm-lost", body, 2).status == 200
 
-            self.restart_node(host, 1, lambda: (host.crash_host(), wait_until(confirm_loss, 15, 0.3)))
+            def crash_and_confirm():
+                host.crash_host()
+                self.record_attempt(kind, wait_until(confirm_loss, 15, 0.3))
+
+            self.restart_node(host, 1, crash_and_confirm)
             threading.Timer(rng.uniform(0, 8), confirm_loss).start()
         elif kind == "crash_host_empty_disk":
             self.restart_node(host, 1, lambda: (host.crash_host(), host.erase_data()))
@@ -767,15 +794,20 @@ class Injector:
             self.restart_node(host, 0, lambda: (host.erase_data(), subprocess.run(argv, capture_output=True)))
             shutil.rmtree(copy_directory)
         elif kind == "damage_cache":
+            damaged_count = 0
             for path in [path for path in (host.data_directory / "cache").rglob("*") if path.is_file()]:
                 try:
                     with open(path, "r+b") as file:
                         file.seek(rng.randint(0, path.stat().st_size))
                         file.truncate() if rng.random() < 0.3 else file.write(rng.randbytes(5000))
+                    damaged_count += 1
                 except OSError:
                     pass
-        elif kind in VOLUME_FAULTS:
-            (stall_volume if kind == "stall_host_disk" else fill_volume)(host, min(seconds, 30))
+            self.record_attempt(kind, damaged_count)
+        elif kind == "stall_host_disk":
+            stall_volume(host, min(seconds, 30))
+        elif kind == "fill_host_disk":
+            self.record_attempt(kind, fill_volume(host, min(seconds, 30)))
         elif kind == "partition_host":
             self.disturb_links(host.proxies, "both", seconds)
         elif kind in ("block_replies", "block_requests", "reset_host_links", "delay_host_links"):
@@ -786,6 +818,8 @@ class Injector:
             self.disturb_links(
                 [host.store_proxy], rng.choice(["both", "replies", "requests", "reset"]), min(seconds, 16)
             )
+        else:
+            assert kind in VM_FAULTS, f"fault {kind} is not implemented"
 
     def inject_cluster_fault(self, kind, node):
         cluster, rng, seconds = self.cluster, self.rng, self.select_duration()
@@ -867,6 +901,7 @@ class Injector:
                 with open(path, "r+b") as file:
                     file.seek(offset)
                     file.truncate() if mode == "truncate" else file.write(bytes([data[offset] ^ 0xFF]))
+        self.record_attempt(kind, originals)
         if rng.random() < 0.5:
             self.request_verifications()
         time.sleep(rng.choice([0.5, 2, 6, 12]))
@@ -878,13 +913,17 @@ class Injector:
             self.run.repaired_paths.add(path)
 
     def request_verifications(self):
+        statuses = set()
         for session in self.cluster.call_api("GET", "sessions?limit=1000", None, 2).json.get("sessions", []):
             if session["saved_snapshot"] and self.rng.random() < 0.7:
-                self.cluster.call_api("POST", f"sessions/{session['id']}/verify", {}, 0.3)
+                statuses.add(self.cluster.call_api("POST", f"sessions/{session['id']}/verify", {}, 0.3).status)
+        # A verification continues after its request has timed out, with status 0.
+        self.record_attempt("request_verification", any(it < 300 for it in statuses))
         if self.rng.random() < 0.3:
             self.cluster.call_api("POST", "templates/base/report-damage", {}, 1)
 
     def set_latency(self, proxies, round_trips):
+        assert {type(it) for it in proxies} == {LatencyProxy}, f"{proxies} cannot add latency"
         latency = self.rng.choice(round_trips) / 2
         for proxy in proxies:
             proxy.latency = latency
@@ -910,7 +949,7 @@ class Injector:
         """Take a backup, and restore it or, with --older-backups, any earlier one."""
         cluster, run = self.cluster, self.run
         path = cluster.directory / f"backup-{len(run.backups)}"
-        if cluster.run_cli("fleet", "backup", path).returncode:
+        if not self.record_attempt("restore_backup", cluster.run_cli("fleet", "backup", path).returncode == 0):
             return
         run.backups.append(path)
         time.sleep(self.rng.uniform(3, 14))
@@ -969,9 +1008,10 @@ class Injector:
         elif kind == "request_verification":
             self.request_verifications()
         elif kind == "corrupt_store_reads":
-            host.store_proxy.is_corrupting = True
+            previous_count, host.store_proxy.is_corrupting = host.store_proxy.corrupted_count, True
             time.sleep(self.rng.uniform(1, 8))
             host.store_proxy.is_corrupting = False
+            self.record_attempt(kind, host.store_proxy.corrupted_count > previous_count)
         elif kind == "slow_host_links":
             fault["node"] = host.name
             self.set_latency(host.proxies, [0.2, 0.8, 1.5, self.run.settings["lease"] * 0.35])
@@ -1018,6 +1058,9 @@ class Injector:
                 self.inject_host_fault(kind, node, fault) if node is host else self.inject_cluster_fault(kind, node)
             finally:
                 self.run.node_locks[node.name].release()
+            # A recorded fault excuses failed requests.
+            if kind in VM_FAULTS and "session" not in fault:
+                continue
             self.recorder.record_event(kind="fault", end=time.monotonic(), **fault)
 
 
@@ -1100,10 +1143,13 @@ def run_load(options):
     )
     deadline = time.monotonic() + options.seconds
     try:
+        visibility_task = start_task(require_visible_vm, run.cluster)
         injections = list(enumerate(PROFILES[options.profile]))
         for error in filter(
             None, map_concurrently(lambda it: Injector(run, recorder, it[0]).inject_faults(it[1], deadline), injections)
         ):
+            raise error
+        if error := visibility_task.result():
             raise error
         audit_cluster(run, recorder, processes)
     finally:
