@@ -18,6 +18,15 @@ impl VmSize {
     pub const MAX_BYTES: u64 = 1 << 40;
     /// 2 GiB of memory and a 10 GiB disk.
     pub const DEFAULT: Self = Self { memory_bytes: 2 << 30, disk_bytes: 10 << 30 };
+
+    /// Returns the total of both sizes, limited to `u64::MAX` for each device.
+    #[must_use]
+    pub fn saturating_add(self, other: Self) -> Self {
+        Self {
+            memory_bytes: self.memory_bytes.saturating_add(other.memory_bytes),
+            disk_bytes: self.disk_bytes.saturating_add(other.disk_bytes),
+        }
+    }
 }
 
 /// Limits on the VMs placed on one host.

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use sandplane_lifecycle::{
     AssignmentUpdate, HostLease, HostView, Instant, Intent, LogIndex, Observation, SessionId,
-    Timeouts, VmId, VmKey, VmMachine,
+    Timeouts, VmId, VmKey, VmMachine, VmSize,
 };
 use sandplane_protocol::RequestLimit;
 use sandplane_protocol::node::HostIdentity;
@@ -80,6 +80,8 @@ pub(crate) struct VmSlot {
     pub(crate) assigned_index: Mutex<LogIndex>,
     /// Whether a report of it was committed under a lease while it had no assignment.
     pub(crate) is_reported: AtomicBool,
+    /// The VM's size, if an earlier agent created it and its process was found.
+    pub(crate) found_size: OnceLock<VmSize>,
     /// Set before the machine observes that the VM is alive.
     pub(crate) vm: Mutex<Option<Arc<dyn Vm>>>,
     /// Alive while the VM may lack a page.
@@ -226,6 +228,7 @@ impl Host {
             key,
             assigned_index: Mutex::default(),
             is_reported: AtomicBool::new(false),
+            found_size: OnceLock::new(),
             vm: Mutex::new(None),
             paging: Mutex::default(),
             unrepairable_pages: Mutex::default(),

@@ -68,6 +68,8 @@ pub(super) struct Version4SessionFields {
 pub(super) struct Version4HostFields {
     /// `None` until the current incarnation has sent one.
     pub(super) inventory: Option<VmInventory>,
+    /// Whether it takes no VM before its inventory, because it may have VMs without an assignment.
+    pub(super) awaits_inventory: bool,
     /// The generation that the latest claimed drain began, and the id of its request.
     pub(super) drain_claim: Option<(Generation, CallId)>,
     /// Whether an assignment was removed that the current incarnation may still follow.

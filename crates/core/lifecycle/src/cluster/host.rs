@@ -249,16 +249,19 @@ impl Host {
 
     pub(super) fn has_capacity_for(&self, size: VmSize) -> bool {
         let (vm_count, used) = self.compute_usage();
+        let required = used.saturating_add(size);
         self.state() == HostState::Ready
+            && !self.version4.awaits_inventory
             && vm_count < u64::from(self.capacity.max_vms)
-            && used.memory_bytes + size.memory_bytes <= self.capacity.memory_bytes
-            && used.disk_bytes + size.disk_bytes <= self.capacity.disk_bytes
+            && required.memory_bytes <= self.capacity.memory_bytes
+            && required.disk_bytes <= self.capacity.disk_bytes
     }
 
     /// Returns the number and total size of the VMs that occupy the host.
     ///
     /// A [lost](Self::is_vm_lost) VM keeps its assignment, in case it is found. It takes no capacity,
-    /// or a host that returns with an empty disk could stay full for ever.
+    /// or a host that returns with an empty disk could stay full for ever. A VM that has received its
+    /// assignment since the inventory counts twice, until the next inventory.
     fn compute_usage(&self) -> (u64, VmSize) {
         let (mut vm_count, mut used) = (self.assignments.len() as u64, self.used);
         for (incarnation, _) in self.leases().filter(|(_, lease)| lease.state == LeaseState::Lost) {
@@ -273,7 +276,9 @@ impl Host {
                 used.disk_bytes -= lost.size.disk_bytes;
             }
         }
-        (vm_count, used)
+        let inventory = self.get_inventory().unwrap_or_default();
+        let used = inventory.unassigned_size.map_or(used, |size| used.saturating_add(size));
+        (vm_count + u64::from(inventory.unassigned_count), used)
     }
 
     /// Returns what it has in use and free, or `None` if it accepts no VM.

@@ -59,6 +59,12 @@ impl Transaction<'_> {
             restore_count: 0,
             version4: Version4HostFields {
                 counts_unreported_vms: self.has_version4_rules(),
+                // A restore forgets every assignment, and the hosts that joined after the backup.
+                awaits_inventory: self.has_version4_rules()
+                    && previous.map_or(self.state.counter_floor > 0, |it| {
+                        it.expects_unassigned_vms()
+                            || self.state.is_incarnation_before_restore(it.incarnation)
+                    }),
                 ..Version4HostFields::default()
             },
             health: HostHealth::Healthy,

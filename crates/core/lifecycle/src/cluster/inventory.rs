@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::transaction::Transaction;
 use super::{ClusterState, Host, LeaseState, Refusal};
-use crate::{HostId, Incarnation, LogIndex};
+use crate::{HostId, Incarnation, LogIndex, VmSize};
 
 /// One incarnation's summary of its VMs that have no assignment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub struct VmInventory {
     pub sequence: u64,
     /// Number of those VMs whose process may exist, including those of other clusters.
     pub unassigned_count: u32,
+    /// Total size of those whose process was found, if there is one.
+    pub unassigned_size: Option<VmSize>,
     /// The index up to which the agent had applied its assignments, unless `unassigned_count` is 0.
     pub applied_index: LogIndex,
     /// Whether the report of each is committed, so that each is adopted, awaited or kept.
@@ -29,6 +31,13 @@ impl Host {
     /// Returns the current incarnation's latest inventory.
     pub fn get_inventory(&self) -> Option<VmInventory> {
         self.version4.inventory
+    }
+
+    /// Returns whether its next incarnation is expected to find a VM without an assignment.
+    pub(super) fn expects_unassigned_vms(&self) -> bool {
+        self.version4.awaits_inventory
+            || self.is_fenced()
+            || self.get_inventory().is_some_and(|inventory| inventory.unassigned_count > 0)
     }
 
     /// Returns whether the current incarnation has said that each of its VMs has an assignment.
@@ -62,6 +71,7 @@ impl Transaction<'_> {
         if host.get_inventory().is_none_or(|recorded| recorded.sequence < inventory.sequence) {
             self.update_host(id, |host| {
                 host.version4.inventory = Some(inventory);
+                host.version4.awaits_inventory = false;
                 host.version4.upgraded_incarnation.take_if(|it| *it == incarnation);
             });
             if inventory.is_shutting_down {

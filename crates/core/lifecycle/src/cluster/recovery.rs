@@ -97,7 +97,10 @@ impl ClusterState {
         self.version4.backup_store_id = self.store_id();
         for id in self.hosts.clone().keys() {
             let host = self.hosts.get_mut(id).expect("the key is from this map");
+            let previous_availability = host.get_availability();
             Arc::make_mut(host).version4.inventory = None;
+            let availability = host.get_availability();
+            self.index_host(id, Some(previous_availability), availability);
         }
     }
 

@@ -30,7 +30,8 @@ pub enum RulesVersion {
     /// - A restore raises every counter of a session, takes its parameters from the adopted VM, and
     ///   allows no rollback before the hosts have reported their VMs.
     /// - Nothing starts, runs or is retired after a host has shown that committed commands are lost.
-    /// - The VMs of a lost host take capacity until its next agent reports them absent.
+    /// - The VMs of a lost host take capacity until its next agent reports them absent. So do
+    ///   VMs without an assignment.
     /// - A failed restore marks its host only once another host has completed it.
     /// - Retired VMs do not keep a restore from moving, and a resume without a host unpins it.
     Version4,

@@ -73,7 +73,10 @@ impl Transaction<'_> {
         if result == SearchResult::Deleted && !is_bug_planted("r14_restore_ignores_tombstones") {
             record_coverage("delete_after_backup_recovered");
             self.store_session(session);
-            return self.delete(id, None).expect("the session exists, and no epoch is expected");
+            self.delete(id, None).expect("the session exists, and no epoch is expected");
+            let mut session = self.state.copy_record(id).expect("a delete keeps the record");
+            self.clear_delete_epoch(&mut session);
+            return self.store_session(session);
         }
         let manifest = match &result {
             SearchResult::Manifest(it) if validate_size(it.found.size).is_ok() => Some(it),

@@ -143,8 +143,8 @@ impl Transaction<'_> {
     }
 
     pub(super) fn delete(&mut self, id: &SessionId, epoch: Option<Epoch>) -> Result<(), Refusal> {
-        self.update_session(id, |_, session| {
-            if let Some(epoch) = epoch.filter(|&epoch| Some(epoch) != session.deleted_at_epoch) {
+        self.update_session(id, |transaction, session| {
+            if let Some(epoch) = epoch.filter(|&it| !transaction.is_repeated_delete(session, it)) {
                 session.check_epoch(epoch)?;
             }
             if session.deleted_at_epoch.is_some() && !session.has_epoch_alarm() {

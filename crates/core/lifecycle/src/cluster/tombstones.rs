@@ -26,6 +26,9 @@ pub(super) struct Removals {
     pub(super) max_epoch: Epoch,
 }
 
+/// The `deleted_at_epoch` of a record whose delete is known only from a tombstone, which has no epoch.
+const UNKNOWN_DELETE_EPOCH: Epoch = Epoch(0);
+
 impl Session {
     /// Returns the wall time in milliseconds at which the retention of its record began.
     pub fn get_removable_since(&self) -> Option<i64> {
@@ -104,6 +107,21 @@ impl Transaction<'_> {
         self.state.removals.last_index = Some(self.index());
     }
 
+    /// Notes that the delete of `session` is known only from its tombstone.
+    pub(super) fn clear_delete_epoch(&self, session: &mut Session) {
+        if self.has_version4_rules() {
+            session.deleted_at_epoch = Some(UNKNOWN_DELETE_EPOCH);
+        }
+    }
+
+    /// Returns whether a delete that names `epoch` may repeat the one that deleted `session`.
+    pub(super) fn is_repeated_delete(&self, session: &Session, epoch: Epoch) -> bool {
+        match session.deleted_at_epoch {
+            Some(UNKNOWN_DELETE_EPOCH) if self.has_version4_rules() => epoch <= session.epoch,
+            deleted_at_epoch => deleted_at_epoch == Some(epoch),
+        }
+    }
+
     fn get_removable_record(&self, id: &SessionId) -> Option<Session> {
         self.state.copy_record(id).filter(|session| self.state.is_record_removable(session))
     }
@@ -161,6 +179,7 @@ impl Transaction<'_> {
         if has_tombstone {
             (session.deleted_at_epoch, session.first_epoch) =
                 (Some(session.epoch), Epoch::default());
+            self.clear_delete_epoch(&mut session);
         }
         self.store_session(session);
         Ok(())

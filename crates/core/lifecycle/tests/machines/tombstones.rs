@@ -136,3 +136,53 @@ fn host_adds_a_limited_number_of_retired_vms() {
     (2..200).for_each(|vm| report_unassigned(&mut fixture, "s", vm, VmContents::Disposable));
     assert_eq!(fixture.get_session().assignments().count(), 128);
 }
+
+#[test]
+fn repeated_delete_may_name_its_epoch_after_the_removed_record_returns() {
+    let mut fixture = Fixture::with_active_session();
+    let index = remove_session(&mut fixture);
+    fixture.commit(create_lookup(index, true));
+    let create_delete = |epoch| Command::Delete(get_session_id(), Some(Epoch(epoch)));
+    fixture.assert_no_effect(create_delete(1)).unwrap();
+    fixture.assert_no_effect(create_delete(3)).unwrap_err();
+}
+
+/// Returns whether host `a` takes a VM, while host `b` is lost.
+fn is_creation_accepted(fixture: &Fixture) -> bool {
+    let creation = Command::CreateUnusedSession(create_request("new"), fixture.index);
+    let outcome = fixture.state.clone().apply(TERM, fixture.index.next(), creation).0;
+    assert!(matches!(outcome, Ok(_) | Err(Refusal::NoCapacity)), "{outcome:?}");
+    outcome.is_ok()
+}
+
+#[test]
+fn vms_of_removed_records_take_the_capacity_of_a_returning_host() {
+    let mut fixture = Fixture::with_active_session();
+    for host in ["a", "b"] {
+        fixture.degrade_lease(host, LeaseState::Lost);
+    }
+    fixture.commit(Command::Delete(get_session_id(), None));
+    fixture.commit(Command::RemoveRecords(vec![get_session_id()]));
+    for _ in 0..2 {
+        fixture.commit(fixture.create_registration("a"));
+        assert!(!is_creation_accepted(&fixture), "the agent has sent no inventory");
+    }
+    let create_size = |memory_bytes, disk_bytes| Some(VmSize { memory_bytes, disk_bytes });
+    let cases = [
+        (2, None, false),
+        (1, create_size(7 << 30, 4096), false),
+        (1, create_size(4096, u64::MAX), false),
+        (1, Some(VmSize::DEFAULT), true),
+    ];
+    for (sequence, (unassigned_count, unassigned_size, expected)) in (1..).zip(cases) {
+        let inventory =
+            VmInventory { sequence, unassigned_count, unassigned_size, ..VmInventory::default() };
+        fixture.report_inventory("a", inventory);
+        assert_eq!(is_creation_accepted(&fixture), expected, "{inventory:?}");
+    }
+    fixture.commit(fixture.create_registration("a"));
+    assert!(!is_creation_accepted(&fixture), "the previous agent had a VM without an assignment");
+    fixture.report_inventory("a", VmInventory { sequence: 1, ..VmInventory::default() });
+    fixture.commit(fixture.create_registration("a"));
+    assert!(is_creation_accepted(&fixture), "each VM of the previous agent had an assignment");
+}

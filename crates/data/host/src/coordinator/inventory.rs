@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use sandplane_lifecycle::{VmContents, VmEvent, VmReport};
+use sandplane_lifecycle::{VmContents, VmEvent, VmReport, VmSize};
 
 use crate::host::{Host, HostState};
 
@@ -10,17 +10,18 @@ use crate::host::{Host, HostState};
 /// ever will.
 pub(crate) fn update_inventory(host: &Host) -> bool {
     let state = host.state.lock();
-    let mut unassigned_count = state.foreign_vms.len() as u32;
-    let (mut is_reported, mut may_change) = (true, unassigned_count > 0);
+    let mut sizes: Vec<Option<VmSize>> = state.foreign_vms.values().copied().collect();
+    let (mut is_reported, mut may_change) = (true, !sizes.is_empty());
     for slot in state.vms.values() {
         let machine = slot.machine.lock();
         may_change |= machine.assignment().is_none();
         if machine.is_unassigned() {
-            unassigned_count += 1;
+            sizes.push(slot.found_size.get().copied());
             is_reported &= slot.is_reported.load(Ordering::Relaxed);
         }
     }
-    host.link.set_inventory(unassigned_count, is_reported, state.applied_index);
+    let total_size = sizes.iter().flatten().copied().reduce(VmSize::saturating_add);
+    host.link.set_inventory(sizes.len() as u32, total_size, is_reported, state.applied_index);
     may_change
 }
 

@@ -273,6 +273,7 @@ async fn find_vm(host: &Arc<Host>, slot: &Arc<VmSlot>) -> Result<Observation, Vm
     }
     match host.driver.find_vm(&slot.key).await? {
         VmLookup::Alive(vm) => {
+            slot.found_size.get_or_init(|| vm.geometry().size);
             slot.machine.lock().observe(Observation::Located, host.runtime.now());
             host.changed_vms.insert(&slot.key);
             let is_frozen = vm.is_frozen().await?;

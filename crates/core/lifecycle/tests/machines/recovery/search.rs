@@ -173,6 +173,7 @@ fn session_with_a_tombstone_stays_deleted() {
     assert_eq!((session.dead_reason(), session.saved()), (Some(DeadReason::Deleted), None));
     assert!(session.spec().metadata.is_empty());
     assert_eq!(fixture.report_unassigned("a", 1, WRITTEN), Some(Intent::Retire));
+    fixture.assert_no_effect(Command::Delete(get_session_id(), Some(Epoch(1)))).unwrap();
 
     let mut fixture = Fixture::with_template_session();
     let recover = || fixture.recover_with(Some(SearchResult::Deleted));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use sandplane_lifecycle::{LogIndex, VmInventory};
+use sandplane_lifecycle::{LogIndex, VmInventory, VmSize};
 use sandplane_protocol::host_stream::HostRequest;
 use sandplane_protocol::node::Fenced;
 use sandplane_testpoint::is_bug_planted;
@@ -12,11 +12,23 @@ use super::reports::{call_until_committed, create_report_policy};
 
 impl CoordinatorLink {
     /// Sets the fields of [`VmInventory`]. The host is not `drained` before the first call.
-    pub fn set_inventory(&self, unassigned_count: u32, is_reported: bool, applied_index: LogIndex) {
+    pub fn set_inventory(
+        &self,
+        unassigned_count: u32,
+        unassigned_size: Option<VmSize>,
+        is_reported: bool,
+        applied_index: LogIndex,
+    ) {
         // Without an unassigned VM the index is unused, and its changes need no commit.
         let applied_index = if unassigned_count == 0 { LogIndex::default() } else { applied_index };
         let current = &mut self.state.lock().inventory;
-        let inventory = VmInventory { unassigned_count, applied_index, is_reported, ..*current };
+        let inventory = VmInventory {
+            unassigned_count,
+            unassigned_size,
+            applied_index,
+            is_reported,
+            ..*current
+        };
         if current.sequence == 0 || *current != inventory {
             *current = VmInventory { sequence: current.sequence + 1, ..inventory };
             self.inventory_signal.notify_one();
