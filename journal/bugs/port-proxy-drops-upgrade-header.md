@@ -6,6 +6,6 @@
 
 **Cause:** Each hop kept the header only in a 101.
 
-**Fix:** It is kept in a 426 too.
+**Fix:** It is kept in a 426 too, with all of its lines; the first fix kept only one.
 
 **Test:** `response_that_requires_an_upgrade_names_its_protocol`, and the case `e2b/port_proxy_drops_upgrade_header`.

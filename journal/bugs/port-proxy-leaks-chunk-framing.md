@@ -7,6 +7,11 @@
 **Cause:** The check of [port-proxy-alters-responses.md](port-proxy-alters-responses.md) accepted any sequence of the two codings. hyper decodes one
 `chunked`, and only as the last token.
 
-**Fix:** Such a response gives 502.
+**Fix:** A response whose `chunked` is not the last token gives 502.
+
+**Failed attempt:** The first fix also refused `chunked, chunked`. Another model that wrote none of the code showed that this broke a server
+which repeats the header line and encodes once: hyper joins the lines, so the next hop cannot tell the two apart. That form works in 9804ebf,
+and RFC 9112 forbids encoding twice, so it is accepted again (`e2b/repeated_chunked_header_gives_bad_gateway`). A body that really is
+encoded twice is decoded once, and that row left the case.
 
 **Test:** `transfer_coding_that_no_hop_decodes_is_refused`, and the case `e2b/port_proxy_leaks_chunk_framing`.

@@ -56,32 +56,30 @@ fn check_transfer_codings(headers: &HeaderMap) -> Result<(), String> {
             coding.escape_ascii()
         )),
         None if has_undecoded_chunks(headers) => {
-            Err("chunked must be the last transfer coding, and occur once".to_owned())
+            Err("chunked must be the last transfer coding".to_owned())
         }
         None => Ok(()),
     }
 }
 
-/// hyper decodes `chunked` once, and only if it ends the last line. A proxy that repeats the line does
-/// not encode again.
+/// hyper decodes `chunked` only if it is the last token. No sender may apply it twice, so a repeat is one
+/// of the header alone.
 fn has_undecoded_chunks(headers: &HeaderMap) -> bool {
     let is_chunked = |token: &[u8]| token.trim_ascii().eq_ignore_ascii_case(b"chunked");
-    let mut is_encoded = false;
-    headers.get_all(header::TRANSFER_ENCODING).iter().any(|line| {
-        let mut tokens = line.as_bytes().rsplit(|&it| it == b',');
-        let was_encoded = std::mem::replace(&mut is_encoded, tokens.next().is_some_and(is_chunked));
-        tokens.any(is_chunked) || (was_encoded && !is_encoded)
-    })
+    let last_line = headers.get_all(header::TRANSFER_ENCODING).iter().next_back();
+    let last_token = last_line.and_then(|line| line.as_bytes().rsplit(|&it| it == b',').next());
+    list_tokens(headers, header::TRANSFER_ENCODING).any(is_chunked)
+        && !last_token.is_some_and(is_chunked)
 }
 
 fn remove_hop_by_hop_headers(headers: &mut HeaderMap, is_upgrade: bool) {
-    let protocol = headers.remove(header::UPGRADE).filter(|_| is_upgrade);
     for name in HOP_BY_HOP_HEADERS {
         headers.remove(name);
     }
-    if let Some(protocol) = protocol {
+    if is_upgrade && headers.contains_key(header::UPGRADE) {
         headers.insert(header::CONNECTION, HeaderValue::from_static("Upgrade"));
-        headers.insert(header::UPGRADE, protocol);
+    } else {
+        headers.remove(header::UPGRADE);
     }
 }
 
@@ -155,6 +153,8 @@ pub fn preserve_missing_length(response: Response) -> Response {
 
 #[cfg(test)]
 mod tests {
+    use axum::response::AppendHeaders;
+
     use super::*;
 
     #[test]
@@ -177,8 +177,10 @@ mod tests {
     #[test]
     fn response_that_requires_an_upgrade_names_its_protocol() {
         for (status, is_kept) in [(StatusCode::UPGRADE_REQUIRED, true), (StatusCode::OK, false)] {
-            let response = rewrite_response((status, [("upgrade", "websocket")]).into_response());
-            assert_eq!(response.headers().contains_key("upgrade"), is_kept, "{status}");
+            let headers = AppendHeaders([("upgrade", "websocket"), ("upgrade", "h2c")]);
+            let response = rewrite_response((status, headers).into_response());
+            let count = response.headers().get_all("upgrade").iter().count();
+            assert_eq!(count, if is_kept { 2 } else { 0 }, "{status}");
         }
     }
 
@@ -190,9 +192,9 @@ mod tests {
 
     #[test]
     fn transfer_coding_that_no_hop_decodes_is_refused() {
-        let refused_values =
-            ["gzip, chunked", "gzip", "chunked, identity", "chunked,", "chunked, chunked"];
-        let accepted_values = ["Chunked", "identity", "identity, chunked"].map(|it| (it, 200));
+        let refused_values = ["gzip, chunked", "gzip", "chunked, identity", "chunked,"];
+        let accepted_values =
+            ["Chunked", "identity", "identity, chunked", "chunked, chunked"].map(|it| (it, 200));
         for (value, expected_status) in
             refused_values.map(|it| (it, 502)).into_iter().chain(accepted_values)
         {

@@ -15,6 +15,7 @@
 mod account;
 mod connect;
 mod connection;
+mod early_response;
 mod environment;
 mod error;
 mod files;

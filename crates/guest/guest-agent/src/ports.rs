@@ -12,6 +12,7 @@ use http::{HeaderValue, header};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 
+use crate::early_response::UploadProgress;
 use crate::error::{AgentError, Code, reject_argument};
 use crate::request_body::ForwardedBody;
 use crate::server_stream::ServerStream;
@@ -47,7 +48,9 @@ fn split_port(target: &str) -> Option<(u16, &str)> {
 }
 
 async fn exchange_request(port: u16, request: Request) -> io::Result<Response> {
-    let mut request = request.map(ForwardedBody);
+    let (parts, body) = request.into_parts();
+    let (body, progress) = UploadProgress::observe_body(body);
+    let mut request = Request::from_parts(parts, ForwardedBody(body));
     // A server that binds `localhost` may get either address.
     let stream = match TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await {
         Err(error) => TcpStream::connect((Ipv6Addr::LOCALHOST, port)).await.or(Err(error))?,
@@ -74,5 +77,5 @@ async fn exchange_request(port: u16, request: Request) -> io::Result<Response> {
     if let Some(tunnel) = tunnel {
         tunnel.start_if_accepted(&mut response)?;
     }
-    Ok(response)
+    Ok(progress.delay_completion(response).await)
 }

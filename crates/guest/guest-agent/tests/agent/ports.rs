@@ -161,3 +161,33 @@ async fn response_that_precedes_the_end_of_its_request_is_forwarded() {
     // An unread body would reset the caller's connection, and the response with it.
     assert_eq!(result, Ok(()));
 }
+
+#[tokio::test]
+async fn early_success_is_incomplete_until_its_request_has_been_forwarded() {
+    for response in ["content-length: 0\r\n\r\n", "content-length: 2\r\n\r\nok"] {
+        let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let path = format!("/ports/{}/", server.local_addr().unwrap().port());
+        let request = http::Request::post(path).header("content-length", 1);
+        let (sender, chunks) = futures::channel::mpsc::unbounded::<Result<_, Infallible>>();
+        let agent = TestAgent::new();
+        let is_sent = std::cell::Cell::new(false);
+        let exchange = async {
+            let (status, _) = agent.send_request(request, Body::from_stream(chunks)).await;
+            (status.as_u16(), is_sent.get())
+        };
+        let answer = async {
+            let (mut connection, _) = server.accept().await.unwrap();
+            read_head(&mut connection).await;
+            connection
+                .write_all(format!("HTTP/1.1 202 OK\r\n{response}").as_bytes())
+                .await
+                .unwrap();
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+            is_sent.set(true);
+            sender.unbounded_send(Ok("B")).unwrap();
+            sender.close_channel();
+            connection.read_u8().await.unwrap()
+        };
+        assert_eq!(futures::join!(exchange, answer), ((202, true), b'B'));
+    }
+}
