@@ -62,14 +62,13 @@ fn check_transfer_codings(headers: &HeaderMap) -> Result<(), String> {
     }
 }
 
-/// hyper decodes `chunked` only if it is the last token. No sender may apply it twice, so a repeat is one
-/// of the header alone.
+/// hyper decodes `chunked` only if it is the last token, and otherwise appends its own. No sender may
+/// apply it twice, so an adjacent repeat is one of the header alone.
 fn has_undecoded_chunks(headers: &HeaderMap) -> bool {
     let is_chunked = |token: &[u8]| token.trim_ascii().eq_ignore_ascii_case(b"chunked");
-    let last_line = headers.get_all(header::TRANSFER_ENCODING).iter().next_back();
-    let last_token = last_line.and_then(|line| line.as_bytes().rsplit(|&it| it == b',').next());
-    list_tokens(headers, header::TRANSFER_ENCODING).any(is_chunked)
-        && !last_token.is_some_and(is_chunked)
+    let lines = headers.get_all(header::TRANSFER_ENCODING).into_iter();
+    let tokens = lines.flat_map(|line| line.as_bytes().split(|&it| it == b','));
+    !tokens.skip_while(|it| !is_chunked(it)).all(is_chunked)
 }
 
 fn remove_hop_by_hop_headers(headers: &mut HeaderMap, is_upgrade: bool) {
@@ -192,7 +191,8 @@ mod tests {
 
     #[test]
     fn transfer_coding_that_no_hop_decodes_is_refused() {
-        let refused_values = ["gzip, chunked", "gzip", "chunked, identity", "chunked,"];
+        let refused_values =
+            ["gzip, chunked", "gzip", "chunked, identity", "chunked,", "chunked,, chunked"];
         let accepted_values =
             ["Chunked", "identity", "identity, chunked", "chunked, chunked"].map(|it| (it, 200));
         for (value, expected_status) in
