@@ -153,6 +153,8 @@ pub(crate) struct StoreState {
     pub(crate) denied_writers: BTreeSet<usize>,
     /// Every PUT of at least this many bytes fails.
     pub(crate) min_failing_put_length: Option<usize>,
+    /// For each machine's index, the true times at which a read of a damaged object began or ended.
+    damaged_read_times: BTreeMap<usize, Vec<Duration>>,
     /// Outbound and inbound link of each machine.
     interfaces: BTreeMap<usize, [Link; 2]>,
 }
@@ -169,6 +171,7 @@ impl SimStore {
             corrupt_readers: BTreeSet::new(),
             denied_writers: BTreeSet::new(),
             min_failing_put_length: None,
+            damaged_read_times: BTreeMap::new(),
             interfaces: BTreeMap::new(),
         };
         Ok(Self(Arc::new(StoreCore {
@@ -263,6 +266,19 @@ impl SimStore {
     /// Returns the present damage of the object `key`.
     pub fn get_damage(&self, key: &str) -> Option<ObjectDamage> {
         self.0.damage.lock().get(key).copied()
+    }
+
+    /// Returns the true times, in ascending order, at which a read of a damaged object by `machine`
+    /// began or ended.
+    pub fn list_damaged_read_times(&self, machine: &Machine) -> Vec<Duration> {
+        self.0.state.lock().damaged_read_times.get(&machine.0.index).cloned().unwrap_or_default()
+    }
+
+    pub(crate) fn record_read_if_damaged(&self, machine: &Machine, key: &str) {
+        if self.get_damage(key).is_some() {
+            let now = Duration::from_nanos(self.0.executor.now_nanos());
+            self.0.state.lock().damaged_read_times.entry(machine.0.index).or_default().push(now);
+        }
     }
 
     /// Returns what a read of `range` would return if the object `key` had `damage`.

@@ -187,6 +187,7 @@ impl ObjectStore for StoreClient {
         range: Option<Range<u64>>,
     ) -> Result<ObjectBody, StoreError> {
         let connection = self.admit(RequestKind::Read, key).await?;
+        self.store.record_read_if_damaged(&self.machine, key);
         let is_ranged = range.is_some();
         let (object, range) = match self.store.find_range(key, range, self.store.get_damage(key)) {
             Ok(found) => found,
@@ -198,9 +199,10 @@ impl ObjectStore for StoreClient {
         let (kind, data) = (RequestKind::Read, object.slice(range.clone()));
         let cost = self.compute_cost(&StoreTransfer { kind, key, object: &object, range });
         self.store.0.executor.sleep(cost.delay).await;
-        let client = self.clone();
+        let (client, key) = (self.clone(), key.to_owned());
         Ok(Box::pin(async move {
             client.transfer([&client.inbound, client.store.0.model.download_link()], cost).await?;
+            client.store.record_read_if_damaged(&client.machine, &key);
             connection.release();
             Ok(client.damage_read(data, is_ranged))
         }))

@@ -1,6 +1,6 @@
 //! The checks of P4 that follow the faults: every session settles, and nothing leaks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sandplane_lifecycle::{DeadReason, HostId, HostState, Session, SessionId, SessionState, VmKey};
@@ -13,6 +13,8 @@ use crate::monitor::{
 use crate::{Cluster, ClusterConfig, Node};
 
 pub(crate) type CheckResult = Result<(), (Option<SessionId>, Finding)>;
+/// The sessions that a check omits, each with the host of its VM.
+pub(crate) type IgnoredSessions = BTreeMap<SessionId, HostId>;
 
 /// Returns the time after the end of all faults within which every session settles.
 ///
@@ -126,16 +128,16 @@ impl Cluster {
     }
 
     pub(crate) fn check_all_settled(&self) -> CheckResult {
-        self.check_settled_except(&BTreeSet::new())
+        self.check_settled_except(&IgnoredSessions::new())
     }
 
-    /// Checks all nodes, and the sessions that are not on one of `ignored_hosts`.
-    pub(crate) fn check_settled_except(&self, ignored_hosts: &BTreeSet<HostId>) -> CheckResult {
+    /// Checks all nodes, and the sessions that are not in `ignored_sessions`.
+    pub(crate) fn check_settled_except(&self, ignored_sessions: &IgnoredSessions) -> CheckResult {
         self.check_nodes_ready().map_err(|finding| (None, finding))?;
         let committed = self.monitor().get_committed_state();
         let mut records = committed
             .list_sessions(None, None, None)
-            .filter(|record| record.host().is_none_or(|host| !ignored_hosts.contains(host)));
+            .filter(|record| !ignored_sessions.contains_key(record.id()));
         records.try_for_each(|record| self.check_session_settled(record.id()))
     }
 

@@ -1,6 +1,5 @@
 //! The phase that checks that every drain ends.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -8,6 +7,7 @@ use sandplane_lifecycle::{HostId, HostState};
 
 use super::Plan;
 use crate::monitor::{Finding, require};
+use crate::settling::IgnoredSessions;
 use crate::{Cluster, FaultKind};
 
 impl Plan {
@@ -15,9 +15,9 @@ impl Plan {
     /// hosts that an operator drained. No client has accepted the pending rollbacks yet.
     pub(super) async fn finish_drains(&self, cluster: &Cluster, healed_at: Duration) {
         let bound = self.compute_settling_bound();
-        let check = |ignored_hosts: &_| {
+        let check = |ignored_sessions: &_| {
             cluster.kill_blocking_foreign_vms();
-            check_drains_ended(cluster, ignored_hosts).map_err(|finding| (None, finding))
+            check_drains_ended(cluster, ignored_sessions).map_err(|finding| (None, finding))
         };
         let set_all_draining = async |is_draining| {
             let hosts = 1..=self.cluster.host_count;
@@ -37,10 +37,20 @@ impl Plan {
     }
 }
 
-fn check_drains_ended(cluster: &Cluster, ignored_hosts: &BTreeSet<HostId>) -> Result<(), Finding> {
-    cluster.monitor().get_committed_state().hosts().try_for_each(|host| {
+/// A host may still be draining if only `ignored_sessions` keep it from ending.
+fn check_drains_ended(
+    cluster: &Cluster,
+    ignored_sessions: &IgnoredSessions,
+) -> Result<(), Finding> {
+    let committed = cluster.monitor().get_committed_state();
+    let is_excused = |id: &HostId| {
+        let mut records = committed.list_sessions(None, None, None);
+        ignored_sessions.values().any(|host| host == id)
+            && records.all(|it| it.host() != Some(id) || ignored_sessions.contains_key(it.id()))
+    };
+    committed.hosts().try_for_each(|host| {
         require!(
-            host.state() != HostState::Draining || ignored_hosts.contains(host.id()),
+            host.state() != HostState::Draining || is_excused(host.id()),
             P4,
             "drain_not_ended",
             "{} is draining with {} VMs at the settling bound",

@@ -6,6 +6,7 @@
 
 mod caches;
 mod coverage;
+mod damage_allowance;
 mod drains;
 mod faults;
 mod restore;
