@@ -1,11 +1,12 @@
 //! Granting and expiring leases, on the leader.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use sandplane_lifecycle::{
-    ClusterState, Command, GrantDecision, LeaseState, LeaseTimers, LogIndex, Term,
+    ClusterState, Command, GrantDecision, HostId, Instant, LeaseState, LeaseTimers, LogIndex, Term,
 };
 use sandplane_protocol::host_stream::{HeartbeatReply, RequestFailure};
 use sandplane_protocol::node::{Fenced, HostIdentity};
@@ -21,6 +22,8 @@ use crate::store_move::get_announced_store_id;
 const MAX_CONCURRENT_PROPOSALS: usize = 256;
 /// Limit on the quorum rounds for heartbeats in one heartbeat interval.
 const MAX_BATCHES_PER_INTERVAL: u32 = 128;
+/// Time for an agent to repeat a registration that the log check has refused.
+const REGISTRATION_GRACE_PERIOD: Duration = Duration::from_secs(10);
 
 /// A host's request for a lease grant.
 #[derive(Serialize, Deserialize)]
@@ -135,6 +138,7 @@ async fn advance_timers(node: &Node, interval: Duration) {
 }
 
 async fn propose_due_commands(node: &Node, interval: Duration) {
+    let mut deferred_at = BTreeMap::new();
     loop {
         node.runtime.sleep(interval).await;
         let term = node.lease_timers.lock().term();
@@ -144,18 +148,42 @@ async fn propose_due_commands(node: &Node, interval: Duration) {
         let commands = with_timers(node, term, |timers, state| {
             timers.collect_due_commands(state, &node.config.timeouts)
         });
-        stream::iter(commands.unwrap_or_default())
+        let mut commands = commands.unwrap_or_default();
+        commands.retain_mut(|command| !defer_degradation(node, command, &mut deferred_at));
+        stream::iter(commands)
             .for_each_concurrent(MAX_CONCURRENT_PROPOSALS, |command| propose_command(node, command))
             .await;
     }
 }
 
+/// Returns whether `command` must wait for the log check. That check also refuses the host's next agent,
+/// so a loss becomes an expiry for [`REGISTRATION_GRACE_PERIOD`] after the host's time in `deferred_at`.
+fn defer_degradation(
+    node: &Node,
+    command: &mut Command,
+    deferred_at: &mut BTreeMap<HostId, Instant>,
+) -> bool {
+    let Command::DegradeLease { lease, state, .. } = command else { return false };
+    let now = node.runtime.now();
+    if has_unchecked_restore(node, &lease.host) {
+        if *state >= LeaseState::Expired {
+            deferred_at.insert(lease.host.clone(), now);
+        }
+        return true;
+    }
+    if *state == LeaseState::Lost
+        && deferred_at.get(&lease.host).is_some_and(|&time| now - time < REGISTRATION_GRACE_PERIOD)
+    {
+        *state = LeaseState::Expired;
+        return node
+            .read(|it| it.get_host(&lease.host).is_some_and(|it| it.lease().state >= *state));
+    }
+    false
+}
+
 /// A command that does not take effect is due again in the next round.
 async fn propose_command(node: &Node, command: Command) {
-    if let Command::DegradeLease { lease, .. } = &command {
-        if has_unchecked_restore(node, &lease.host) {
-            return;
-        }
+    if matches!(command, Command::DegradeLease { .. }) {
         tracing::warn!(?command, "host is silent");
     }
     // Commits can stall while confirmations succeed, because only commits wait for disks.

@@ -32,15 +32,20 @@ pub(super) async fn register_host(
         )));
     }
     node.read(|state| get_cluster_id(state).map(drop))?;
-    let restore_check = check_before_registration(&node, &request.host).await;
-    // A log position is evidence too, so a store outage does not keep such an agent from its VMs.
-    if let Some(position) =
-        request.log_position.as_ref().filter(|it| it.identity.host == request.host)
-    {
+    let position = request.log_position.as_ref().filter(|it| it.identity.host == request.host);
+    // The local state can lack the host's position and its starting VMs.
+    if position.is_some() || !node.replica.has_caught_up() {
         node.replica.read_barrier().await.map_err(ApiError::from)?;
+    }
+    if let Some(position) = position {
         check_log_loss(&node, &position.identity, position.applied_index).await?;
-    } else if node.read(|it| it.get_host(&request.host).and_then(Host::get_inventory).is_some()) {
-        // An agent of an earlier release has sent no inventory, and has stored no log position.
+    }
+    // A position is written in the background, so it can precede an activation.
+    let restore_check = check_before_registration(&node, &request.host).await;
+    // An agent of an earlier release has sent no inventory, and has stored no log position.
+    if position.is_some()
+        || node.read(|it| it.get_host(&request.host).and_then(Host::get_inventory).is_some())
+    {
         restore_check?;
     }
     // The first heartbeat of a new cluster's host then carries the id, and no upload waits for another.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sandplane_lifecycle::{ClusterState, SessionState};
+use sandplane_lifecycle::{ClusterState, LeaseState, SessionState};
 use sandplane_protocol::api::{CreateSession, ResumeSession};
 use sandplane_runtime_sim::{DiskImage, ObjectDamage};
 use sandplane_sim::Node;
@@ -212,6 +212,7 @@ enum LostActivation {
     StoreOutage,
     DrainInStoreOutage,
     ErasedHostInStoreOutage,
+    StalePositionInStoreOutage,
 }
 
 #[test]
@@ -224,6 +225,7 @@ fn starting_vm_that_has_run_is_not_replaced() {
         StoreOutage,
         DrainInStoreOutage,
         ErasedHostInStoreOutage,
+        StalePositionInStoreOutage,
     ];
     for variant in variants {
         let is_log_lost = async |script: &Script| {
@@ -231,6 +233,8 @@ fn starting_vm_that_has_run_is_not_replaced() {
             if variant != Create {
                 script.create_idle_session(1).await;
             }
+            let host_images =
+                [1, 2].map(|it| cluster.get_machine(Node::Host(it)).disk().take_image());
             let (images, number) = write_after_copy_of_start(script).await;
             if variant == CheckpointWithoutHint {
                 script.save_checkpoint().await;
@@ -246,6 +250,10 @@ fn starting_vm_that_has_run_is_not_replaced() {
                 script.client.drain_host(&host_id, Default::default()).await.ok();
             } else if variant == ErasedHostInStoreOutage {
                 cluster.get_machine(host).disk().erase();
+                cluster.start_node(host);
+            } else if variant == StalePositionInStoreOutage {
+                let image = host_images.into_iter().nth(number - 1).unwrap();
+                cluster.get_machine(host).disk().restore_image(image);
                 cluster.start_node(host);
             }
             cluster.world().sleep(Duration::from_secs(30)).await;
@@ -273,6 +281,32 @@ fn starting_vm_that_has_not_run_is_replaced_after_a_restart_of_all_replicas() {
         script.read_value().await
     };
     assert_result(None, read_value, 1);
+}
+
+#[test]
+fn host_whose_registration_waits_for_the_store_is_not_declared_lost() {
+    let is_lost = async |script: &Script| {
+        let cluster = &script.cluster;
+        script.create_idle_session(1).await;
+        [1, 2].into_iter().for_each(|it| cluster.set_paused(Node::Host(it), true, false));
+        let read = script.read_value();
+        cluster.client_runtime().timeout(Duration::from_secs(1), read).await.unwrap_err();
+        let id = script.get_session().await.host.unwrap();
+        let host = Node::Host(if id == cluster.get_host_id(1) { 1 } else { 2 });
+        cluster.kill_node(host);
+        cluster.store().set_available(false);
+        restart_replicas(script, Vec::new()).await;
+        cluster.start_node(host);
+        cluster.world().sleep(2 * cluster.config().timeouts.host_lost_timeout).await;
+        let get_lease_state = |state: &ClusterState| state.get_host(&id).unwrap().lease().state;
+        // The agent's next attempt can come after the check has ended.
+        cluster.set_paused(host, true, false);
+        cluster.store().set_available(true);
+        script.wait_for_state(|state| get_lease_state(state) >= LeaseState::Expired).await;
+        cluster.world().sleep(Duration::from_secs(2)).await;
+        cluster.read_committed_state(get_lease_state) == LeaseState::Lost
+    };
+    assert_result(None, is_lost, false);
 }
 
 #[test]
