@@ -132,12 +132,17 @@ async fn challenge_host(node: &Node, request: &ChallengeHost) -> Result<bool, Ap
     let lookup = FindStoreChallenge { recipient: identity.clone(), nonce: runtime.random_u64() };
     let (client, (sender, receiver)) =
         (node.create_host_client(&identity.host), futures::channel::oneshot::channel());
+    // A host can reach the replicas although they cannot connect to its URL.
+    let stream_call = node.host_streams.find_challenge(identity, lookup.nonce);
     // The task deletes its challenge even if another replica has answered first.
     node.runtime.spawn_detached(async move {
         let ask_host = async {
             let write = runtime.timeout(STORE_TIMEOUT, engine.write_challenge(lookup.nonce));
             write.await.map_err(to_error)?.map_err(to_error)?;
-            client.call(&url, &lookup, STORE_TIMEOUT).await.map_err(to_error)
+            match stream_call {
+                Some(call) => runtime.timeout(STORE_TIMEOUT, call).await.map_err(to_error)?,
+                None => client.call(&url, &lookup, STORE_TIMEOUT).await.map_err(to_error),
+            }
         };
         sender.send(ask_host.await).ok();
         // A challenge that remains is never read again.

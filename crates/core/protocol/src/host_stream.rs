@@ -63,6 +63,8 @@ pub enum HostMessage {
     Serving(Vec<(SessionId, Epoch)>),
     /// The host's health has changed. A stream begins with the default.
     Health(HostHealth),
+    /// Answers the [`ReplicaMessage::FindChallenge`] with this nonce.
+    ChallengeResult(u64, Result<bool, ApiError>),
 }
 
 /// The object store that holds a host's uploads.
@@ -104,6 +106,8 @@ pub enum ReplicaMessage {
     Elected(Term),
     /// The outcome of a request.
     Reply(RequestId, Result<HostReply, RequestFailure>),
+    /// Asks whether the host's object store has the challenge with this nonce.
+    FindChallenge(u64),
 }
 
 /// The reply to a [`HostRequest`].

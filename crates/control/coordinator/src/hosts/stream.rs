@@ -1,11 +1,13 @@
 //! Serving one stream of one host.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::State;
+use futures::channel::oneshot;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, select_biased};
 use parking_lot::Mutex;
@@ -50,6 +52,8 @@ pub(super) struct OpenStream {
     progress: Mutex<PushProgress>,
     /// The last in any lock order.
     contact: Mutex<HostContact>,
+    /// The callers of [`Self::find_challenge`], by nonce.
+    challenges: Mutex<BTreeMap<u64, oneshot::Sender<Result<bool, ApiError>>>>,
 }
 
 #[derive(Default)]
@@ -86,6 +90,19 @@ impl OpenStream {
     /// Sends `message`, unless the host does not read the stream or its token was revoked.
     pub(super) fn try_send(&self, message: &ReplicaMessage) -> bool {
         self.caller.check_not_revoked().is_ok() && self.sender.try_send(message).is_ok()
+    }
+
+    /// Asks the host whether its store has the challenge with `nonce`. It has no timeout.
+    pub(super) async fn find_challenge(&self, nonce: u64) -> Result<bool, ApiError> {
+        let (caller, result) = oneshot::channel();
+        self.challenges.lock().retain(|_, caller| !caller.is_canceled());
+        self.challenges.lock().insert(nonce, caller);
+        let to_error =
+            || ErrorCode::Unavailable.with_message("the host's stream is closed or full");
+        if !self.try_send(&ReplicaMessage::FindChallenge(nonce)) {
+            return Err(to_error());
+        }
+        result.await.map_err(|_| to_error())?
     }
 
     /// Awaits the `commit` of a report, and pushes its effects in one write with its reply.
@@ -171,6 +188,7 @@ async fn serve_stream(
         sender,
         progress,
         contact: Mutex::new(contact),
+        challenges: Mutex::default(),
     });
     node.host_streams.register_stream(&stream);
     if let Some(term) = node.replica.leader_term() {
@@ -179,6 +197,7 @@ async fn serve_stream(
     }
     let result = receive_messages(node, &stream, receiver, idle_timeout).await;
     stream.contact.lock().is_connected = false;
+    stream.challenges.lock().clear();
     result
 }
 
@@ -256,6 +275,11 @@ async fn receive_messages(
             }
             HostMessage::Open { .. } => return Err(StreamEnd::UnexpectedMessage),
             HostMessage::Health(health) => stream.contact.lock().health = health,
+            HostMessage::ChallengeResult(nonce, result) => {
+                if let Some(caller) = stream.challenges.lock().remove(&nonce) {
+                    caller.send(result).ok();
+                }
+            }
             HostMessage::Applied(_) => {}
         }
     }

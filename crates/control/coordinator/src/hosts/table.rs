@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sandplane_lifecycle::{ClusterState, Epoch, HostHealth, HostId, LogIndex, Session, SessionId};
+use sandplane_protocol::ApiError;
+use sandplane_protocol::node::HostIdentity;
 use sandplane_runtime::{Runtime, Task};
 
 use super::batches::BatchedCalls;
@@ -115,6 +117,16 @@ impl HostStreams {
             .map(|entry| &entry.stream)
             .filter(|it| it.get_contact().is_connected)
             .cloned()
+    }
+
+    /// Returns a call of [`OpenStream::find_challenge`], if `agent` has an open stream.
+    pub(crate) fn find_challenge(
+        &self,
+        agent: &HostIdentity,
+        nonce: u64,
+    ) -> Option<impl Future<Output = Result<bool, ApiError>> + use<>> {
+        let stream = self.get_stream(&agent.host).filter(|it| it.identity == *agent)?;
+        Some(async move { stream.find_challenge(nonce).await })
     }
 
     pub(super) fn list_hosts(&self) -> Vec<HostId> {

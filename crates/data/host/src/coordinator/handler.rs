@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use sandplane_lifecycle::{
     AssignmentUpdate, Instant, LogIndex, Observation, Timeouts, VmEvent, VmReport,
 };
 use sandplane_protocol::host_stream::ConfirmedStore;
+use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_testpoint::record_coverage;
 
 use crate::coordinator::inventory::record_committed_report;
@@ -45,6 +47,12 @@ impl LinkHandler for Host {
     fn get_confirmed_store(&self) -> Option<ConfirmedStore> {
         let id = self.engine.get_confirmed_store_id()?;
         Some(ConfirmedStore { id, address: self.config.store_address.clone() })
+    }
+
+    fn answer_challenge(self: Arc<Self>, nonce: u64) -> BoxFuture<'static, Result<bool, ApiError>> {
+        Box::pin(async move {
+            self.find_challenge(nonce).await.map_err(|it| ErrorCode::Unavailable.with_message(it))
+        })
     }
 
     fn record_heartbeat_failure(&self) {

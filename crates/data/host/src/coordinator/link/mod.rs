@@ -26,12 +26,12 @@ use sandplane_lifecycle::{
     AssignmentUpdate, Epoch, HostHealth, Instant, LogIndex, SessionId, Term, Timeouts, VmId,
     VmInventory, VmReport,
 };
-use sandplane_protocol::ErrorCode;
 use sandplane_protocol::host_stream::{
     HostMessage, HostReply, HostRequest, PING_INTERVAL_FACTOR, RequestFailure,
 };
 use sandplane_protocol::node::{Fenced, HostIdentity};
 use sandplane_protocol::rpc::RpcClient;
+use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::{Backoff, HedgeConfig, Runtime};
 use sandplane_testpoint::{buggify, publish_event, record_coverage};
 use tokio::sync::Notify;
@@ -63,6 +63,13 @@ pub trait LinkHandler: Send + Sync {
     /// Returns the host's store, once the host has found a marker in it.
     fn get_confirmed_store(&self) -> Option<sandplane_protocol::host_stream::ConfirmedStore> {
         None
+    }
+    /// Returns whether the host's store has the challenge with this nonce.
+    fn answer_challenge(
+        self: Arc<Self>,
+        _nonce: u64,
+    ) -> futures::future::BoxFuture<'static, Result<bool, ApiError>> {
+        Box::pin(async { Err(ErrorCode::Unavailable.with_message("the host has no object store")) })
     }
     /// The latest heartbeat got no reply.
     fn record_heartbeat_failure(&self);

@@ -174,6 +174,14 @@ impl Reader {
                     self.sender.try_send(&HostMessage::Applied(link.apply_update(update)))?;
                 }
                 ReplicaMessage::Elected(term) => link.record_role(self.index, term, true),
+                ReplicaMessage::FindChallenge(nonce) => {
+                    let handler = link.handler.upgrade().ok_or(StreamError::Closed)?;
+                    let (lookup, stream) = (handler.answer_challenge(nonce), self.stream.clone());
+                    link.runtime.spawn_detached(async move {
+                        let message = HostMessage::ChallengeResult(nonce, lookup.await);
+                        stream.upgrade().inspect(|stream| stream.send(&message));
+                    });
+                }
                 ReplicaMessage::Reply(id, reply) => {
                     self.calls.lock().complete_call(id, reply, link.runtime.now());
                 }
