@@ -12,7 +12,7 @@ Found by a model that wrote none of the code, testing the fix of `restore-accept
 made it. A restore from the cache read nothing from the store, so it worked on a host without the marker.
 
 **Fix.** A binding during a recovery marks the store as unconfirmed in the replicated state. `ConfirmStore` clears that once
-more than half of up to 15 hosts with a lease have found the marker. The search, rollbacks, creates and deletes need it;
+more than half of the hosts with a lease (at first of 15; see `restore-asks-first-hosts-only.md`) have found the marker. The search, rollbacks, creates and deletes need it;
 only the search also proceeds if no host holds a lease. A host that has not found the current marker reads it before it
 restores a session's snapshot.
 

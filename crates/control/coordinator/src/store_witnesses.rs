@@ -23,7 +23,7 @@ use crate::node::Node;
 use crate::recovery::{RecoveryError, STORE_TIMEOUT, read_recovered_state, wait_for_engine};
 use crate::store_binding::BindingError;
 
-const MAX_HOST_WITNESSES: usize = 15;
+const MAX_CONCURRENT_HOST_CALLS: usize = 256;
 
 /// Asks a replica for its store address, if that store has the challenge with this nonce.
 #[derive(Serialize, Deserialize)]
@@ -108,12 +108,14 @@ pub(crate) async fn check_host_witnesses(node: &Node) -> Result<(), RecoveryErro
     let Some(id) = state.get_unconfirmed_store_id() else { return Ok(()) };
     let ask_host = async |host: &Host| {
         let request = FindStoreMarker { recipient: get_identity(state, host).ok()?, id };
-        node.create_host_client(host.id()).call(host.url(), &request, STORE_TIMEOUT).await.ok()
+        let client = node.create_host_client(host.id());
+        client.call_and_close(host.url(), &request, STORE_TIMEOUT).await.ok()
     };
     let has_lease = |state| !matches!(state, LeaseState::Expired | LeaseState::Lost);
     let hosts = state.hosts().filter(|host| has_lease(host.lease().state));
-    let mut replies: FuturesUnordered<_> = hosts.take(MAX_HOST_WITNESSES).map(ask_host).collect();
-    let (host_count, mut witness_count, mut denial_count) = (replies.len(), 0, 0);
+    let calls: Vec<_> = hosts.map(ask_host).collect();
+    let (host_count, mut witness_count, mut denial_count) = (calls.len(), 0, 0);
+    let mut replies = futures::stream::iter(calls).buffer_unordered(MAX_CONCURRENT_HOST_CALLS);
     while let Some(has_marker) = replies.next().await {
         witness_count += usize::from(has_marker == Some(true));
         denial_count += usize::from(has_marker == Some(false));

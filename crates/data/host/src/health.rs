@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join, select_ok};
 use parking_lot::Mutex;
-use sandplane_lifecycle::HostHealth;
+use sandplane_lifecycle::{HostHealth, StoreId};
 use sandplane_protocol::node::ProbeHost;
 use sandplane_runtime::{Disk, Instant, Runtime, StoreError};
 
@@ -39,8 +39,8 @@ pub(crate) struct HealthMonitor {
     /// The start of the disk probe that has not ended.
     disk_probe_start: Arc<Mutex<Option<Instant>>>,
     pub(crate) write_access: Arc<WriteAccess>,
-    /// When the host looked for the latest challenge, if its store lacked it.
-    challenge_missed_at: Mutex<Option<Instant>>,
+    /// When and under which store id the host looked for the latest challenge, if its store lacked it.
+    challenge_missed_at: Mutex<Option<(Instant, Option<StoreId>)>>,
     health: Mutex<HostHealth>,
 }
 
@@ -89,8 +89,10 @@ impl HealthMonitor {
         self.disk_probe_start.lock().is_some_and(|start| now - start > DISK_TIMEOUT)
     }
 
-    fn is_store_a_copy(&self, now: Instant) -> bool {
-        self.challenge_missed_at.lock().is_some_and(|time| now - time < MISSED_CHALLENGE_TIMEOUT)
+    /// A miss under an earlier id does not count: a copy lacks the marker of `store_id`.
+    fn is_store_a_copy(&self, now: Instant, store_id: Option<StoreId>) -> bool {
+        let miss = *self.challenge_missed_at.lock();
+        miss.is_some_and(|(time, id)| id == store_id && now - time < MISSED_CHALLENGE_TIMEOUT)
     }
 
     async fn is_disk_full(&self) -> bool {
@@ -106,8 +108,10 @@ impl Host {
 
     /// Answers a `FindStoreChallenge`.
     pub(crate) async fn find_challenge(&self, nonce: u64) -> Result<bool, StoreError> {
+        let store_id = self.engine.get_store_id();
         let is_found = self.engine.has_challenge(nonce).await?;
-        *self.health_monitor.challenge_missed_at.lock() = (!is_found).then(|| self.runtime.now());
+        *self.health_monitor.challenge_missed_at.lock() =
+            (!is_found).then(|| (self.runtime.now(), store_id));
         Ok(is_found)
     }
 
@@ -144,7 +148,9 @@ impl Host {
             (true, _) => HostHealth::DiskFull,
             _ if monitor.is_disk_stalled(self.runtime.now()) => HostHealth::DiskStalled,
             (false, false) => HostHealth::StoreUnreachable,
-            _ if monitor.is_store_a_copy(self.runtime.now()) => HostHealth::StoreUnreachable,
+            _ if monitor.is_store_a_copy(self.runtime.now(), self.engine.get_store_id()) => {
+                HostHealth::StoreUnreachable
+            }
             _ if monitor.write_access.get_denial().is_some() => HostHealth::WriteDenied,
             _ if monitor.write_access.are_puts_stalled() => HostHealth::StoreUnreachable,
             (false, true) => HostHealth::Healthy,

@@ -5,10 +5,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use sandplane_lifecycle::{ClusterState, HostHealth, SessionState, StoreId};
 use sandplane_protocol::api::CreateSession;
-use sandplane_sim::Node;
+use sandplane_protocol::host_stream::HostStream;
+use sandplane_protocol::stream::StreamProtocol;
+use sandplane_runtime_sim::MessageAction;
+use sandplane_sim::{ClusterConfig, Node};
 
 use crate::backups::{copy_store, store_snapshot_after_copy};
-use crate::support::{Script, assert_result};
+use crate::support::{Script, assert_result, run_script_with_config};
 
 const SETTLE_TIME: Duration = Duration::from_secs(200);
 
@@ -98,6 +101,29 @@ fn recovery_from_the_former_bucket_allows_no_rollback_unless_most_hosts_confirm_
             cluster.read_committed_state(|it| it.get_session(&script.id).unwrap().is_unverified())
         };
         assert_result(None, is_rollback_required, true);
+    }
+}
+
+#[test]
+fn restore_needs_a_majority_of_all_hosts_whatever_their_ids() {
+    for is_first_group_blocked in [true, false] {
+        let is_confirmed = async |script: &Script| {
+            let cluster = &script.cluster;
+            script.create_idle_session(1).await;
+            let backup = script.client.export_backup().await.unwrap();
+            let mut numbers: Vec<_> = (1..=17).collect();
+            numbers.sort_by_key(|&number| cluster.get_host_id(number));
+            let (first_group, second_group) = numbers.split_at(8);
+            for &number in if is_first_group_blocked { first_group } else { second_group } {
+                cluster.store().set_blocked(cluster.get_machine(Node::Host(number)), true);
+            }
+            cluster.restore_backup(backup);
+            get_settled_store_id(script).await;
+            cluster.read_committed_state(|state| state.get_unconfirmed_store_id().is_none())
+        };
+        let config = ClusterConfig { host_count: 17, ..ClusterConfig::default() };
+        let results = run_script_with_config(None, config, is_confirmed);
+        assert!(results.iter().all(|&it| it == is_first_group_blocked), "{results:?}");
     }
 }
 
@@ -220,20 +246,71 @@ fn host_with_a_copy_that_no_replica_uses_ends_no_eviction() {
     assert_result(planted_bug, get_evicted_state, SessionState::Idle);
 }
 
+#[test]
+fn missed_challenge_ends_with_a_move_to_the_hosts_store() {
+    let list_healths = async |script: &Script| {
+        let cluster = &script.cluster;
+        let id = cluster.get_host_id(1);
+        let get_settled_health = async || {
+            cluster.world().sleep(Duration::from_secs(60)).await;
+            cluster.read_committed_state(|it| it.get_host(&id).unwrap().health())
+        };
+        script.create_idle_session(1).await;
+        script.resume_on_host(1).await.unwrap();
+        copy_store(cluster);
+        cluster.set_wrong_store(Node::Host(1), true);
+        cluster.world().sleep(Duration::from_secs(10)).await;
+        script.client.verify_host(&id).await.unwrap();
+        let first_health = get_settled_health().await;
+        set_replica_stores(script, true);
+        [first_health, get_settled_health().await]
+    };
+    assert_result(None, list_healths, [HostHealth::StoreUnreachable, HostHealth::Healthy]);
+}
+
 /// Simulated hosts have the store address of replica 1, which here keeps the former bucket.
+async fn move_to_unrecorded_host_address(script: &Script) {
+    let cluster = &script.cluster;
+    script.create_idle_session(1).await;
+    cluster.list_servers().for_each(|node| cluster.kill_node(node));
+    copy_store(cluster);
+    for node in cluster.list_servers() {
+        cluster.set_wrong_store(node, node != Node::Replica(1));
+        cluster.start_node(node);
+    }
+    get_settled_store_id(script).await;
+    assert!(cluster.read_committed_state(|state| state.get_store_address(1).is_none()));
+}
+
+#[test]
+fn host_that_accepts_no_connection_passes_its_challenge() {
+    let get_evicted_state = async |script: &Script| {
+        let cluster = &script.cluster;
+        move_to_unrecorded_host_address(script).await;
+        script.resume_on_host(1).await.unwrap();
+        script.write_value(2).await;
+        let name = cluster.get_machine(Node::Host(1)).name().to_owned();
+        cluster.world().network().set_filter(move |message| {
+            let is_request = !message.is_response && message.path != HostStream::PATH;
+            (is_request && message.destination.name() == name).then_some(MessageAction::Drop)
+        });
+        for node in cluster.list_replicas() {
+            cluster.kill_node(node);
+            cluster.start_node(node);
+            cluster.world().sleep(Duration::from_secs(3)).await;
+        }
+        script.client.evict_session(&script.id, script.get_session().await.epoch).await.unwrap();
+        cluster.world().sleep(Duration::from_secs(60)).await;
+        script.get_session().await.state
+    };
+    assert_result(None, get_evicted_state, SessionState::Idle);
+}
+
 #[test]
 fn host_whose_address_no_replica_has_recorded_saves_after_a_challenge() {
     let count_remaining_challenges = async |script: &Script| {
         let cluster = &script.cluster;
-        script.create_idle_session(1).await;
-        cluster.list_servers().for_each(|node| cluster.kill_node(node));
-        copy_store(cluster);
-        for node in cluster.list_servers() {
-            cluster.set_wrong_store(node, node != Node::Replica(1));
-            cluster.start_node(node);
-        }
-        get_settled_store_id(script).await;
-        assert!(cluster.read_committed_state(|state| state.get_store_address(1).is_none()));
+        move_to_unrecorded_host_address(script).await;
         let count_challenges = || {
             cluster
                 .get_wrong_store()

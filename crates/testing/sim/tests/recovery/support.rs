@@ -40,14 +40,22 @@ pub(crate) fn run_script_with_sweep_interval<T>(
     sweep_interval: Duration,
     steps: impl AsyncFn(&Script) -> T,
 ) -> Vec<T> {
-    let options =
-        RunOptions { planted_bug: planted_bug.map(str::to_owned), ..RunOptions::default() };
     let config = ClusterConfig {
         host_count: 2,
         deleted_retention: RETENTION,
         sweep_interval,
         ..ClusterConfig::default()
     };
+    run_script_with_config(planted_bug, config, steps)
+}
+
+pub(crate) fn run_script_with_config<T>(
+    planted_bug: Option<&str>,
+    config: ClusterConfig,
+    steps: impl AsyncFn(&Script) -> T,
+) -> Vec<T> {
+    let options =
+        RunOptions { planted_bug: planted_bug.map(str::to_owned), ..RunOptions::default() };
     let run_seed = |seed| {
         let mut result = None;
         let simulation = ClusterSimulation::new(seed, config.clone(), &options).unwrap();
