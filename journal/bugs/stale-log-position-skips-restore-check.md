@@ -9,7 +9,7 @@ VM's start, and registered while the store failed. The VM was destroyed, and the
 background, so it can precede the activation.
 
 **Fix.** A position can show a loss, and never rules one out: such an agent waits too. The replica also looks for the host's starting VMs
-only after a read barrier, since its state can lack them just after its start.
+only after a read barrier, since its state can lack them just after its start. A drain had the same gap.
 
 **Cost.** If all replicas and an agent restart during a store outage, and that host has a starting VM, the agent gets 503 until the
 store returns. The host's other VMs serve nothing during that time. Its lease is not degraded meanwhile.

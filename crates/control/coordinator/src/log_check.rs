@@ -344,6 +344,10 @@ fn has_starting_vm(node: &Node, host: &HostId) -> bool {
 
 /// Returns once a drain of `host` cannot replace a VM that the check could show to have run.
 pub(crate) async fn check_before_drain(node: &Node, host: &HostId) -> Result<(), ApiError> {
+    // The local state can lack the starting VMs of `host`.
+    if !node.replica.has_caught_up() {
+        node.replica.read_barrier().await.map_err(ApiError::from)?;
+    }
     check_host_restores(node, host, |check| !check.may_replace_starting_vms(), STORE_TIMEOUT).await
 }
 

@@ -91,7 +91,7 @@ async fn find_store_marker(
     Message(request): Message<FindStoreMarker>,
 ) -> Result<Message<bool>, ApiError> {
     let result =
-        get_recipient(&registered, &request.recipient)?.engine.has_marker(request.id).await;
+        get_recipient(&registered, &request.recipient)?.engine.find_marker(request.id).await;
     result.map(Message).map_err(|error| ErrorCode::Unavailable.with_message(error))
 }
 

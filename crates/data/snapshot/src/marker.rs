@@ -96,6 +96,13 @@ impl SnapshotEngine {
             .await
     }
 
+    /// Like [`Self::has_marker`], and retries failed requests until they stall.
+    pub async fn find_marker(&self, id: StoreId) -> Result<bool, StallError> {
+        let (key, operation) =
+            (self.shared.keys.format_marker_key(id), Operation::new(&self.shared));
+        operation.retry(&key, || operation.probe_flag_object(&key)).await
+    }
+
     /// Writes an object that only the nodes that use this store can find, if `nonce` is new.
     pub async fn write_challenge(&self, nonce: u64) -> Result<(), StallError> {
         let key = self.shared.keys.format_challenge_key(nonce);

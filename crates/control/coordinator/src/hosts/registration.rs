@@ -33,7 +33,7 @@ pub(super) async fn register_host(
     }
     node.read(|state| get_cluster_id(state).map(drop))?;
     let position = request.log_position.as_ref().filter(|it| it.identity.host == request.host);
-    // The local state can lack the host's position and its starting VMs.
+    // The local state can lack the host's position, its inventory and its starting VMs.
     if position.is_some() || !node.replica.has_caught_up() {
         node.replica.read_barrier().await.map_err(ApiError::from)?;
     }
