@@ -83,7 +83,7 @@ are `--seed 814 --faults kill_coordinator,kill_store,kill_vm --duration 3m`.
   exited during that read, so the agent's thread had to free its memory (`proc_pid_cmdline_read`, `__mmput`,
   `exit_mmap`). That took over 6 s of CPU time, and over 4 minutes under this load. The scan now skips
   processes whose working directory is not `/`.
-- **Run 11** is not fixed. At nice 14 a thread has 4% of the weight of a busy loop. No lease expired in that round.
+- **Run 11** was [slow, and no hang](#the-former-load-again). At nice 14 a thread has 4% of the weight of a busy loop. No lease expired in that round.
   The last check of a session ended with the runner's client timeout of 1.5 s, so its state is unknown.
   A repeat with a probe measured that load: `/healthz`, which does no work, took up to 1.5 s, and a linearizable read
   1.1 s at the median and 2.6 s at p90 (54 samples). 1,574 of 1,825 requests had no known outcome. That fits
@@ -97,3 +97,30 @@ Now only a fault of that host counts, and not while two coordinators are down.
 
 `.ci/cpu-load` runs 22 fault tests on 2 cores beside 8 busy loops of equal priority, in 105 s. By run 1, that load
 alone would not have shown these faults; the tests of `leases.rs` do.
+
+## The former load again
+
+The command of run 11 was repeated on release builds, with 16 busy loops on 4 cores. Up to five clusters shared those loops, and
+other work shared the cores, at load averages of 66 to 168. An observer at normal priority listed the sessions.
+
+| Code | Nice | Runs | Passed | Failures |
+|---|---|---|---|---|
+| 9804ebf | 14 | 4 | 4 | |
+| With the [runner's longer timeouts](bugs/chaos-false-alarms-and-hangup.md) | 14 | 9 | 8 | `nothing_verified` |
+| 9804ebf | 16 | 4 | 1 | `node_not_ready`, `vm_leaked`, `nothing_verified` |
+| With the longer timeouts | 16 | 5 | 0 | 3 `node_not_ready`, `not_settled`, `nothing_verified` |
+
+No history had a violation, no node exited, and no run had `needless_loss`. At nice 14 a round settled in up to 23 s, of about 33.
+
+- **`not_settled` recurred only at nice 16.** The observer saw every session `idle` or `dead` 24 s after the last fault, but each
+  of its reads took 1.1 to 4.7 s. The runner first probes eight nodes one after another, and had no answer about a session by the bound.
+- In one `node_not_ready`, the host still stored snapshots, but its grants came so late that its lease of 3 s kept expiring.
+- **The cluster settles when the load ends.** Three clusters at nice 16 had not been found settled 10 to 19 s after their last fault.
+  The loops were then killed, and all three passed that check within 0.4 s.
+
+Run 11's logs are gone, so its cause is an inference from these runs.
+
+One failure in nine is too many for `.ci/cpu-load`, so the load is in two cases. `load/starved_cluster_stays_safe` fails only for a
+rule without a deadline. `load/starved_cluster_misses_time_bounds` requires every check, and is an expected failure. `needless_loss`
+counts among the deadlines, because a host that gets no core for 3 s must lose its lease.
+Each passed once with the load and once without it.

@@ -54,11 +54,36 @@ The first version counted only stored objects, so slow PUTs that all failed stop
 that; `upload_whose_slow_puts_all_fail_stalls` covers it.
 The 17 reduced scenarios and `fleet-roll` at full size pass on seed 0. A single PUT that never ends would still stop the clock; the engine's request timeout ends it.
 
-The allowance of `swarm` for damaged packs stays. It depends only on the pages that VMs lack, and no client runs while it settles.
-`stuck_session_on_a_host_with_a_damage_allowance_fails_when_the_allowance_ends` shows that it ends.
-It is far more than is usually needed. In seeds 0 to 906 three runs had one, and all settled without it. A directed eviction with 256 missing, consecutive pages took
-at most 2.7 s, for an allowance of 6,144 s. But 10 of 312,000 seeds [once needed it](simulator-blind-spots.md), the published bound does not cover lasting damage, and no sweep
-of that size was run again to derive a smaller one.
+## The allowance for lasting damage
+
+The published bound does not cover lasting damage, and 10 of 312,000 seeds of `swarm` [once needed more](simulator-blind-spots.md).
+Every session of a host then got 24 s or more for each page that its VMs lacked: 6,144 s in a directed eviction of 2.7 s.
+
+| Option | Result |
+|---|---|
+| Count ranges instead of pages | That eviction gets 144 s. But small packs have one range for each page, and a drain of 36 s still gets 4,800 s. |
+| The time in which the host reads damaged objects | Exact, but a blocked guest repeats its read without end. |
+| **The smaller of the two, only for sessions that lack pages of a damaged snapshot** | Chosen. A drain is excused only while no other session is on its host. |
+
+| Test in `swarm/damage_allowance_tests.rs` | Time after the bound |
+|---|---|
+| A stuck session beside a damaged one | Reported after 0.1 s |
+| A stuck session with damage | Reported after 5.4 s |
+| The same, while its host reads a damaged pack in every second | Reported after 144 s |
+| A drain of five damaged VMs and an intact one, with one range for each page, one read at a time and 64 kB/s | Ends after up to 120 s, and the intact session within the bound |
+
+The first three fail if every session gets the larger term. The last needs the allowance, so the former check without one was wrong.
+
+Only plans with unrepaired packs were run, on a454e24 with this change:
+
+| Plans | Runs | With an allowance | Needed it | Longest need | Largest share of the limit |
+|---|---|---|---|---|---|
+| Unchanged | 4,459 | 250 | 5 | 38 s | 6% |
+| Lazy, without a cache, one read at a time, all hosts drained; damage after a restore, and no other fault but drains | 1,474 | 478 | 21 | 117 s | 16% |
+
+None failed to settle or drain. Each that needed the allowance ended at least 29 s before its host's reading time was used up.
+Two unchanged plans failed before the settling phase, and are not diagnosed: 29217 with `good_copy_not_saved`, and 31792 with
+`unexplained_expiry`. Both pass on de39f3c, where other changes give them other traces. There, 2,477 further runs of both kinds passed.
 
 ## The sweep
 
