@@ -10,6 +10,9 @@
 server. A server that neither reads nor closes would hold the response forever, so 10 s without progress end the wait. Letting the upload outlive the
 response at the host was rejected: it would no longer count as an open request, so an eviction could cut it after the client had its answer.
 
+Another model showed that this missed a server which shuts down its writing side after the response: hyper then stops sending. The agent now
+hides that end from hyper until the upload has ended too, unless the response is no success (`e2b/port_proxy_alters_unusual_exchanges`).
+
 **Cost:** A server that answers a large upload with a 2xx, and then leaves it unread on an open connection, takes 10 s longer.
 
 **Test:** `early_success_is_incomplete_until_its_request_has_been_forwarded`, and the case `e2b/early_success_truncates_request_body`.

@@ -11,7 +11,8 @@
 
 **Failed attempt:** The first fix also refused `chunked, chunked`. Another model that wrote none of the code showed that this broke a server
 which repeats the header line and encodes once: hyper joins the lines, so the next hop cannot tell the two apart. That form works in 9804ebf,
-and RFC 9112 forbids encoding twice, so it is accepted again (`e2b/repeated_chunked_header_gives_bad_gateway`). A body that really is
-encoded twice is decoded once, and that row left the case.
+and RFC 9112 forbids encoding twice, so it is accepted again (`e2b/repeated_chunked_header_gives_bad_gateway`). That left a body that really is
+encoded twice undecoded, and the row was taken out of the case, which a third model reported as a weakened test. The guest agent sees the
+server's own lines, so it now refuses a repeat within one line, and the row is back (`response_that_names_chunked_twice_in_one_line_is_refused`).
 
 **Test:** `transfer_coding_that_no_hop_decodes_is_refused`, and the case `e2b/port_proxy_leaks_chunk_framing`.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A guest server's chunk framing must not become the body of a 200 (api.md: Guest requests).
 
-Steps: request responses with `Transfer-Encoding: chunked, identity` and `chunked,`.
+Steps: request responses with `Transfer-Encoding: chunked, identity`, `chunked,` and `chunked, chunked` (encoded twice).
 Expected: the decoded body, or 502. With --control the header is `chunked`.
 """
 
@@ -32,7 +32,7 @@ def check_codings():
     cluster, sandbox, body = QemuCluster(1), Sandbox.create(), encode_chunked(b"hello")
     sandbox.files.write("server.py", SERVER_SOURCE)
     sandbox.commands.run("python3 server.py >/dev/null 2>&1 & until test -e listening; do sleep 0.2; done")
-    bodies = {b"chunked, identity": body, b"chunked,": body}
+    bodies = {b"chunked, identity": body, b"chunked,": body, b"chunked, chunked": encode_chunked(body)}
     for coding, encoded in ({b"chunked": body} if "--control" in sys.argv else bodies).items():
         sandbox.files.write("response", b"HTTP/1.1 200 OK\r\nTransfer-Encoding: %s\r\n\r\n%s" % (coding, encoded))
         response = send_request(cluster.adapter.port, "GET", "/", headers=get_port_headers(sandbox, 8000))

@@ -143,7 +143,7 @@ pub fn rewrite_response(mut response: Response) -> Response {
 pub fn preserve_missing_length(response: Response) -> Response {
     if !response.headers().contains_key(header::CONTENT_LENGTH)
         && http_body::Body::size_hint(response.body()).exact() == Some(0)
-        && !matches!(response.status().as_u16(), ..200 | 204 | 304)
+        && !matches!(response.status().as_u16(), ..200 | 204)
     {
         return response.map(|body| Body::from_stream(body.into_data_stream()));
     }
@@ -185,8 +185,10 @@ mod tests {
 
     #[test]
     fn response_without_a_length_gains_none() {
-        let response = rewrite_response(Response::new(Body::empty()));
-        assert_eq!(http_body::Body::size_hint(response.body()).exact(), None);
+        for status in [StatusCode::OK, StatusCode::NOT_MODIFIED] {
+            let response = rewrite_response(status.into_response());
+            assert_eq!(http_body::Body::size_hint(response.body()).exact(), None, "{status}");
+        }
     }
 
     #[test]

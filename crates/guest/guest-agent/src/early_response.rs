@@ -13,6 +13,7 @@ use tokio::sync::watch;
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Changes with each frame of a request's body, and closes when that body is dropped.
+#[derive(Clone)]
 pub(crate) struct UploadProgress(watch::Receiver<()>);
 
 impl UploadProgress {
@@ -52,7 +53,8 @@ impl UploadProgress {
         })
     }
 
-    async fn wait_for_end(&mut self) {
+    /// Waits until the upload has ended or stalled.
+    pub(crate) async fn wait_for_end(&mut self) {
         while let Ok(Ok(())) = tokio::time::timeout(STALL_TIMEOUT, self.0.changed()).await {}
     }
 }

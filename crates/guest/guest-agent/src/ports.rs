@@ -7,10 +7,12 @@ use std::pin::pin;
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::response::Response;
+use futures::FutureExt;
 use futures::future::{self, Either};
-use http::{HeaderValue, header};
+use http::{HeaderMap, HeaderValue, header};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
+use tokio_util::sync::CancellationToken;
 
 use crate::early_response::UploadProgress;
 use crate::error::{AgentError, Code, reject_argument};
@@ -47,6 +49,14 @@ fn split_port(target: &str) -> Option<(u16, &str)> {
     Some((port.parse().ok()?, path))
 }
 
+/// Later hops cannot tell this from a repeated line, which hyper joins and which encodes only once.
+fn has_repeated_chunked_coding(headers: &HeaderMap) -> bool {
+    headers.get_all(header::TRANSFER_ENCODING).iter().any(|line| {
+        let tokens = line.as_bytes().split(|&it| it == b',');
+        tokens.filter(|it| it.trim_ascii().eq_ignore_ascii_case(b"chunked")).count() > 1
+    })
+}
+
 async fn exchange_request(port: u16, request: Request) -> io::Result<Response> {
     let (parts, body) = request.into_parts();
     let (body, progress) = UploadProgress::observe_body(body);
@@ -58,7 +68,13 @@ async fn exchange_request(port: u16, request: Request) -> io::Result<Response> {
     };
     stream.set_nodelay(true)?;
     let tunnel = PendingTunnel::from_request(&mut request, &stream)?;
-    let stream = ServerStream::new(stream, !request.body().is_end_stream());
+    let refusal_token = CancellationToken::new();
+    let upload_end = (!request.body().is_end_stream()).then(|| {
+        let (mut progress, token) = (progress.clone(), refusal_token.clone());
+        async move { token.run_until_cancelled(progress.wait_for_end()).await.unwrap_or(()) }
+            .boxed()
+    });
+    let stream = ServerStream::new(stream, upload_end);
     let (mut sender, connection) = hyper::client::conn::http1::Builder::new()
         .max_headers(MAX_HEADER_COUNT)
         .handshake(TokioIo::new(stream))
@@ -74,6 +90,12 @@ async fn exchange_request(port: u16, request: Request) -> io::Result<Response> {
         Either::Right((_, response)) => response.await,
     };
     let mut response = response.map_err(io::Error::other)?.map(Body::new);
+    if !response.status().is_success() {
+        refusal_token.cancel();
+    }
+    if has_repeated_chunked_coding(response.headers()) {
+        return Err(io::Error::other("its response has the transfer coding chunked twice"));
+    }
     if let Some(tunnel) = tunnel {
         tunnel.start_if_accepted(&mut response)?;
     }

@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -14,11 +15,16 @@ pub(crate) struct ServerStream {
     discards_failed_writes: bool,
     /// A reset that a write has consumed. It can have cut a response that ends with the connection.
     reset_error: Option<io::Error>,
+    /// Delays the end of a response, at which hyper stops sending its request.
+    upload_end: Option<BoxFuture<'static, ()>>,
+    has_response: bool,
 }
 
 impl ServerStream {
-    pub(crate) fn new(stream: TcpStream, discards_failed_writes: bool) -> Self {
-        Self { stream, discards_failed_writes, reset_error: None }
+    /// `upload_end` is `None` for a request without a body.
+    pub(crate) fn new(stream: TcpStream, upload_end: Option<BoxFuture<'static, ()>>) -> Self {
+        let discards_failed_writes = upload_end.is_some();
+        Self { stream, discards_failed_writes, reset_error: None, upload_end, has_response: false }
     }
 }
 
@@ -31,6 +37,14 @@ impl AsyncRead for ServerStream {
         let previous_length = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
         let is_end = buffer.filled().len() == previous_length;
+        self.has_response |= !is_end;
+        if is_end
+            && self.has_response
+            && let Some(upload_end) = &mut self.upload_end
+        {
+            ready!(upload_end.as_mut().poll(context));
+            self.upload_end = None;
+        }
         Poll::Ready(self.reset_error.take_if(|_| is_end).map_or(Ok(()), Err))
     }
 }

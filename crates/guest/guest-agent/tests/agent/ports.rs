@@ -164,7 +164,8 @@ async fn response_that_precedes_the_end_of_its_request_is_forwarded() {
 
 #[tokio::test]
 async fn early_success_is_incomplete_until_its_request_has_been_forwarded() {
-    for response in ["content-length: 0\r\n\r\n", "content-length: 2\r\n\r\nok"] {
+    let responses = ["content-length: 0\r\n\r\n", "content-length: 2\r\n\r\nok"];
+    for (response, is_half_closed) in responses.iter().flat_map(|it| [(it, false), (it, true)]) {
         let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let path = format!("/ports/{}/", server.local_addr().unwrap().port());
         let request = http::Request::post(path).header("content-length", 1);
@@ -182,6 +183,9 @@ async fn early_success_is_incomplete_until_its_request_has_been_forwarded() {
                 .write_all(format!("HTTP/1.1 202 OK\r\n{response}").as_bytes())
                 .await
                 .unwrap();
+            if is_half_closed {
+                connection.shutdown().await.unwrap();
+            }
             tokio::time::sleep(std::time::Duration::from_millis(200)).await;
             is_sent.set(true);
             sender.unbounded_send(Ok("B")).unwrap();
@@ -189,5 +193,26 @@ async fn early_success_is_incomplete_until_its_request_has_been_forwarded() {
             connection.read_u8().await.unwrap()
         };
         assert_eq!(futures::join!(exchange, answer), ((202, true), b'B'));
+    }
+}
+
+#[tokio::test]
+async fn response_that_names_chunked_twice_in_one_line_is_refused() {
+    for (codings, expected_status) in
+        [("chunked, chunked", 502), ("chunked\r\ntransfer-encoding: chunked", 200)]
+    {
+        let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let path = format!("/ports/{}/", server.local_addr().unwrap().port());
+        let answer = async {
+            let (mut connection, _) = server.accept().await.unwrap();
+            read_head(&mut connection).await;
+            let response =
+                format!("HTTP/1.1 200 OK\r\ntransfer-encoding: {codings}\r\n\r\n0\r\n\r\n");
+            connection.write_all(response.as_bytes()).await.unwrap();
+        };
+        let agent = TestAgent::new();
+        let (response, ()) =
+            futures::join!(agent.open_response(http::Request::get(path), ""), answer);
+        assert_eq!(response.status(), expected_status);
     }
 }
