@@ -9,6 +9,6 @@ transfer was lost. 50 s after the latency had ended, the leader still waited for
 **Cause.** A call's timeout was stretched once, at its start. The 5 s of `InstallSnapshot` became 83 s.
 
 **Fix.** A stretched call also ends once its timeout for the latest round trip has elapsed. Other calls are unchanged.
-An append keeps its first timeout: that is a fifth as long, and its stream retransmits what is lost.
+Appends kept their first timeout, which caused `stretched-append-timeout-outlasts-latency.md`.
 
 **Test.** `lost_snapshot_request_to_a_distant_replica_times_out_once_the_latency_ends`.

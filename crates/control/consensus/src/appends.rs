@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::{self, Either};
 use futures::{Stream, StreamExt, stream};
@@ -39,9 +40,16 @@ pub(crate) struct Pipeline<'a, M: StateMachine, S> {
     connection: &'a mut Option<Connection>,
     /// `None` once it has ended.
     requests: Option<S>,
-    /// The timeout of each unanswered append. It starts when the previous one is answered.
-    pending: VecDeque<(SentMessage, CallTimer<'a>)>,
+    pending: VecDeque<PendingAppend<'a>>,
     last_progress_time: Instant,
+}
+
+/// An unanswered append. Its timeout starts when the previous one is answered.
+struct PendingAppend<'a> {
+    message: SentMessage,
+    /// `message.timeout` before it was stretched for the peer's round trip.
+    normal_timeout: Duration,
+    _timer: CallTimer<'a>,
 }
 
 enum Event {
@@ -100,7 +108,7 @@ where
                 Event::Reply(_) if self.pending.is_empty() => *self.connection = None,
                 Event::Reply(reply) => {
                     let now = self.node.runtime.now();
-                    if let Some((message, _)) = self.pending.pop_front()
+                    if let Some(PendingAppend { message, .. }) = self.pending.pop_front()
                         && reply.is_ok()
                     {
                         self.get_bulk_timeout().record_reply(message, self.last_progress_time, now);
@@ -128,9 +136,12 @@ where
                 Either::Right((request, _)) => Event::Request(request),
             }
         };
-        let Some((message, _)) = self.pending.front() else { return event.await };
-        let remaining_time = (self.last_progress_time + message.timeout) - self.node.runtime.now();
-        self.node.runtime.timeout(remaining_time, event).await.unwrap_or(Event::Timeout)
+        let Some(append) = self.pending.front() else { return event.await };
+        let (node, deadline) = (self.node, self.last_progress_time + append.message.timeout);
+        let remaining_time = deadline - node.runtime.now();
+        let event =
+            node.run_with_timeout(self.peer_id, append.normal_timeout, remaining_time, event);
+        event.await.unwrap_or(Event::Timeout)
     }
 
     fn get_bulk_timeout(&self) -> &'a BulkTimeout {
@@ -139,17 +150,18 @@ where
 
     /// Returns the error for a timeout of the oldest unanswered append.
     fn record_timeout(&self) -> RpcError {
-        let (message, _) = self.pending[0];
+        let PendingAppend { message, normal_timeout, .. } = self.pending[0];
         self.get_bulk_timeout().record_timeout(message, self.last_progress_time);
-        RpcError::Timeout(message.timeout)
+        RpcError::Timeout(normal_timeout)
     }
 
     async fn send_request(&mut self, request: AppendEntriesRequest<Types>) -> Result<(), RpcError> {
         let (node, tuning) = (self.node, &self.node.config.tuning);
         // A lost heartbeat blocks the next until it times out, which must be before an election.
         let is_heartbeat = request.entries.is_empty() && self.pending.is_empty();
-        let timeout = if is_heartbeat { tuning.election_timeout } else { tuning.rpc_timeout };
-        let timeout = node.slowdown.stretch_timeout(self.peer_id, timeout);
+        let normal_timeout =
+            if is_heartbeat { tuning.election_timeout } else { tuning.rpc_timeout };
+        let timeout = node.slowdown.stretch_timeout(self.peer_id, normal_timeout);
         let length = request.entries.iter().map(get_max_entry_length).sum();
         let message = self.get_bulk_timeout().start_message(length, timeout);
         let connection = match self.connection {
@@ -157,8 +169,9 @@ where
             None => {
                 let _timer = node.slowdown.start_call(self.peer_id);
                 let open = node.rpc.open_stream::<AppendStream>(node.get_peer_url(self.peer_id)?);
-                let result = node.runtime.timeout(timeout, open).await;
-                let (sender, receiver) = result.map_err(|_| RpcError::Timeout(timeout))??;
+                let result =
+                    node.run_with_timeout(self.peer_id, normal_timeout, timeout, open).await;
+                let (sender, receiver) = result.ok_or(RpcError::Timeout(normal_timeout))??;
                 self.connection.insert(Connection { sender, receiver, has_pending_replies: false })
             }
         };
@@ -166,17 +179,40 @@ where
             self.last_progress_time = node.runtime.now();
         }
         connection.has_pending_replies = true;
-        self.pending.push_back((message, node.slowdown.start_call(self.peer_id)));
+        let normal_timeout =
+            node.bulk_timeouts[&self.peer_id].start_message(length, normal_timeout).timeout;
+        let _timer = node.slowdown.start_call(self.peer_id);
+        self.pending.push_back(PendingAppend { message, normal_timeout, _timer });
         let envelope = node.create_envelope(self.peer_id, Append(request));
         // A send can wait for the transfer of every earlier append.
-        let timeout =
-            self.pending.iter().map(|(message, _)| message.timeout).fold(timeout, Ord::max);
-        let result = node.runtime.timeout(timeout, connection.sender.send(&envelope)).await;
-        result.map_err(|_| self.record_timeout())?.map_err(to_rpc_error)
+        let timeout = self.pending.iter().map(|it| it.message.timeout).fold(timeout, Ord::max);
+        let normal_timeout =
+            self.pending.iter().map(|it| it.normal_timeout).fold(normal_timeout, Ord::max);
+        let send = connection.sender.send(&envelope);
+        let result = node.run_with_timeout(self.peer_id, normal_timeout, timeout, send).await;
+        result.ok_or_else(|| self.record_timeout())?.map_err(to_rpc_error)
     }
 }
 
 impl<M: StateMachine> Node<M> {
+    /// Awaits `future` for at most `max_timeout`. Returns `None` earlier if `normal_timeout`,
+    /// stretched for the latest round trip to `peer_id`, has elapsed.
+    async fn run_with_timeout<F: Future>(
+        &self,
+        peer_id: u64,
+        normal_timeout: Duration,
+        max_timeout: Duration,
+        future: F,
+    ) -> Option<F::Output> {
+        let is_stretched = max_timeout > normal_timeout;
+        let expiry = is_stretched.then(|| self.slowdown.wait_for_timeout(peer_id, normal_timeout));
+        let result = self.runtime.timeout(max_timeout, future);
+        match future::select(pin!(result), pin!(await_if_present(expiry))).await {
+            Either::Left((result, _)) => result.ok(),
+            Either::Right(_) => None,
+        }
+    }
+
     /// Answers the appends of one stream in order, and then checks whether their sender has died.
     pub(crate) async fn serve_appends(
         self: Arc<Self>,

@@ -324,6 +324,43 @@ fn lost_snapshot_request_to_a_distant_replica_times_out_once_the_latency_ends() 
     assert!(cluster.get_replica(distant).is_ready());
 }
 
+/// Makes the leader send appends to a distant follower whose messages get `action`, ends the
+/// latency, and checks that the follower catches up. With `is_stream_open`, the appends wait for
+/// their replies, and otherwise for a new stream.
+fn check_recovery_from_lost_appends(action: MessageAction, is_stream_open: bool) {
+    let mut cluster = Cluster::start_three(1, &Tuning::default());
+    let [leader, _, distant] = cluster.get_roles();
+    cluster.simulation.network().set_extra_latency(&cluster.machines[distant], 4 * SECOND);
+    cluster.simulation.run_for(200 * SECOND);
+    cluster.append(leader, 1);
+    cluster.simulation.run_for(40 * SECOND);
+    let name = cluster.machines[distant].name().to_owned();
+    cluster.simulation.network().set_filter(move |message| {
+        (message.destination.name() == name && message.path.contains("append")).then_some(action)
+    });
+    if !is_stream_open {
+        cluster.start(distant);
+    }
+    cluster.append(leader, 1);
+    cluster.simulation.run_for(15 * SECOND);
+    cluster.simulation.network().set_filter(|_| None);
+    cluster.simulation.network().set_extra_latency(&cluster.machines[distant], Duration::ZERO);
+    cluster.simulation.run_for(15 * SECOND);
+    assert!(cluster.get_replica(distant).is_ready());
+    let item_count = cluster.get_replica(distant).read(|list| list.0.len());
+    assert_eq!(item_count, cluster.history.lock().items.len());
+}
+
+#[test]
+fn lost_stream_request_to_a_distant_replica_times_out_once_the_latency_ends() {
+    check_recovery_from_lost_appends(MessageAction::Drop, false);
+}
+
+#[test]
+fn stalled_append_to_a_distant_replica_times_out_once_the_latency_ends() {
+    check_recovery_from_lost_appends(MessageAction::Delay(600 * SECOND), true);
+}
+
 #[test]
 fn neither_one_slow_peer_nor_a_partition_extends_the_timeouts() {
     let cluster = Cluster::start_three(1, &Tuning::default());
