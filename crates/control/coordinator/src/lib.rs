@@ -11,6 +11,7 @@ mod collector;
 mod dashboard;
 mod history;
 mod host_stores;
+mod host_verification;
 mod hosts;
 mod initialization;
 mod leases;

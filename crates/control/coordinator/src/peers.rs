@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::TimedEvent;
 use crate::host_stores::{ChallengeHost, answer_host_challenge};
+use crate::host_verification::{RelayVerification, relay_verification};
 use crate::hosts::batches::Batch;
 use crate::hosts::bindings::GetAppliedEpoch;
 use crate::log_check::GetCheckStage;
@@ -83,6 +84,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route(GetStreamStates::PATH, post(answer_query::<GetStreamStates>))
         .route(FindChallenge::PATH, post(answer_challenge))
         .route(ChallengeHost::PATH, post(answer_host_challenge))
+        .route(RelayVerification::PATH, post(relay_verification))
         .route(ReadSnapshot::PATH, post(answer_snapshot_read))
         .route_layer(from_fn_with_state(node.config.replica.node_tokens.clone(), require_token))
         .with_state(node.clone())

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
@@ -16,12 +15,10 @@ use sandplane_protocol::{ApiError, ErrorCode, api};
 use super::conversions::to_api_error;
 use super::wait::HOST_TIMEOUT;
 use crate::host_stores::run_host_challenge;
+use crate::host_verification::verify_from_any_replica;
 use crate::hosts::get_identity;
 use crate::node::{Node, get_cluster_id};
 use crate::recovery::read_recovered_state;
-
-/// Covers a GET and a PUT of the host on a congested store.
-const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(25);
 
 /// Export the coordinators' state, with every command that was acknowledged before the call.
 #[utoipa::path(
@@ -48,8 +45,8 @@ pub(super) async fn verify_host(
     let state = node.read_linearizable(Clone::clone).await?;
     let host = state.require_host(&id).map_err(to_api_error)?;
     let request = VerifyHost { recipient: get_identity(&state, host)?, checks_write_access: true };
-    let (client, url) = (node.create_host_client(&id), host.url());
-    let problem = match client.call_and_close(url, &request, VERIFICATION_TIMEOUT).await {
+    let url = host.url();
+    let problem = match verify_from_any_replica(&node, url, &request).await {
         Ok(Ok(())) => match run_host_challenge(&node, request.recipient).await {
             Ok(true) => None,
             Ok(false) => Some(

@@ -1,0 +1,75 @@
+//! Sending [`VerifyHost`] from any replica that can connect to the host.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use futures::stream::{FuturesUnordered, StreamExt};
+use sandplane_protocol::node::VerifyHost;
+use sandplane_protocol::rpc::{Message, Rpc, RpcError};
+use sandplane_protocol::{ApiError, ErrorCode};
+use serde::{Deserialize, Serialize};
+
+use crate::node::Node;
+
+/// Covers a GET and a PUT of the host on a congested store.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(25);
+
+type VerificationReply = <VerifyHost as Rpc>::Reply;
+
+/// Asks a replica to send the request to the URL that it knows for the recipient.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RelayVerification(VerifyHost);
+
+impl Rpc for RelayVerification {
+    const PATH: &'static str = "/node/v4/host-verification";
+    type Reply = VerificationReply;
+}
+
+/// Returns the reply of the host at `url`. After a transport error, whose cause may be this replica's
+/// network, the other replicas send `request`. If none gets a reply, it returns that error.
+pub(crate) async fn verify_from_any_replica(
+    node: &Node,
+    url: &str,
+    request: &VerifyHost,
+) -> Result<VerificationReply, RpcError> {
+    let local_result = send_verification(node, url, request).await;
+    if !matches!(local_result, Err(RpcError::Transport(_))) {
+        return local_result;
+    }
+    let (config, client) = (&node.config.replica, node.create_replica_client());
+    let relay = RelayVerification(request.clone());
+    let mut results: FuturesUnordered<_> = (config.peers.iter())
+        .filter(|(id, _)| **id != config.id)
+        .map(|(_, peer_url)| client.call(peer_url, &relay, VERIFICATION_TIMEOUT))
+        .collect();
+    while let Some(result) = results.next().await {
+        if result.is_ok() {
+            return result;
+        }
+    }
+    local_result
+}
+
+pub(crate) async fn relay_verification(
+    State(node): State<Arc<Node>>,
+    Message(RelayVerification(request)): Message<RelayVerification>,
+) -> Result<Message<VerificationReply>, ApiError> {
+    let id = &request.recipient.host;
+    // The local state can still have the URL of the host's previous registration.
+    let url = node.read_linearizable(|state| Some(state.get_host(id)?.url().to_owned())).await?;
+    let url = url.ok_or_else(|| {
+        ErrorCode::Unavailable.with_message(format_args!("host {id} is not registered"))
+    })?;
+    let result = send_verification(&node, &url, &request).await;
+    result.map(Message).map_err(|error| ErrorCode::Unavailable.with_message(error))
+}
+
+async fn send_verification(
+    node: &Node,
+    url: &str,
+    request: &VerifyHost,
+) -> Result<VerificationReply, RpcError> {
+    let client = node.create_host_client(&request.recipient.host);
+    client.call_and_close(url, request, VERIFICATION_TIMEOUT).await
+}

@@ -1,0 +1,17 @@
+# A roll stopped at a healthy host if one replica could not connect to hosts
+
+Found by a model that wrote none of the code, testing the fixes of rolls.
+
+**How it showed.** Proxies in front of the hosts closed the connections of one replica. 5 of 12 rolls waited for
+`--step-timeout`, exited with 1 and left the host drained. They named the host's URL, certificate and token as the cause.
+
+**Cause.** A regression of f10abcb. `POST /v1/hosts/{id}/verify` called the host only from the answering replica, and
+reported a transport error as the host's problem. That is a 200, so the client kept that replica.
+
+**Fix.** After a transport error the replica asks the others to send the request, and takes the first reply of the host.
+
+**Cost.** One new request between replicas. If the host is unreachable and a replica is silent, the answer takes up to
+25 s longer. A roll no longer stops at a host that only some replicas can reach.
+
+**Test.** `tests/cases/operator/roll_stops_at_replica_without_host_route.py`. The simulated network cannot reset the
+connections of a single pair of machines.
