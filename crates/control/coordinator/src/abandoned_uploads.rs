@@ -10,7 +10,8 @@ use sandplane_snapshot::{SnapshotEngine, StallError, TemplateUploads};
 use crate::DEFAULT_SWEEP_INTERVAL;
 use crate::api::conversions::to_api_error;
 use crate::node::Node;
-use crate::recovery::{RecoveryError, STORE_TIMEOUT, check_marker, wait_for_engine};
+use crate::recovery::{RecoveryError, check_marker, wait_for_engine};
+use crate::store_records::TEMPLATE_STEP_TIMEOUT;
 use crate::template_sweep::has_whole_log;
 
 /// A short `sweep_interval` must not end a build that is only slow.
@@ -71,9 +72,10 @@ pub(crate) async fn check_upload_after_restore(
     let read = async {
         let engine = wait_for_engine(node).await;
         check_marker(engine).await?;
-        Ok(engine.is_upload_abandoned(name, upload_id).await?)
+        Ok::<_, RecoveryError>(engine.is_upload_abandoned(name, upload_id).await?)
     };
-    match node.runtime.timeout(STORE_TIMEOUT, read).await.unwrap_or(Err(RecoveryError::Timeout)) {
+    let result = node.runtime.timeout(TEMPLATE_STEP_TIMEOUT, read).await;
+    match result.map_err(|it| it.to_string()).and_then(|it| it.map_err(|it| it.to_string())) {
         Ok(false) => Ok(()),
         Ok(true) => Err(to_api_error(Refusal::UploadAbandoned(name.clone()))),
         Err(error) => Err(ErrorCode::Unavailable.with_message(format_args!(

@@ -9,12 +9,15 @@ use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_snapshot::{SnapshotEngine, check_listable_name};
 
 use crate::node::Node;
-use crate::recovery::{RecoveryError, STORE_TIMEOUT, wait_for_engine};
+use crate::recovery::{RecoveryError, wait_for_engine};
 use crate::tombstones::{has_tombstone, write_tombstone};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_REQUESTS: usize = 16;
+/// Limits each store step of a template's registration. A step sends up to five sequential requests, and
+/// a retry repeats all of them, so a store that needs longer than this registers no template.
+pub(crate) const TEMPLATE_STEP_TIMEOUT: Duration = Duration::from_secs(150);
 
 /// Writes the record of `template`, whose registration is committed.
 pub(crate) async fn write_template_record(
@@ -22,10 +25,12 @@ pub(crate) async fn write_template_record(
     template: &Template,
 ) -> Result<(), ApiError> {
     let floor = node.read(ClusterState::get_counter_floor);
-    let write =
-        async { Ok(wait_for_engine(node).await.write_template_record(template, floor).await?) };
-    let result = node.runtime.timeout(STORE_TIMEOUT, write).await;
-    result.unwrap_or(Err(RecoveryError::Timeout)).map_err(|error| {
+    let write = async {
+        let engine = wait_for_engine(node).await;
+        engine.write_template_record(template, floor).await.map_err(|error| error.to_string())
+    };
+    let result = node.runtime.timeout(TEMPLATE_STEP_TIMEOUT, write).await;
+    result.unwrap_or_else(|error| Err(error.to_string())).map_err(|error| {
         ErrorCode::Unavailable.with_message(format_args!(
             "template {} is registered, but the object store has not recorded that yet: {error}",
             template.name

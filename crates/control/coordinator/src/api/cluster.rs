@@ -16,8 +16,8 @@ use super::commit;
 use crate::abandoned_uploads::check_upload_after_restore;
 use crate::metrics::collect_metrics;
 use crate::node::{Node, get_cluster_id};
-use crate::recovery::{STORE_TIMEOUT, wait_for_engine};
-use crate::store_records::write_template_record;
+use crate::recovery::wait_for_engine;
+use crate::store_records::{TEMPLATE_STEP_TIMEOUT, write_template_record};
 use crate::store_witnesses::check_replica_store;
 
 /// List all templates.
@@ -88,7 +88,7 @@ async fn check_upload_is_stored(node: &Node, template: &Template) -> Result<(), 
         check_replica_store(node, engine).await.map_err(|it| to_error(&it))?;
         Ok::<_, ApiError>(engine.wait_for_manifest_lookup(&template.snapshot).await)
     };
-    if node.runtime.timeout(STORE_TIMEOUT, look_up).await.map_err(|it| to_error(&it))?? {
+    if node.runtime.timeout(TEMPLATE_STEP_TIMEOUT, look_up).await.map_err(|it| to_error(&it))?? {
         return Ok(());
     }
     Err(ErrorCode::InvalidState.with_message(format_args!(

@@ -9,6 +9,7 @@ use sandplane_protocol::host_stream::HostStream;
 use sandplane_protocol::stream::StreamProtocol;
 use sandplane_runtime_sim::MessageAction;
 use sandplane_sim::{ClusterConfig, Node};
+use sandplane_throttle::Latency;
 
 use crate::backups::{copy_store, store_snapshot_after_copy};
 use crate::support::{Script, assert_result, run_script_with_config};
@@ -215,6 +216,21 @@ fn template_that_only_a_copy_has_is_not_registered() {
         script.client.register_template(&template).await.is_ok()
     };
     assert_result(None, is_registered, false);
+}
+
+#[test]
+fn template_is_registered_on_a_slow_store() {
+    for latency in [4, 6, 20].map(Duration::from_secs) {
+        let is_registered = async |script: &Script| {
+            let (template, model) =
+                (script.upload_template(1).await, script.cluster.store().model());
+            let mut profile = model.get_profile();
+            profile.get_latency = Latency::Constant(latency);
+            model.set_profile(profile).unwrap();
+            script.client.register_template(&template).await.is_ok()
+        };
+        assert_result(None, is_registered, true);
+    }
 }
 
 #[test]
