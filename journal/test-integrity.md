@@ -3,6 +3,7 @@
 ## The 23 tests that were loosened before release 9804ebf
 
 A model that wrote none of the code compared each former test with the code of d696891, and ran those under [Runs of this review](#runs-of-this-review).
+Another model that wrote none of the code judged B3, B14 and the [later changes](#changes-after-d696891) by reading, and ran nothing.
 A cap is a `known_max`, above which the run fails. Each expected failure is in the README's [known issues](../README.md#unmet-bounds).
 This section supersedes the older ones below where they differ.
 
@@ -10,8 +11,7 @@ This section supersedes the older ones below where they differ.
 
 | # | Test | Former | Present | What is missing |
 |---|---|---|---|---|
-| B3 | Settling bound of `swarm` | No allowance | A host gets 24 s or more for each missing page of a snapshot that stays damaged. A dead host's delayed heartbeat restarts the bound. | An allowance near the time that is needed: a directed eviction took 2.7 s of 6,144 s, and every session of that host gets it. The former check was wrong during lasting damage. Both extensions are finite, and a test shows that a stuck session fails at the allowance's end. 3 of 906 seeds had an allowance, and none used it. |
-| B14 | `.ci/cpu-load` | 16 busy loops on 4 cores, with the cluster at nice 14 | 8 on 2 cores, at equal priority | The lower priority, without which the original failure [did not occur](leases.md#chaos-under-cpu-load). The `not_settled` of `chaos --seed 814` under that load has no cause, fix or expected failure. |
+| B14 | `needless_loss` under CPU load | It failed `chaos` at nice 14 beside 16 busy loops | `load/starved_cluster_stays_safe` excuses it, and the case that checks it cannot fail CI | That rule in the required case. It is the failure for which the load exists: [run 10](leases.md#chaos-under-cpu-load), on 0dd6cdd, would pass. None of 22 later runs needed the excuse. The rule also covers a VM that exits without a kill, which has no deadline. The tests of `leases.rs` guard the known causes, and `.ci/cpu-load` checks the rule at equal priority. |
 
 ### Restored, replaced or expected to fail
 
@@ -19,6 +19,7 @@ This section supersedes the older ones below where they differ.
 |---|---|---|---|---|
 | B1 | `heartbeat-partition-store` | 80 blocked and 90 missed requests; reduced, 12 and 14 | The same, with caps of 120 and 220; reduced, 30 and 40 | Expected failure. 2 of 6 reduced seeds need a cap. |
 | B2 | Settling bound of a scenario | Fixed by the pending bytes | Later uploads still extend it, but each session also has a fixed limit on the time in which its own upload does not advance | Replaced by one as strict for a stuck session, whose limit is at most the former bound. For an upload that advances on a saturated store the former test was wrong; that wait is limited by counts of PUTs, not by a time. |
+| B3 | Settling bound of `swarm` | No allowance | Only a session whose VM lacks pages of a snapshot that stays damaged [gets one](settling-bound.md#the-allowance-for-lasting-damage): the time in which its host reads damaged objects, up to a limit that the damaged ranges fix. A dead host's delayed heartbeat restarts the bound. | Replaced by one as strict. Every other session has the former bound. The former check was wrong for damage that lasts and for a heartbeat in flight, since the published bound counts from the end of the last fault; a directed drain exceeds it while it advances. A stuck session with damage is reported 5.4 s late. If its host rereads without end, it is reported only at the limit: 144 s in the test, and 4,800 s with small packs. |
 | B4 | `-past-lost-timeout`, reduced | A 25th | The same, with no missed cold resume | Restored |
 | B5 | `fleet-roll-full` | 60 min; a tenth; 2,460 missed resumes (reduced, 4) and 87,300 missed requests; drain at 40 s, then 50 s | The same, but 78,000 missed requests, and the drain at 80 s | Restored. The drain's start is replaced by one as strict: at 50 s the upload for comparison has not ended, and a later wave ends closer to the audit. |
 | B6 | `fleet-roll-congested` | 11,100 missed resumes; 810 cold ones; a wave of 3,520 s | The same, with caps of 4,500 and 3,950 s on the last two | The first is restored, and the others are expected failures. The reduced run allows 380 missed cold resumes, about half, as it did before. |
@@ -29,6 +30,7 @@ This section supersedes the older ones below where they differ.
 | B11 | `-past-lease`, `-past-lost-timeout` | Missed resumes and requests: 620 + 37,600 and 14,900 + 62,700 | 1,200 + 37,000 and 16,600 + 61,000 | Replaced by one as strict. Misses changed their class, and no sum exceeds the former one, at either size. |
 | B12 | CI at 800 hosts | 13 scenarios for their first 30 to 315 s | `.ci/fleet` runs `fleet-roll`, `heartbeat-partition` and `replica-race` to their end, without the bounds on times and missed cold resumes | Restored for these three, which now also reach settling and the audit. The other 14 run only reduced. |
 | B13 | The load's deadline | A request is cancelled at its deadline | The same, but after a failed request of its session it has at least 3 s | Replaced by one as strict: a session's first failure has the former deadline, and a late answer is a miss |
+| B14 | Settling under CPU load | `chaos --seed 814` at nice 14, with 16 busy loops on 4 cores | The same command and load, in the two cases `load/starved_cluster_*` | The workload is restored, and its history and node exits can fail CI. Settling, readiness and cleanup are an expected failure, which 1 of 9 runs showed, as `nothing_verified`. The cause of the original `not_settled` is inferred. The required case can pass with one verified answer and no audit. For `needless_loss`, see [above](#not-restored). |
 | B15 | Hedging in the process and E2B tests | Off | The client's default | Restored |
 | B16 | The restore of a backup | Every VM ends without a repeated delete | The same: `save_all_vms` precedes the final deletes | Restored |
 | B17 | Seed bounds of eight planted bugs | 100 to 2,000 | The same for seven; 200 for `r8_compaction_drops_unread_pages` | Seven are restored. The eighth replaced another bug, whose bound was 100, and has a [measured rate](planted-bugs.md#bounds-that-had-been-raised): 100 would miss it once in 100 code changes. |
@@ -76,6 +78,20 @@ These are the listed commits and all from f29e379 to d696891. Other changes betw
 | e0dca48, 839c1c4, a2868ff, e56c58f, b1ec061 | New tests and variants; the existing ones keep their steps | As strict |
 | 2515e64 | Two cases of a restore get a host that can confirm the store: a second host, or access to the marker | Their workloads changed, as the new refusal requires, and their assertions did not. Neither covers a restore without such a host any more. |
 | 5fb863a | The health check of an unreachable sandbox may give 503 in place of 502 | As strict: 502 now fails |
+
+### Changes after d696891
+
+These are 2515e64 again, and all commits from d696891 to 0e8505e.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 2515e64 | The host of `recovery/restore_reuses_number_of_interrupted_eviction` can read the marker during the recovery | It still tests its bug, by reading: the marker has no part in the numbers of evictions, the proxy holds every other request, and the case still asserts that the later eviction stores nothing. No run of the changed case without the fix is recorded. CI runs only `restore_repeats_no_eviction_number`. |
+| 27cc926 | `swarm` kills a VM of another cluster that is the last VM of a draining host | Looser, as the new behavior requires: such a VM now blocks a drain. The bound is the same, and the cluster's own VMs must end first. Only the process tests require that the drain waits. |
+| 61e449a | The history checker tries every consistent fork of a rollback, and keeps a delete that overlaps a restore | Looser only for records that a correct run produces: one sequence of forks must still explain all reads, and a search that reaches its limit is a violation. Stricter on forks below the saved writes, and on faults without an effect. **Earlier runs of this load never killed or stopped a VM.** |
+| e89b093, eb8e283 | `e2b/port_proxy_leaks_chunk_framing` lost its body that is chunked twice, and got it back with a fix | Weakened, and restored |
+| de39f3c | The allowance of B3 | Stricter. Its sweep found two violations before the settling phase, which are [not diagnosed](settling-bound.md#the-allowance-for-lasting-damage). |
+| f10abcb, 80016cf | Synthetic hosts answer a new request; a test's steps moved into a function | As strict |
+| All others | New tests and variants, or no test | No existing check changed |
 
 ### Runs of this review
 
