@@ -183,6 +183,11 @@ impl Packet {
             MessageAction::Deliver | MessageAction::Duplicate(_) => Duration::ZERO,
         };
         let latency = network.draw_latency((source, destination));
+        if action.is_none() && !extra_delay.is_zero() {
+            let (client, server) =
+                if direction.is_response { (destination, source) } else { (source, destination) };
+            network.record_late_packet(client, server, delay + extra_delay + latency);
+        }
         source.0.executor.call_after(delay + extra_delay + latency, || self.arrive());
     }
 

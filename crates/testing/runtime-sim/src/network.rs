@@ -117,6 +117,8 @@ struct NetworkState {
     extra_latencies: BTreeMap<usize, Duration>,
     /// The inbound link of each machine that has a queue, and the delay of the full queue.
     inbound_queues: BTreeMap<usize, (Link, Duration)>,
+    /// By the names of a stream's client and server, the last arrival time of a late packet.
+    late_arrival_times: BTreeMap<(String, String), Duration>,
 }
 
 impl Network {
@@ -131,6 +133,7 @@ impl Network {
             idle_connections: BTreeMap::new(),
             extra_latencies: BTreeMap::new(),
             inbound_queues: BTreeMap::new(),
+            late_arrival_times: BTreeMap::new(),
         });
         let (filter, request_listener) = Default::default();
         Self(Arc::new(NetworkCore { executor, state, filter, request_listener }))
@@ -236,6 +239,24 @@ impl Network {
         let server = (process, router.with_state(()));
         let previous = self.0.state.lock().servers.insert(authority.to_string(), server);
         drop(previous);
+    }
+
+    /// Returns the names of the servers to which `client` had a stream with a packet that
+    /// `late_probability` delayed beyond `time`. Such a packet blocks all later ones of its direction.
+    pub fn list_late_stream_servers(&self, client: &str, time: Duration) -> Vec<String> {
+        let state = self.0.state.lock();
+        (state.late_arrival_times.iter())
+            .filter(|((name, _), arrival_time)| name == client && **arrival_time > time)
+            .map(|((_, server), _)| server.clone())
+            .collect()
+    }
+
+    /// Records that a late packet of a stream from `client` to `server` arrives after `delay`.
+    pub(crate) fn record_late_packet(&self, client: &Machine, server: &Machine, delay: Duration) {
+        let arrival_time = Duration::from_nanos(self.0.executor.now_nanos()) + delay;
+        let times = &mut self.0.state.lock().late_arrival_times;
+        let time = times.entry((client.name().to_owned(), server.name().to_owned())).or_default();
+        *time = arrival_time.max(*time);
     }
 
     pub(crate) fn find_server(&self, authority: &str) -> Option<(Process, Router)> {

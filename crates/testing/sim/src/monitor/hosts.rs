@@ -73,7 +73,11 @@ impl Monitor {
                 && before.get_lease(incarnation).is_some_and(|it| it.state < lease.state)
                 && !command.is_operator_statement
             {
-                leases.check_expiry((number, incarnation), lease.state, now)?;
+                let count_late_streams = |time| {
+                    let servers = self.world.network().list_late_stream_servers(id.as_str(), time);
+                    servers.iter().filter(|name| name.starts_with("replica-")).count() as u32
+                };
+                leases.check_expiry((number, incarnation), lease.state, count_late_streams, now)?;
             }
         }
         if let Some(request) = command.drain_request {

@@ -132,17 +132,20 @@ impl LeaseMonitor {
         self.leases.get_mut(&host)?.values_mut().next_back()
     }
 
-    /// Checks the commit, at `now`, that moves a lease to `state`.
+    /// Checks the commit, at `now`, that moves a lease to `state`. `count_late_streams` returns the
+    /// number of replicas whose streams with `host` had a late packet in flight after a given time.
     pub(super) fn check_expiry(
         &self,
         (host, incarnation): (usize, Incarnation),
         state: LeaseState,
+        count_late_streams: impl FnOnce(Duration) -> u32,
         now: Duration,
     ) -> Result<(), Finding> {
         let lease = self.leases.get(&host).and_then(|leases| leases.get(&incarnation));
         // The lease of a preloaded state has no agent.
         let Some(lease) = lease else { return Ok(()) };
-        let explained_time = self.compute_explained_silence(host, lease, now);
+        let late_stream_count = count_late_streams(lease.renewed_at);
+        let explained_time = self.compute_explained_silence(host, lease, late_stream_count, now);
         let required_time = self.timeouts.silence_before(state).div_f64(self.clock_rates.1);
         require!(
             explained_time >= required_time,
@@ -162,6 +165,7 @@ impl LeaseMonitor {
         &self,
         host: usize,
         lease: &LeaseTruth,
+        late_stream_count: u32,
         now: Duration,
     ) -> Duration {
         // A host sends a heartbeat in each interval, to the next replica if the last has no reply.
@@ -176,7 +180,9 @@ impl LeaseMonitor {
             .collect();
 
         // The time from one grant, or from the end of an obstacle, to the next grant.
-        let (mut attempt_count, mut reply_time) = (1, ROUND_TRIPS_PER_GRANT * self.round_trip_time);
+        let mut reply_time = ROUND_TRIPS_PER_GRANT * self.round_trip_time;
+        // A late packet outlasts its fault, and can block one heartbeat to its replica.
+        let mut attempt_count = (1 + late_stream_count).min(self.replica_count);
         // A partition or a restart also costs the handshake of a new connection.
         let mut connect_time = Duration::ZERO;
         for (obstacle, _) in &periods {
@@ -228,4 +234,27 @@ fn measure_difference(included: &[Range<Duration>], excluded: &[Range<Duration>]
         .filter(|pair| contains(included, &pair[0]) && !contains(excluded, &pair[0]))
         .map(|pair| pair[1] - pair[0])
         .sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_late_stream_explains_one_heartbeat_and_no_expiry_at_equal_clock_rates() {
+        let config = ClusterConfig::default();
+        let mut monitor = LeaseMonitor::new(&config);
+        monitor.observe_registration(1, Incarnation(1), Duration::ZERO);
+        monitor.observe_grant(1, config.timeouts.lease_duration, Duration::ZERO);
+        let now = 2 * config.timeouts.lease_duration;
+        monitor.clock_rates = (1.0, 1.0);
+        let lease = &monitor.leases[&1][&Incarnation(1)];
+        let explain = |count| monitor.compute_explained_silence(1, lease, count, now);
+        for (late_stream_count, interval_count) in [(1, 1), (2, 2), (3, 2)] {
+            let expected = config.timeouts.heartbeat_interval() * interval_count;
+            assert_eq!(explain(late_stream_count) - explain(0), expected);
+        }
+        let result = monitor.check_expiry((1, Incarnation(1)), LeaseState::Expired, |_| 3, now);
+        assert!(result.is_err());
+    }
 }
