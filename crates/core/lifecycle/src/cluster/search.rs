@@ -126,8 +126,19 @@ impl Transaction<'_> {
         {
             record_coverage("unrecorded_snapshot_recovered");
             let has_suspect_parent = session.has_suspect_parent();
+            let has_corrupt_parent = session.saved().is_some_and(SavedSnapshot::is_corrupt);
             self.record_search(id, result, unix_millis);
-            return if has_suspect_parent { self.request_verification(id) } else { Ok(()) };
+            return self.update_session(id, |transaction, session| {
+                // The capture can inherit the damage, and a rollback to a snapshot that is only
+                // suspect would destroy the VM that holds the intact pages.
+                if has_corrupt_parent {
+                    session.set_integrity(Integrity::Corrupt);
+                }
+                if has_suspect_parent {
+                    session.request_verification(transaction.index());
+                }
+                Ok(())
+            });
         }
         let found_id = found_id.filter(|found| {
             session.is_unverified

@@ -49,6 +49,7 @@ impl Monitor {
             Command::RecordVerification { examined_index, .. } => Some(*examined_index),
             _ => None,
         };
+        let is_late_search = matches!(command, Command::RecordLateSearch { .. });
         let is_lease_command =
             matches!(command, Command::DegradeLease { .. } | Command::ConfirmLost(..));
         let (host_command, rewrites) = (HostCommand::new(&command), list_rewrites(&command));
@@ -118,7 +119,13 @@ impl Monitor {
                 if is_late_duplicate { check_late_duplicate(records) } else { Ok(()) },
                 self.check_saved_snapshot(cluster, truth, record),
                 self.check_verdict((cluster, damage), truth, records, examined_index),
-                self.check_rewrite((cluster, damage), truth, records, rewrites.contains(id)),
+                self.check_rewrite(
+                    (cluster, damage),
+                    truth,
+                    records,
+                    rewrites.contains(id),
+                    is_late_search,
+                ),
                 self.check_final_snapshot((cluster, damage), truth, records, is_host_draining),
                 change.check_activation(truth),
                 change.check_idle_eviction(truth, self.world.now(), self.idle_timeout),

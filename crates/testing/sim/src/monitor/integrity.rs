@@ -120,17 +120,25 @@ impl Monitor {
 
     /// Checks a newly recorded snapshot whose VM was told to rewrite its pages, or claims to have
     /// done so. Its VM may be destroyed next, so no page that the VM held may depend on a pack that
-    /// was damaged before the capture.
+    /// was damaged before the capture. A late search ends no VM, so its capture need not be a rewrite
+    /// if it keeps the mark that requires one: `corrupt` also refuses a rollback.
     pub(super) fn check_rewrite(
         &self,
         (cluster, log): (&ClusterId, &DamageLog),
         truth: &SessionTruth,
         (previous, record): (Option<&Session>, &Session),
         is_rewrite_claimed: bool,
+        is_late_search: bool,
     ) -> Result<(), Finding> {
         let Some((saved, verified)) = record.saved().zip(truth.saved.as_ref()) else {
             return Ok(());
         };
+        let is_mark_kept = saved.is_corrupt()
+            || (saved.integrity == Integrity::Suspect
+                && get_integrity(previous) != Integrity::Corrupt);
+        if is_late_search && is_mark_kept && !record.is_unverified() {
+            return Ok(());
+        }
         let is_rewrite = previous.and_then(Session::saved_id) != Some(saved.id)
             && (is_rewrite_claimed || get_integrity(previous) != Integrity::Intact);
         let vm = truth.vms.get(&saved.id.vm).filter(|_| is_rewrite);

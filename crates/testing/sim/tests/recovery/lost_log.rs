@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use sandplane_lifecycle::{ClusterState, LeaseState, SessionState};
 use sandplane_protocol::api::{CreateSession, ResumeSession};
-use sandplane_runtime_sim::{DiskImage, ObjectDamage};
-use sandplane_sim::Node;
+use sandplane_protocol::guest::Device;
+use sandplane_runtime_sim::{DiskImage, MessageAction, ObjectDamage};
+use sandplane_sim::host_messages::decode_reports;
+use sandplane_sim::{ClusterConfig, Node};
 
-use crate::support::{Script, assert_result};
+use crate::support::{Script, assert_result, run_script_with_config};
 
 const HOST: Node = Node::Host(1);
 const UNCHECKED_RESUME: Option<&str> = Some("r14_resume_precedes_log_check");
@@ -149,6 +151,65 @@ fn rollback_uses_the_checkpoint_whose_command_was_lost() {
     };
     assert_result(None, read_recovered_value, 2);
     assert_result(Some("r14_rollback_skips_unrecorded_capture"), read_recovered_value, 1);
+}
+
+/// Saves the disk page, and damages its pack after a later capture has inherited it. That capture's
+/// report is lost. Returns whether a rollback is accepted while the VM is out of reach.
+async fn roll_back_to_capture_of_corrupt_parent(script: &Script, is_repaired: bool) -> bool {
+    let cluster = &script.cluster;
+    write_after_copy(script).await;
+    script.save_checkpoint().await;
+    let parent_id = script.get_session().await.saved_snapshot.unwrap().id.to_string();
+    let key = script.find_key(|key| key.contains(&parent_id) && key.ends_with(".pack"));
+    let guest = script.client.open_guest(&script.id);
+    guest.write(Device::Memory, 0, vec![3].into()).await.unwrap();
+    cluster
+        .world()
+        .network()
+        .set_filter(|message| decode_reports(message).map(|_| MessageAction::Drop));
+    let count_manifests =
+        || cluster.store().list_keys().iter().filter(|key| key.ends_with(".manifest")).count();
+    cluster.world().sleep(Duration::from_secs(1)).await;
+    let manifest_count = count_manifests();
+    let epoch = script.get_session().await.epoch;
+    script.client.evict_session(&script.id, epoch).await.unwrap();
+    script.wait_for_state(|_| count_manifests() > manifest_count).await;
+    cluster.world().sleep(Duration::from_secs(1)).await;
+    cluster.kill_node(HOST);
+    cluster.world().network().set_filter(|_| None);
+    cluster.damage_object(&key, ObjectDamage::InvertedByte(0));
+    script.client.verify_session(&script.id).await.unwrap();
+    restart_replicas(script, Vec::new()).await;
+    script
+        .wait_for_state(|state| {
+            state.get_session(&script.id).unwrap().get_unrecorded_capture().is_some()
+        })
+        .await;
+    if is_repaired {
+        cluster.repair_objects();
+    }
+    let is_accepted = script.accept_rollback().await.is_ok();
+    if !is_accepted {
+        cluster.start_node(HOST);
+        script.wait_for_session_state(SessionState::Idle).await;
+        script.resume_on_host(2).await.unwrap();
+    }
+    assert_eq!(script.read_value().await, 2);
+    is_accepted
+}
+
+#[test]
+fn rollback_to_an_unrecorded_capture_of_a_corrupt_parent_keeps_the_vm_until_it_reads_intact() {
+    // Without a working set, a restore succeeds before it reads the damaged pack.
+    let mut config = ClusterConfig { host_count: 2, ..ClusterConfig::default() };
+    config.engine.working_set_bytes = 0;
+    for is_repaired in [false, true] {
+        let roll_back = async |script: &Script| {
+            roll_back_to_capture_of_corrupt_parent(script, is_repaired).await
+        };
+        let results = run_script_with_config(None, config.clone(), roll_back);
+        assert!(results.iter().all(|&is_accepted| is_accepted == is_repaired), "{results:?}");
+    }
 }
 
 #[test]
