@@ -81,7 +81,7 @@ These are the listed commits and all from f29e379 to d696891. Other changes betw
 
 ### Changes after d696891
 
-These are 2515e64 again, and all commits from d696891 to 0e8505e.
+These are 2515e64 again, and all commits from d696891 to af0627a.
 
 | Commit | Change | Verdict |
 |---|---|---|
@@ -89,7 +89,9 @@ These are 2515e64 again, and all commits from d696891 to 0e8505e.
 | 27cc926 | `swarm` kills a VM of another cluster that is the last VM of a draining host | Looser, as the new behavior requires: such a VM now blocks a drain. The bound is the same, and the cluster's own VMs must end first. Only the process tests require that the drain waits. |
 | 61e449a | The history checker tries every consistent fork of a rollback, and keeps a delete that overlaps a restore | Looser only for records that a correct run produces: one sequence of forks must still explain all reads, and a search that reaches its limit is a violation. Stricter on forks below the saved writes, and on faults without an effect. **Earlier runs of this load never killed or stopped a VM.** |
 | e89b093, eb8e283 | `e2b/port_proxy_leaks_chunk_framing` lost its body that is chunked twice, and got it back with a fix | Weakened, and restored |
-| de39f3c | The allowance of B3 | Stricter. Its sweep found two violations before the settling phase, which are [not diagnosed](settling-bound.md#the-allowance-for-lasting-damage). |
+| de39f3c | The allowance of B3 | Stricter. Its sweep found the two violations of the next rows. |
+| bfe0381 | A late packet in flight on a host's stream explains one more heartbeat interval for each replica, and at most two more | Looser after a failed seed, but the former check was wrong: it ended the fault before its packets arrived. Alone and at equal clock rates this explains no expiry, which a test shows. Beside another fault it also lengthens the renewal after that fault, as a replica's fault already did. |
+| af0627a | The check of a rewrite omits a capture that a late search records | As strict on what is lost. Such a capture is no rewrite, and it is omitted only while it keeps its parent's mark, so the next snapshot is checked. The product's bug was fixed too. By its author's run, the seed fails the new check without that fix. |
 | f10abcb, 80016cf | Synthetic hosts answer a new request; a test's steps moved into a function | As strict |
 | All others | New tests and variants, or no test | No existing check changed |
 
