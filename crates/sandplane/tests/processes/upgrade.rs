@@ -13,6 +13,7 @@ use sandplane_client::Device;
 use sandplane_lifecycle::{SessionId, SessionState};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::ResumeSession;
+use sandplane_throttle::Latency;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
@@ -89,6 +90,17 @@ async fn store_that_has_only_the_marker_of_a_release_is_not_adopted() {
         wait_until("the replica refuses the store", is_refused).await;
     }
     assert_eq!(cluster.client.get_cluster().await.unwrap().store_id, None);
+}
+
+/// The stage has a starting VM, and the check for its lost activation needs a bound store.
+#[tokio::test]
+async fn upgraded_host_with_a_starting_vm_waits_for_a_slow_store() {
+    let (directory, _) = extract_stage("9804ebf", "image");
+    let cluster = TestCluster::start_in(directory, |options| {
+        require_recorded_objects(options);
+        options.store_profile.get_latency = Latency::Constant(SECOND / 2);
+    });
+    assert_ne!(cluster.await.client.get_cluster().await.unwrap().store_id, None);
 }
 
 /// Starts the present build on the files of `stage`. No timer changes its state.

@@ -1,6 +1,7 @@
 //! Committing a host's new incarnation.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::Extension;
@@ -33,7 +34,7 @@ pub(super) async fn register_host(
     }
     node.read(|state| get_cluster_id(state).map(drop))?;
     let position = request.log_position.as_ref().filter(|it| it.identity.host == request.host);
-    // The local state can lack the host's position, its inventory and its starting VMs.
+    // The local state can lack the host's position, its incarnation and its starting VMs.
     if position.is_some() || !node.replica.has_caught_up() {
         node.replica.read_barrier().await.map_err(ApiError::from)?;
     }
@@ -42,10 +43,12 @@ pub(super) async fn register_host(
     }
     // A position is written in the background, so it can precede an activation.
     let restore_check = check_before_registration(&node, &request.host).await;
-    // An agent of an earlier release has sent no inventory, and has stored no log position.
-    if position.is_some()
-        || node.read(|it| it.get_host(&request.host).and_then(Host::get_inventory).is_some())
-    {
+    // An agent of an earlier release has stored no log position, and its host's VMs need no store.
+    let is_upgrade = position.is_none()
+        && node.read(|state| {
+            state.get_host(&request.host).is_some_and(|it| it.is_before_upgrade(it.incarnation()))
+        });
+    if !(is_upgrade && node.is_store_failing.load(Ordering::Relaxed)) {
         restore_check?;
     }
     // The first heartbeat of a new cluster's host then carries the id, and no upload waits for another.

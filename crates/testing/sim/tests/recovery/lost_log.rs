@@ -274,6 +274,7 @@ enum LostActivation {
     DrainInStoreOutage,
     ErasedHostInStoreOutage,
     StalePositionInStoreOutage,
+    ErasedHostWithoutInventoryInStoreOutage,
 }
 
 #[test]
@@ -287,12 +288,16 @@ fn starting_vm_that_has_run_is_not_replaced() {
         DrainInStoreOutage,
         ErasedHostInStoreOutage,
         StalePositionInStoreOutage,
+        ErasedHostWithoutInventoryInStoreOutage,
     ];
     for variant in variants {
         let is_log_lost = async |script: &Script| {
             let cluster = &script.cluster;
             if variant != Create {
                 script.create_idle_session(1).await;
+            }
+            if variant == ErasedHostWithoutInventoryInStoreOutage {
+                script.restart_agents_without_inventories().await;
             }
             let host_images =
                 [1, 2].map(|it| cluster.get_machine(Node::Host(it)).disk().take_image());
@@ -309,7 +314,10 @@ fn starting_vm_that_has_run_is_not_replaced() {
             restart_replicas(script, images).await;
             if variant == DrainInStoreOutage {
                 script.client.drain_host(&host_id, Default::default()).await.ok();
-            } else if variant == ErasedHostInStoreOutage {
+            } else if matches!(
+                variant,
+                ErasedHostInStoreOutage | ErasedHostWithoutInventoryInStoreOutage
+            ) {
                 cluster.get_machine(host).disk().erase();
                 cluster.start_node(host);
             } else if variant == StalePositionInStoreOutage {

@@ -10,7 +10,10 @@ use sandplane_lifecycle::{
 };
 use sandplane_protocol::api::{CreateSession, ResumeSession, Session, Template};
 use sandplane_protocol::guest::{ByteRange, Device};
-use sandplane_sim::{Cluster, ClusterConfig, ClusterSimulation, RunOptions};
+use sandplane_protocol::host_stream::{HostMessage, HostRequest};
+use sandplane_runtime_sim::MessageAction;
+use sandplane_sim::host_messages::decode_host_message;
+use sandplane_sim::{Cluster, ClusterConfig, ClusterSimulation, Node, RunOptions};
 use sandplane_snapshot::UploadRequest;
 use sandplane_vm::Geometry;
 use sandplane_workload::{Entropy, Extent, Fill, GeneratedCapture};
@@ -172,6 +175,21 @@ impl Script {
                 && state.hosts().any(|it| it.state() == HostState::Ready)
         })
         .await;
+    }
+
+    /// Restarts both agents, and drops each inventory until the network's filter is replaced.
+    pub(crate) async fn restart_agents_without_inventories(&self) {
+        self.cluster.world().network().set_filter(|message| match decode_host_message(message)? {
+            HostMessage::Request { request: HostRequest::Inventory(_), .. } => {
+                Some(MessageAction::Drop)
+            }
+            _ => None,
+        });
+        for host in [1, 2].map(Node::Host) {
+            self.cluster.kill_node(host);
+            self.cluster.start_node(host);
+        }
+        self.wait_for_state(|state| state.hosts().all(|it| it.get_inventory().is_none())).await;
     }
 
     pub(crate) async fn wait_for_session_state(&self, expected: SessionState) {
