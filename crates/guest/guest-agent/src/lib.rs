@@ -25,6 +25,7 @@ mod ports;
 mod process;
 mod request_body;
 mod server_stream;
+mod socket_queues;
 mod state_directory;
 mod tunnel;
 

@@ -12,12 +12,14 @@ use futures::future::{self, Either};
 use http::{HeaderMap, HeaderValue, header};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::early_response::UploadProgress;
 use crate::error::{AgentError, Code, reject_argument};
 use crate::request_body::ForwardedBody;
 use crate::server_stream::ServerStream;
+use crate::socket_queues::ConnectionPorts;
 use crate::tunnel::PendingTunnel;
 
 /// The proxies on the way to the caller accept 512, and add some of their own.
@@ -58,15 +60,17 @@ fn has_repeated_chunked_coding(headers: &HeaderMap) -> bool {
 }
 
 async fn exchange_request(port: u16, request: Request) -> io::Result<Response> {
-    let (parts, body) = request.into_parts();
-    let (body, progress) = UploadProgress::observe_body(body);
-    let mut request = Request::from_parts(parts, ForwardedBody(body));
+    // A failed connection attempt also discards the body.
+    let mut request = request.map(ForwardedBody);
     // A server that binds `localhost` may get either address.
     let stream = match TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await {
         Err(error) => TcpStream::connect((Ipv6Addr::LOCALHOST, port)).await.or(Err(error))?,
         Ok(stream) => stream,
     };
     stream.set_nodelay(true)?;
+    let ports = ConnectionPorts { agent_port: stream.local_addr()?.port(), server_port: port };
+    let (flush_sender, is_flushed) = watch::channel(true);
+    let progress = UploadProgress::observe_body(&mut request.body_mut().0, is_flushed, ports);
     let tunnel = PendingTunnel::from_request(&mut request, &stream)?;
     let refusal_token = CancellationToken::new();
     let upload_end = (!request.body().is_end_stream()).then(|| {
@@ -74,7 +78,7 @@ async fn exchange_request(port: u16, request: Request) -> io::Result<Response> {
         async move { token.run_until_cancelled(progress.wait_for_end()).await.unwrap_or(()) }
             .boxed()
     });
-    let stream = ServerStream::new(stream, upload_end);
+    let stream = ServerStream::new(stream, upload_end, flush_sender);
     let (mut sender, connection) = hyper::client::conn::http1::Builder::new()
         .max_headers(MAX_HEADER_COUNT)
         .handshake(TokioIo::new(stream))

@@ -7,6 +7,7 @@ use std::task::{Context, Poll, ready};
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 
 /// hyper gives up at a failed write, although Linux still delivers the response that preceded it.
 pub(crate) struct ServerStream {
@@ -18,13 +19,30 @@ pub(crate) struct ServerStream {
     /// Delays the end of a response, at which hyper stops sending its request.
     upload_end: Option<BoxFuture<'static, ()>>,
     has_response: bool,
+    /// False from a write until the next flush, which hyper calls only with an empty buffer.
+    is_flushed: watch::Sender<bool>,
 }
 
 impl ServerStream {
     /// `upload_end` is `None` for a request without a body.
-    pub(crate) fn new(stream: TcpStream, upload_end: Option<BoxFuture<'static, ()>>) -> Self {
+    pub(crate) fn new(
+        stream: TcpStream,
+        upload_end: Option<BoxFuture<'static, ()>>,
+        is_flushed: watch::Sender<bool>,
+    ) -> Self {
         let discards_failed_writes = upload_end.is_some();
-        Self { stream, discards_failed_writes, reset_error: None, upload_end, has_response: false }
+        Self {
+            stream,
+            discards_failed_writes,
+            reset_error: None,
+            upload_end,
+            has_response: false,
+            is_flushed,
+        }
+    }
+
+    fn set_flushed(&self, is_flushed: bool) {
+        self.is_flushed.send_if_modified(|it| std::mem::replace(it, is_flushed) != is_flushed);
     }
 }
 
@@ -55,8 +73,13 @@ impl AsyncWrite for ServerStream {
         context: &mut Context<'_>,
         data: &[u8],
     ) -> Poll<io::Result<usize>> {
+        self.set_flushed(false);
         match ready!(Pin::new(&mut self.stream).poll_write(context, data)) {
             Err(error) if self.discards_failed_writes => {
+                // The server reads no more, so the next read must show hyper the end.
+                if self.upload_end.take().is_some() {
+                    context.waker().wake_by_ref();
+                }
                 // A reset that follows the server's orderly close gives `BrokenPipe`.
                 if error.kind() != ErrorKind::BrokenPipe {
                     self.reset_error = Some(error);
@@ -68,6 +91,7 @@ impl AsyncWrite for ServerStream {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.set_flushed(true);
         Pin::new(&mut self.stream).poll_flush(context)
     }
 

@@ -1,8 +1,15 @@
 use std::convert::Infallible;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody, to_bytes};
+use axum::response::Response;
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::channel::oneshot;
+use futures::future::{self, Either};
+use futures::{FutureExt, StreamExt, stream};
+use hyper::body::Frame;
 use sandplane_guest_agent::AgentListener;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -186,7 +193,7 @@ async fn early_success_is_incomplete_until_its_request_has_been_forwarded() {
             if is_half_closed {
                 connection.shutdown().await.unwrap();
             }
-            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+            tokio::time::sleep(Duration::from_millis(200)).await;
             is_sent.set(true);
             sender.unbounded_send(Ok("B")).unwrap();
             sender.close_channel();
@@ -215,4 +222,102 @@ async fn response_that_names_chunked_twice_in_one_line_is_refused() {
             futures::join!(agent.open_response(http::Request::get(path), ""), answer);
         assert_eq!(response.status(), expected_status);
     }
+}
+
+/// A body of one frame, after which it reports its end, as one with a `Content-Length` does.
+struct DelayedBody(Option<oneshot::Receiver<Bytes>>);
+
+impl HttpBody for DelayedBody {
+    type Data = Bytes;
+    type Error = oneshot::Canceled;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
+        let Some(receiver) = &mut self.0 else { return Poll::Ready(None) };
+        let data = ready!(receiver.poll_unpin(context));
+        self.0 = None;
+        Poll::Ready(Some(data.map(Frame::data)))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.0.is_none()
+    }
+}
+
+/// Returns the response, and the server's end after it has sent `answer` and shut down its writing side.
+async fn open_half_closed_exchange(body: Body, answer: &str) -> (Response, TcpStream) {
+    let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let request = http::Request::post(format!("/ports/{}/", server.local_addr().unwrap().port()));
+    let send_answer = async {
+        let (mut connection, _) = server.accept().await.unwrap();
+        read_head(&mut connection).await;
+        connection.write_all(format!("HTTP/1.1 200 OK\r\n{answer}").as_bytes()).await.unwrap();
+        connection.shutdown().await.unwrap();
+        connection
+    };
+    let agent = TestAgent::new();
+    futures::join!(agent.open_response(request, body), send_answer)
+}
+
+#[tokio::test]
+async fn last_frame_that_exceeds_the_socket_buffers_reaches_a_half_closed_server() {
+    const BODY_LENGTH: usize = 32 << 20;
+    for answer in ["content-length: 2\r\n\r\nok", "\r\nok"] {
+        let (sender, receiver) = oneshot::channel();
+        let (response, mut connection) =
+            open_half_closed_exchange(Body::new(DelayedBody(Some(receiver))), answer).await;
+        let receive_upload = async {
+            // The agent reads the end of the response first.
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            sender.send(vec![b'x'; BODY_LENGTH].into()).unwrap();
+            let mut upload = Vec::new();
+            connection.read_to_end(&mut upload).await.unwrap();
+            upload
+        };
+        let (body, upload) = futures::join!(to_bytes(response.into_body(), 2), receive_upload);
+        assert_eq!(body.unwrap(), "ok");
+        let is_complete = upload.len() > BODY_LENGTH && upload.ends_with(b"x\r\n0\r\n\r\n");
+        assert!(is_complete, "{} bytes after {answer:?}", upload.len());
+    }
+}
+
+#[tokio::test]
+async fn exit_of_a_server_fails_its_response_while_the_upload_continues() {
+    const MAX_LINE_COUNT: usize = 500;
+    let (sender, lines) = futures::channel::mpsc::unbounded::<Result<_, Infallible>>();
+    let answer = "transfer-encoding: chunked\r\n\r\n2\r\nok\r\n";
+    let (response, connection) = open_half_closed_exchange(Body::from_stream(lines), answer).await;
+    drop(connection);
+    let send_lines = async {
+        for _ in 0..MAX_LINE_COUNT {
+            sender.unbounded_send(Ok("line\n")).unwrap();
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let body = pin!(to_bytes(response.into_body(), usize::MAX));
+    match future::select(body, pin!(send_lines)).await {
+        Either::Left((result, _)) => assert!(result.is_err()),
+        Either::Right(_) => panic!("the response is open after {MAX_LINE_COUNT} lines"),
+    }
+}
+
+#[tokio::test]
+async fn early_success_is_incomplete_while_its_server_reads_buffered_data() {
+    // Reading these takes longer than the agent's timeout for a stalled upload.
+    const BYTE_COUNT: usize = 130;
+    let (sender, chunks) = futures::channel::mpsc::unbounded::<Result<_, Infallible>>();
+    sender.unbounded_send(Ok(vec![0; BYTE_COUNT])).unwrap();
+    let answer = "content-length: 2\r\n\r\nok";
+    let (response, mut connection) =
+        open_half_closed_exchange(Body::from_stream(chunks), answer).await;
+    let mut body = pin!(to_bytes(response.into_body(), 2));
+    for index in 0..BYTE_COUNT {
+        let result = tokio::time::timeout(Duration::from_millis(100), &mut body).await;
+        assert!(result.is_err(), "the response ended after {index} bytes were read");
+        connection.read_u8().await.unwrap();
+    }
+    // The upload stalls from here on.
+    assert_eq!(body.await.unwrap(), "ok");
 }
