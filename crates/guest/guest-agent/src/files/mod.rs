@@ -176,6 +176,11 @@ fn move_entry(
     create_parent_directories(account, &destination)?;
     let target = canonicalize_parent(&destination);
     fs::rename(&source, &target)
+        .map_err(|error| match error.kind() {
+            // Both entries exist, so `not_found` would be wrong.
+            ErrorKind::NotADirectory => io::Error::new(ErrorKind::InvalidInput, error),
+            _ => error,
+        })
         .and_then(|()| sync_parent(&target))
         .and_then(|()| sync_parent(&source))
         .with_path(&format!("move {} to", source.display()), &destination)?;
@@ -209,7 +214,12 @@ fn remove_entry(
         )));
     }
     let path = canonicalize_parent(&path);
-    let result = path.symlink_metadata().and_then(|metadata| {
+    let metadata = path.symlink_metadata();
+    // There is no such entry, and no parent directory to sync.
+    if metadata.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotADirectory) {
+        return Ok(json!({}));
+    }
+    let result = metadata.and_then(|metadata| {
         if metadata.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) }
     });
     match result {

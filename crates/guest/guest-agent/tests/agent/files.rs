@@ -176,3 +176,25 @@ async fn move_through_its_source_reports_what_it_applied() {
     assert_eq!(move_entry("c", "c/n/m/z").await["code"], "invalid_argument");
     assert_eq!(std::fs::read_dir(agent.home.join("c")).unwrap().count(), 0);
 }
+
+#[tokio::test]
+async fn move_of_a_directory_onto_a_file_is_an_invalid_argument() {
+    let agent = TestAgent::new();
+    std::fs::create_dir(agent.home.join("directory")).unwrap();
+    std::fs::write(agent.home.join("file"), "").unwrap();
+    for (source, expected_code) in [("directory", "invalid_argument"), ("file/x", "not_found")] {
+        let request = json!({ "source": source, "destination": "file" });
+        let error = agent.call_method("filesystem.Filesystem/Move", request).await;
+        assert_eq!(error["code"], expected_code, "{source}");
+    }
+}
+
+#[tokio::test]
+async fn removal_below_a_file_succeeds_like_that_of_any_missing_entry() {
+    let agent = TestAgent::new();
+    std::fs::write(agent.home.join("file"), "").unwrap();
+    for path in ["file/x", "file/x/y"] {
+        assert_eq!(call_with_path(&agent, "Remove", path).await, json!({}), "{path}");
+    }
+    assert!(agent.home.join("file").exists());
+}
