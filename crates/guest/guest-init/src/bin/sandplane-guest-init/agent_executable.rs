@@ -1,9 +1,10 @@
-//! The agent's executable, which stays usable after a command has removed or replaced its path.
+//! The agent's executable, which stays usable after a command has removed or replaced its path, or
+//! changed its mode.
 
-use std::fs::{File, Metadata};
+use std::fs::{File, Metadata, Permissions};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
@@ -20,6 +21,12 @@ impl AgentExecutable {
 
     /// Prefers the path, from which the kernel derives the name of the process.
     pub(crate) fn create_command(&self) -> Command {
+        // Even root needs an execute bit.
+        if self.file.metadata().is_ok_and(|it| it.mode() & 0o111 == 0)
+            && let Err(error) = self.file.set_permissions(Permissions::from_mode(0o755))
+        {
+            eprintln!("cannot make {} executable: {error}", self.path.display());
+        }
         let get_identity = |metadata: Metadata| (metadata.dev(), metadata.ino());
         let identity = self.file.metadata().map(get_identity).ok();
         if self.path.metadata().map(get_identity).ok() == identity {
@@ -47,5 +54,17 @@ mod tests {
         assert_eq!(run_agent().code(), Some(7));
         std::fs::write(&path, "").unwrap();
         assert_eq!(run_agent().code(), Some(7));
+    }
+
+    #[test]
+    fn executable_runs_after_its_execute_bits_are_cleared() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("agent");
+        // A descriptor that this process had open for writing could leak into another test's child.
+        assert!(Command::new("cp").arg("/bin/sh").arg(&path).status().unwrap().success());
+        let executable = AgentExecutable::open(path.clone()).unwrap();
+        std::fs::set_permissions(&path, Permissions::from_mode(0o644)).unwrap();
+        let status = executable.create_command().args(["-c", "exit 7"]).status().unwrap();
+        assert_eq!(status.code(), Some(7));
     }
 }
