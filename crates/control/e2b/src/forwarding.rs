@@ -5,8 +5,8 @@ use std::time::Duration;
 use axum::body::HttpBody;
 use futures::future::{self, Either};
 use futures::{StreamExt, TryStreamExt, stream};
-use http::header;
-use sandplane_guest_agent::{FILE_SIZE_HEADER, VERSION_HEADER};
+use http::{HeaderValue, header};
+use sandplane_guest_agent::{FILE_SIZE_HEADER, VERSION_HEADER, is_streaming_call};
 use sandplane_lifecycle::{SessionId, SessionState};
 use sandplane_protocol::api::{Binding, Session};
 use sandplane_protocol::json::{MAX_JSON_BYTES, read_body};
@@ -197,6 +197,10 @@ impl Adapter {
                 && is_http_1_0
             {
                 response.headers_mut().insert(header::CONTENT_LENGTH, size);
+            }
+            // nginx holds the events of a response without chunks until its buffer is full.
+            if is_http_1_0 && is_streaming_call(response.headers()) {
+                response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
             }
             response = confirm_after_disconnect(
                 response,

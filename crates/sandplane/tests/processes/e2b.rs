@@ -923,6 +923,21 @@ async fn download_declares_its_length_only_to_an_http_1_0_caller() {
 }
 
 #[tokio::test]
+async fn command_stream_for_an_http_1_0_caller_disables_proxy_buffering() {
+    let mut adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let send_events = async || [AGENT_HEADER, ("content-type", "application/connect+json")];
+    let routes = |_| Router::new().route("/process.Process/Start", post(send_events));
+    adapter.mock_cluster(&sandbox, json!({}), routes).await;
+    let request = Request::post("/process.Process/Start")
+        .version(http::Version::HTTP_10)
+        .header("e2b-sandbox-id", get_id(&sandbox).as_str())
+        .header("x-access-token", sandbox["envdAccessToken"].as_str().unwrap());
+    let response = adapter.router.clone().oneshot(request.body(Body::empty()).unwrap()).await;
+    assert_eq!(response.unwrap().headers()["x-accel-buffering"], "no");
+}
+
+#[tokio::test]
 async fn port_response_for_http_1_0_over_tls_has_a_length_or_is_refused() {
     let mut adapter = Adapter::start().await;
     let sandbox = adapter.create_sandbox(json!({})).await;
