@@ -11,7 +11,7 @@ use futures::future::select_ok;
 use parking_lot::Mutex;
 use sandplane_lifecycle::{ClusterState, HostId, Incarnation, StoreId};
 use sandplane_protocol::host_stream::ConfirmedStore;
-use sandplane_protocol::node::{FindStoreChallenge, HostIdentity};
+use sandplane_protocol::node::{ConfirmChallengeMiss, FindStoreChallenge, HostIdentity};
 use sandplane_protocol::rpc::{Message, Rpc};
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_testpoint::is_bug_planted;
@@ -133,7 +133,9 @@ async fn challenge_host(node: &Node, request: &ChallengeHost) -> Result<bool, Ap
     let (client, (sender, receiver)) =
         (node.create_host_client(&identity.host), futures::channel::oneshot::channel());
     // A host can reach the replicas although they cannot connect to its URL.
-    let stream_call = node.host_streams.find_challenge(identity, lookup.nonce);
+    let stream_call = node.host_streams.find_challenge(identity, lookup.nonce, *store_id);
+    let miss = ConfirmChallengeMiss { recipient: identity.clone(), store_id: *store_id };
+    let uses_url = stream_call.is_none();
     // The task deletes its challenge even if another replica has answered first.
     node.runtime.spawn_detached(async move {
         let ask_host = async {
@@ -144,7 +146,13 @@ async fn challenge_host(node: &Node, request: &ChallengeHost) -> Result<bool, Ap
                 None => client.call(&url, &lookup, STORE_TIMEOUT).await.map_err(to_error),
             }
         };
-        sender.send(ask_host.await).ok();
+        let result = ask_host.await;
+        let is_missed = matches!(result, Ok(false));
+        sender.send(result).ok();
+        if uses_url && is_missed {
+            // After a failure, the host's next report starts another challenge.
+            client.call(&url, &miss, STORE_TIMEOUT).await.ok();
+        }
         // A challenge that remains is never read again.
         engine.delete_challenge(lookup.nonce).await.ok();
     });

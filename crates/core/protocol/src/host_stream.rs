@@ -108,6 +108,8 @@ pub enum ReplicaMessage {
     Reply(RequestId, Result<HostReply, RequestFailure>),
     /// Asks whether the host's object store has the challenge with this nonce.
     FindChallenge(u64),
+    /// See [`crate::node::ConfirmChallengeMiss`].
+    ConfirmChallengeMiss(StoreId),
 }
 
 /// The reply to a [`HostRequest`].

@@ -149,6 +149,21 @@ impl Rpc for FindStoreChallenge {
     type Reply = bool;
 }
 
+/// Coordinator to host: the host's lookup has missed a challenge before its deletion, so the host's
+/// object store is a copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConfirmChallengeMiss {
+    /// The agent that has missed it.
+    pub recipient: HostIdentity,
+    /// The id of the store that had the challenge.
+    pub store_id: StoreId,
+}
+
+impl Rpc for ConfirmChallengeMiss {
+    const PATH: &'static str = "/node/v4/challenge-miss";
+    type Reply = ();
+}
+
 /// Leader to host: asks whether it can carry out restores. The host answers when a read of the object
 /// store has ended, so the delay of the reply is part of the answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -28,7 +28,7 @@ const DISK_PROBE_FILE: &str = "write-probe";
 const DRIVER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a probe waits for the assignment of the VM that it names.
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a missed challenge counts. A paused host can miss one that was deleted meanwhile.
+/// How long a missed challenge counts. A DNS name or a proxy can be corrected without a new challenge.
 const MISSED_CHALLENGE_TIMEOUT: Duration = Duration::from_secs(600);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -39,8 +39,8 @@ pub(crate) struct HealthMonitor {
     /// The start of the disk probe that has not ended.
     disk_probe_start: Arc<Mutex<Option<Instant>>>,
     pub(crate) write_access: Arc<WriteAccess>,
-    /// When and under which store id the host looked for the latest challenge, if its store lacked it.
-    challenge_missed_at: Mutex<Option<(Instant, Option<StoreId>)>>,
+    /// When and for which store id a replica confirmed a miss, unless a challenge was found since.
+    challenge_missed_at: Mutex<Option<(Instant, StoreId)>>,
     health: Mutex<HostHealth>,
 }
 
@@ -92,7 +92,7 @@ impl HealthMonitor {
     /// A miss under an earlier id does not count: a copy lacks the marker of `store_id`.
     fn is_store_a_copy(&self, now: Instant, store_id: Option<StoreId>) -> bool {
         let miss = *self.challenge_missed_at.lock();
-        miss.is_some_and(|(time, id)| id == store_id && now - time < MISSED_CHALLENGE_TIMEOUT)
+        miss.is_some_and(|(time, id)| Some(id) == store_id && now - time < MISSED_CHALLENGE_TIMEOUT)
     }
 
     async fn is_disk_full(&self) -> bool {
@@ -106,13 +106,21 @@ impl Host {
         *self.health_monitor.health.lock()
     }
 
-    /// Answers a `FindStoreChallenge`.
+    /// Answers a `FindStoreChallenge`. A miss alone proves nothing: the replica deletes the challenge
+    /// after its timeout, and the request or the lookup can be later than that.
     pub(crate) async fn find_challenge(&self, nonce: u64) -> Result<bool, StoreError> {
-        let store_id = self.engine.get_store_id();
         let is_found = self.engine.has_challenge(nonce).await?;
-        *self.health_monitor.challenge_missed_at.lock() =
-            (!is_found).then(|| (self.runtime.now(), store_id));
+        if is_found {
+            *self.health_monitor.challenge_missed_at.lock() = None;
+        }
         Ok(is_found)
+    }
+
+    /// Applies a `ConfirmChallengeMiss`, unless the cluster has replaced `store_id`.
+    pub(crate) fn record_challenge_miss(&self, store_id: StoreId) {
+        if Some(store_id) >= self.engine.get_store_id() {
+            *self.health_monitor.challenge_missed_at.lock() = Some((self.runtime.now(), store_id));
+        }
     }
 
     /// Answers a `ProbeHost`.

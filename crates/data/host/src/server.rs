@@ -8,8 +8,8 @@ use axum::middleware::from_fn_with_state;
 use axum::routing::{any, get, post};
 use sandplane_lifecycle::{HostHealth, VmKey};
 use sandplane_protocol::node::{
-    FindStoreChallenge, FindStoreMarker, GUEST_PATH_PREFIX, HostIdentity, ListUploads, ListVms,
-    ProbeHost, UploadProgress, VerifyHost,
+    ConfirmChallengeMiss, FindStoreChallenge, FindStoreMarker, GUEST_PATH_PREFIX, HostIdentity,
+    ListUploads, ListVms, ProbeHost, UploadProgress, VerifyHost,
 };
 use sandplane_protocol::proxy::GuestPath;
 use sandplane_protocol::rpc::{Message, Rpc};
@@ -35,6 +35,7 @@ pub(crate) fn create_router(
         .route(VerifyHost::PATH, post(verify_host))
         .route(FindStoreMarker::PATH, post(find_store_marker))
         .route(FindStoreChallenge::PATH, post(find_store_challenge))
+        .route(ConfirmChallengeMiss::PATH, post(confirm_challenge_miss))
         .route(ListVms::PATH, post(list_vms))
         .route(ListUploads::PATH, post(list_uploads))
         .route_layer(from_fn_with_state(config.host_tokens.clone(), require_token))
@@ -102,6 +103,14 @@ async fn find_store_challenge(
     let result =
         get_recipient(&registered, &request.recipient)?.find_challenge(request.nonce).await;
     result.map(Message).map_err(|error| ErrorCode::Unavailable.with_message(error))
+}
+
+async fn confirm_challenge_miss(
+    State(registered): State<Registered>,
+    Message(request): Message<ConfirmChallengeMiss>,
+) -> Result<Message<()>, ApiError> {
+    get_recipient(&registered, &request.recipient)?.record_challenge_miss(request.store_id);
+    Ok(Message(()))
 }
 
 async fn list_vms(

@@ -4,8 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sandplane_lifecycle::{ClusterState, Epoch, HostHealth, HostId, LogIndex, Session, SessionId};
+use sandplane_lifecycle::{
+    ClusterState, Epoch, HostHealth, HostId, LogIndex, Session, SessionId, StoreId,
+};
 use sandplane_protocol::ApiError;
+use sandplane_protocol::host_stream::ReplicaMessage;
 use sandplane_protocol::node::HostIdentity;
 use sandplane_runtime::{Runtime, Task};
 
@@ -119,14 +122,22 @@ impl HostStreams {
             .cloned()
     }
 
-    /// Returns a call of [`OpenStream::find_challenge`], if `agent` has an open stream.
+    /// Returns a call of [`OpenStream::find_challenge`], if `agent` has an open stream. The call
+    /// confirms a miss in the store of `store_id`, so it must be dropped before the challenge is deleted.
     pub(crate) fn find_challenge(
         &self,
         agent: &HostIdentity,
         nonce: u64,
+        store_id: StoreId,
     ) -> Option<impl Future<Output = Result<bool, ApiError>> + use<>> {
         let stream = self.get_stream(&agent.host).filter(|it| it.identity == *agent)?;
-        Some(async move { stream.find_challenge(nonce).await })
+        Some(async move {
+            let is_found = stream.find_challenge(nonce).await?;
+            if !is_found {
+                stream.try_send(&ReplicaMessage::ConfirmChallengeMiss(store_id));
+            }
+            Ok(is_found)
+        })
     }
 
     pub(super) fn list_hosts(&self) -> Vec<HostId> {

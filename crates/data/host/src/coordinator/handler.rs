@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use sandplane_lifecycle::{
-    AssignmentUpdate, Instant, LogIndex, Observation, Timeouts, VmEvent, VmReport,
+    AssignmentUpdate, Instant, LogIndex, Observation, StoreId, Timeouts, VmEvent, VmReport,
 };
 use sandplane_protocol::host_stream::ConfirmedStore;
 use sandplane_protocol::{ApiError, ErrorCode};
@@ -53,6 +53,10 @@ impl LinkHandler for Host {
         Box::pin(async move {
             self.find_challenge(nonce).await.map_err(|it| ErrorCode::Unavailable.with_message(it))
         })
+    }
+
+    fn confirm_challenge_miss(&self, store_id: StoreId) {
+        self.record_challenge_miss(store_id);
     }
 
     fn record_heartbeat_failure(&self) {

@@ -9,7 +9,6 @@ use sandplane_protocol::host_stream::HostStream;
 use sandplane_protocol::stream::StreamProtocol;
 use sandplane_runtime_sim::MessageAction;
 use sandplane_sim::{ClusterConfig, Node};
-use sandplane_throttle::Latency;
 
 use crate::backups::{copy_store, store_snapshot_after_copy};
 use crate::support::{Script, assert_result, run_script_with_config};
@@ -222,11 +221,8 @@ fn template_that_only_a_copy_has_is_not_registered() {
 fn template_is_registered_on_a_slow_store() {
     for latency in [4, 6, 20].map(Duration::from_secs) {
         let is_registered = async |script: &Script| {
-            let (template, model) =
-                (script.upload_template(1).await, script.cluster.store().model());
-            let mut profile = model.get_profile();
-            profile.get_latency = Latency::Constant(latency);
-            model.set_profile(profile).unwrap();
+            let template = script.upload_template(1).await;
+            script.set_get_latency(latency);
             script.client.register_template(&template).await.is_ok()
         };
         assert_result(None, is_registered, true);
@@ -282,6 +278,50 @@ fn missed_challenge_ends_with_a_move_to_the_hosts_store() {
         [first_health, get_settled_health().await]
     };
     assert_result(None, list_healths, [HostHealth::StoreUnreachable, HostHealth::Healthy]);
+}
+
+#[test]
+fn lookup_after_the_deletion_of_a_challenge_leaves_the_host_healthy() {
+    let get_health = async |script: &Script| {
+        let (cluster, id) = (&script.cluster, script.cluster.get_host_id(1));
+        let get_name = |node| cluster.get_machine(node).name().to_owned();
+        let follower = get_name(cluster.resolve_node(Node::Follower(1)));
+        let (host, network) = (get_name(Node::Host(1)), cluster.world().network());
+        network.set_filter(move |message| {
+            let is_delayed = message.path == HostStream::PATH
+                && message.source.name() == follower
+                && message.destination.name() == host;
+            is_delayed.then_some(MessageAction::Delay(Duration::from_secs(11)))
+        });
+        assert_eq!(script.client.verify_host(&id).await.unwrap().problem, None);
+        cluster.world().sleep(Duration::from_secs(60)).await;
+        cluster.read_committed_state(|it| it.get_host(&id).unwrap().health())
+    };
+    assert_result(None, get_health, HostHealth::Healthy);
+}
+
+#[test]
+fn replica_without_a_stream_confirms_a_missed_challenge() {
+    let get_health = async |script: &Script| {
+        let (cluster, id) = (&script.cluster, script.cluster.get_host_id(1));
+        script.create_idle_session(1).await;
+        copy_store(cluster);
+        cluster.set_wrong_store(Node::Host(1), true);
+        let leader = cluster.get_machine(cluster.resolve_node(Node::Leader));
+        let leader_name = leader.name().to_owned();
+        cluster.world().network().set_filter(move |message| {
+            let names = [message.source.name(), message.destination.name()];
+            let is_dropped = message.path == HostStream::PATH && !names.contains(&&*leader_name);
+            is_dropped.then_some(MessageAction::Drop)
+        });
+        cluster.world().sleep(SETTLE_TIME).await;
+        // Only the leader has a stream, and it cannot write a challenge.
+        cluster.store().set_blocked(leader, true);
+        assert!(script.client.verify_host(&id).await.unwrap().problem.unwrap().contains("a copy"));
+        cluster.world().sleep(Duration::from_secs(60)).await;
+        cluster.read_committed_state(|it| it.get_host(&id).unwrap().health())
+    };
+    assert_result(None, get_health, HostHealth::StoreUnreachable);
 }
 
 /// Simulated hosts have the store address of replica 1, which here keeps the former bucket.

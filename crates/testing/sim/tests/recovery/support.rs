@@ -15,6 +15,7 @@ use sandplane_runtime_sim::MessageAction;
 use sandplane_sim::host_messages::decode_host_message;
 use sandplane_sim::{Cluster, ClusterConfig, ClusterSimulation, Node, RunOptions};
 use sandplane_snapshot::UploadRequest;
+use sandplane_throttle::Latency;
 use sandplane_vm::Geometry;
 use sandplane_workload::{Entropy, Extent, Fill, GeneratedCapture};
 
@@ -123,6 +124,13 @@ impl Script {
         };
         let snapshot = self.cluster.create_client_engine().await.upload(request).await.unwrap();
         Template::from_snapshot(&snapshot, size).unwrap()
+    }
+
+    pub(crate) fn set_get_latency(&self, latency: Duration) {
+        let model = self.cluster.store().model();
+        let mut profile = model.get_profile();
+        profile.get_latency = Latency::Constant(latency);
+        model.set_profile(profile).unwrap();
     }
 
     pub(crate) fn find_key(&self, condition: impl Fn(&String) -> bool) -> String {

@@ -23,8 +23,8 @@ use futures::future::select_ok;
 use futures::{FutureExt, select_biased};
 use parking_lot::Mutex;
 use sandplane_lifecycle::{
-    AssignmentUpdate, Epoch, HostHealth, Instant, LogIndex, SessionId, Term, Timeouts, VmId,
-    VmInventory, VmReport,
+    AssignmentUpdate, Epoch, HostHealth, Instant, LogIndex, SessionId, StoreId, Term, Timeouts,
+    VmId, VmInventory, VmReport,
 };
 use sandplane_protocol::host_stream::{
     HostMessage, HostReply, HostRequest, PING_INTERVAL_FACTOR, RequestFailure,
@@ -71,6 +71,8 @@ pub trait LinkHandler: Send + Sync {
     ) -> futures::future::BoxFuture<'static, Result<bool, ApiError>> {
         Box::pin(async { Err(ErrorCode::Unavailable.with_message("the host has no object store")) })
     }
+    /// The host has missed a challenge while the store of this id had it.
+    fn confirm_challenge_miss(&self, _store_id: StoreId) {}
     /// The latest heartbeat got no reply.
     fn record_heartbeat_failure(&self);
     /// `reports` were committed after the host had applied `applied_index`.

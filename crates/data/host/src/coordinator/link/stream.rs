@@ -182,6 +182,10 @@ impl Reader {
                         stream.upgrade().inspect(|stream| stream.send(&message));
                     });
                 }
+                ReplicaMessage::ConfirmChallengeMiss(store_id) => {
+                    let handler = link.handler.upgrade().ok_or(StreamError::Closed)?;
+                    handler.confirm_challenge_miss(store_id);
+                }
                 ReplicaMessage::Reply(id, reply) => {
                     self.calls.lock().complete_call(id, reply, link.runtime.now());
                 }
