@@ -298,8 +298,7 @@ pub(crate) async fn prepare_recovered_session(
             check_host_witnesses(node).await?;
             let (engine, floor) =
                 (wait_for_engine(node).await, node.read(ClusterState::get_counter_floor));
-            let write = node.runtime.timeout(STORE_TIMEOUT, engine.write_live_note(id, floor));
-            write.await.map_err(|_| RecoveryError::Timeout)??;
+            engine.write_live_note(id, floor).await?;
         }
         Ok::<_, RecoveryError>(())
     };

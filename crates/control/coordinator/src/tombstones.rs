@@ -16,6 +16,7 @@ use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use crate::log_check::check_before_start;
 use crate::node::Node;
+use crate::recovery::STORE_TIMEOUT;
 use crate::store_witnesses::{check_replica_store, check_restored_store};
 
 /// Each removal voids the lookups in flight, so removals are large and rare.
@@ -23,8 +24,8 @@ const MAX_SESSIONS_PER_REMOVAL: usize = 4096;
 const MAX_REMOVAL_POLL_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_CONCURRENT_REQUESTS: usize = 16;
 const MAX_LOOKUP_COUNT: usize = 3;
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
-const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Covers the PUT of a challenge, and then a peer's GET.
+const CHALLENGE_TIMEOUT: Duration = STORE_TIMEOUT.saturating_mul(2);
 
 /// As the leader, removes the records that have been removable for `deleted_retention`. The start of
 /// that time is replicated, so no restart resets it. A wrong wall clock only shifts the removal.
@@ -136,12 +137,15 @@ pub(crate) async fn write_tombstone(node: &Node, id: &SessionId) -> Result<(), A
         ))
     };
     let engine = node.engine.get().ok_or_else(|| to_error(&"the replica is starting"))?;
-    let write = async {
-        check_replica_store(node, engine).await.map_err(|it| to_error(&it))?;
-        let floor = node.read(ClusterState::get_counter_floor);
-        engine.write_tombstone(id, floor).await.map_err(|it| to_error(&it))
-    };
-    node.runtime.timeout(WRITE_TIMEOUT, write).await.map_err(|it| to_error(&it))?
+    check_store_with_timeout(node, engine).await.map_err(|it| to_error(&it))?;
+    let floor = node.read(ClusterState::get_counter_floor);
+    engine.write_tombstone(id, floor).await.map_err(|it| to_error(&it))
+}
+
+async fn check_store_with_timeout(node: &Node, engine: &SnapshotEngine) -> Result<(), ApiError> {
+    let check = node.runtime.timeout(CHALLENGE_TIMEOUT, check_replica_store(node, engine));
+    let result = check.await.map_err(|it| ErrorCode::Unavailable.with_message(it))?;
+    result.map_err(|it| ErrorCode::Unavailable.with_message(it))
 }
 
 /// Commits the creation of a session, unless its id belonged to one whose record was removed.
@@ -221,13 +225,11 @@ pub(crate) async fn has_tombstone(node: &Node, id: &SessionId) -> Result<bool, A
     };
     let engine = node.engine.get().ok_or_else(|| to_error(&"the replica is starting"))?;
     let reads = futures::future::try_join(engine.has_tombstone(id), engine.has_cluster_marker());
-    let look_up = async {
-        let (is_found, has_marker) = reads.await.map_err(|it| to_error(&it))?;
-        if !has_marker {
-            return Err(to_error(&"it lacks this cluster's marker"));
-        }
-        check_replica_store(node, engine).await.map_err(|it| to_error(&it))?;
-        Ok(is_found && !is_bug_planted("r7_ignores_tombstone"))
-    };
-    node.runtime.timeout(LOOKUP_TIMEOUT, look_up).await.map_err(|it| to_error(&it))?
+    let result = node.runtime.timeout(STORE_TIMEOUT, reads).await.map_err(|it| to_error(&it))?;
+    let (is_found, has_marker) = result.map_err(|it| to_error(&it))?;
+    if !has_marker {
+        return Err(to_error(&"it lacks this cluster's marker"));
+    }
+    check_store_with_timeout(node, engine).await.map_err(|it| to_error(&it))?;
+    Ok(is_found && !is_bug_planted("r7_ignores_tombstone"))
 }

@@ -57,7 +57,7 @@ impl RestoreError {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("no object store request succeeded for {timeout:?}; the last was for {key}: {cause}")]
 pub struct StallError {
-    /// The configured `stall_timeout`.
+    /// The configured `stall_timeout`, or the operation's own timeout.
     pub timeout: Duration,
     /// The key or prefix of the last failed request.
     pub key: String,

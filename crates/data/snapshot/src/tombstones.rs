@@ -4,9 +4,12 @@
 //! restored cluster adds a *note* with its counter floor to each delete and to each session that it
 //! continues, and the higher floor decides.
 
+use std::time::Duration;
+
 use sandplane_lifecycle::SessionId;
 use sandplane_runtime::StoreError;
 
+use crate::marker::MISSING_MARKER;
 use crate::store::requests::Operation;
 use crate::{SnapshotEngine, StallError};
 
@@ -14,6 +17,9 @@ const TOMBSTONE: &[u8] = b"deleted\n";
 const NOTE: &[u8] = b"note\n";
 const DELETED_NOTE: &str = "deleted";
 const LIVE_NOTE: &str = "live";
+/// Limits each request of a write, because a client waits for it. One limit on the whole write would
+/// fail every attempt on a slow store.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What a listing shows of a session's tombstone and notes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -50,15 +56,14 @@ impl SnapshotEngine {
         session: &SessionId,
         counter_floor: u64,
     ) -> Result<(), StallError> {
-        let (key, operation) =
-            (self.shared.keys.format_tombstone_key(session), Operation::new(&self.shared));
+        let key = self.shared.keys.format_tombstone_key(session);
         let write_note = async {
             match counter_floor {
                 0 => Ok(()),
                 floor => self.write_note(session, DELETED_NOTE, floor).await,
             }
         };
-        futures::try_join!(operation.put_in_cluster_store(&key, TOMBSTONE), write_note).map(drop)
+        futures::try_join!(self.put_with_request_timeout(&key, TOMBSTONE), write_note).map(drop)
     }
 
     /// Records that `session` exists under `counter_floor`, which voids the deletes under lower ones.
@@ -77,7 +82,16 @@ impl SnapshotEngine {
         floor: u64,
     ) -> Result<(), StallError> {
         let key = self.shared.keys.format_note_key(session, note, floor);
-        Operation::new(&self.shared).put_in_cluster_store(&key, NOTE).await
+        self.put_with_request_timeout(&key, NOTE).await
+    }
+
+    async fn put_with_request_timeout(&self, key: &str, data: &[u8]) -> Result<(), StallError> {
+        let operation = Operation::new(&self.shared);
+        if operation.put_between_marker_reads(key, data, Some(REQUEST_TIMEOUT)).await? {
+            return Ok(());
+        }
+        let (key, cause) = (key.to_owned(), MISSING_MARKER.to_owned());
+        Err(StallError { timeout: REQUEST_TIMEOUT, key, cause })
     }
 
     /// Returns whether `session` has a tombstone. Sends one request, without retries.

@@ -217,16 +217,36 @@ impl<'a> Operation<'a> {
         data: &[u8],
     ) -> Result<(), StallError> {
         let mut backoff = self.engine.create_backoff();
-        // The second read detects a change of volume meanwhile.
-        loop {
-            if self.read_marker().await? {
-                self.retry(key, || self.put(key, Bytes::copy_from_slice(data))).await?;
-                if self.read_marker().await? {
-                    return Ok(());
-                }
-            }
+        while !self.put_between_marker_reads(key, data, None).await? {
             self.wait_for_retry(&mut backoff, key, &MISSING_MARKER).await?;
         }
+        Ok(())
+    }
+
+    /// Writes a small object once the store has the cluster's marker, and returns whether it still has.
+    /// `request_timeout` limits each of the three sequential requests, with its retries.
+    pub(crate) async fn put_between_marker_reads(
+        &self,
+        key: &str,
+        data: &[u8],
+        request_timeout: Option<Duration>,
+    ) -> Result<bool, StallError> {
+        self.apply_timeout(key, request_timeout, self.wait_for_marker(key)).await?;
+        let put = self.retry(key, || self.put(key, Bytes::copy_from_slice(data)));
+        self.apply_timeout(key, request_timeout, put).await?;
+        // The second read detects a change of volume meanwhile.
+        self.apply_timeout(key, request_timeout, self.read_marker()).await
+    }
+
+    async fn apply_timeout<T>(
+        &self,
+        key: &str,
+        timeout: Option<Duration>,
+        request: impl Future<Output = Result<T, StallError>>,
+    ) -> Result<T, StallError> {
+        let Some(timeout) = timeout else { return request.await };
+        let result = self.engine.runtime.timeout(timeout, request).await;
+        result.map_err(|it| StallError { timeout, key: key.to_owned(), cause: it.to_string() })?
     }
 
     /// Returns once the store has the cluster's marker. `key` names the request that waits for it.

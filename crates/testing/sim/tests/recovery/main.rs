@@ -8,4 +8,5 @@ mod bucket_moves;
 mod integrity;
 mod lost_log;
 mod removals;
+mod slow_store;
 mod support;
