@@ -55,8 +55,8 @@ pub(crate) struct Host {
     pub(crate) latest_starts: LatestStarts,
     pub(crate) eviction_pauses: Histogram,
     pub(crate) health_monitor: HealthMonitor,
-    /// Earlier agents had saved every write before this, in milliseconds since 1970.
-    pub(crate) inherited_clean_time: OnceLock<i64>,
+    /// Earlier agents had saved every write before this.
+    pub(crate) inherited_clean_time: OnceLock<Instant>,
     /// Completes when the agent's record is durable or has failed. No VM is created before that.
     pub(crate) agent_record: Shared<Task<()>>,
 }

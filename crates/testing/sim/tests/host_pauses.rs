@@ -19,6 +19,10 @@ const PAUSE: Duration = Duration::from_secs(150);
 enum Clock {
     Wall,
     Hardware,
+    /// The wall clock, which is set back between the last grant and the pause.
+    WallAfterStep,
+    /// The wall clock, which is set back once the host has continued and refused a request.
+    WallBeforeStep,
 }
 
 fn create_simulation(planted_bug: Option<&'static str>) -> ClusterSimulation {
@@ -56,12 +60,17 @@ fn does_replaced_vm_answer(
         assert_eq!(session.host, Some(cluster.get_host_id(1)));
         let guest = client.open_bound_guest(session.binding.as_ref().unwrap());
         client.checkpoint_session(&session.id, session.epoch).await.unwrap();
+        let set_clock_back = || machine.step_wall_clock(SignedDuration::from_mins(-10));
+        if counting_clock == Some(Clock::WallAfterStep) {
+            set_clock_back();
+            guest.get_status().await.unwrap();
+        }
         let replace_vm = async {
             let omitted_time = PAUSE - SECOND;
             let omit_time = async {
                 world.sleep(omitted_time).await;
                 machine.omit_boot_time(omitted_time);
-                if counting_clock != Some(Clock::Wall) {
+                if matches!(counting_clock, None | Some(Clock::Hardware)) {
                     machine.step_wall_clock(-SignedDuration::try_from(omitted_time).unwrap());
                 }
             };
@@ -77,6 +86,10 @@ fn does_replaced_vm_answer(
         };
         let send_request = async {
             join(replace_vm, world.sleep(PAUSE + SECOND)).await;
+            if counting_clock == Some(Clock::WallBeforeStep) {
+                guest.get_status().await.unwrap_err();
+                set_clock_back();
+            }
             has_answered = Some(guest.get_status().await.is_ok());
         };
         join(pause_and_isolate_host(cluster), send_request).await;
@@ -94,6 +107,16 @@ fn replaced_vm_does_not_answer_after_a_pause_that_the_wall_clock_counts() {
 fn replaced_vm_does_not_answer_after_a_pause_that_only_the_hardware_clock_counts() {
     assert!(!does_replaced_vm_answer(Some(Clock::Hardware), None));
     assert!(does_replaced_vm_answer(Some(Clock::Hardware), Some("r10_lease_ignores_wall_clock")));
+}
+
+#[test]
+fn replaced_vm_does_not_answer_after_a_backward_step_and_a_pause() {
+    assert!(!does_replaced_vm_answer(Some(Clock::WallAfterStep), None));
+}
+
+#[test]
+fn replaced_vm_does_not_answer_after_a_pause_and_a_backward_step() {
+    assert!(!does_replaced_vm_answer(Some(Clock::WallBeforeStep), None));
 }
 
 /// An expected failure: journal/bugs/paused-host-outlives-lease.md shows why no host can avoid it.

@@ -211,9 +211,12 @@ fn unsaved_age_outlasts_restarts_of_the_agent_until_the_vm_is_saved() {
         let read_age = || read_metric(cluster, HOST, "host_unsaved_age_seconds");
         cluster.allow_lease_expiry();
         cluster.store().set_available(false);
-        for _ in 0..3 {
+        for step_minutes in [0, 0, 0, -10, 20] {
             world.sleep(100 * SECOND).await;
             cluster.kill_node(HOST);
+            cluster
+                .get_machine(HOST)
+                .step_wall_clock(jiff::SignedDuration::from_mins(step_minutes));
             cluster.start_node(HOST);
             world.sleep(5 * SECOND).await;
             let age = (world.now() - write_time).as_secs_f64();

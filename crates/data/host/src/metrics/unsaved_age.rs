@@ -9,7 +9,7 @@ use sandplane_runtime::Disk;
 
 use crate::host::{Host, HostState};
 
-/// Holds milliseconds since 1970. It needs no sync, because no VM outlives its machine's page cache.
+/// Holds nanoseconds of `CLOCK_BOOTTIME`. It needs no sync, because no VM outlives its machine's boot.
 const FILE_NAME: &str = "clean-time";
 const WRITE_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -19,10 +19,8 @@ pub(super) fn compute_max_age(
     state: &HostState,
     get_time: fn(&VmMachine) -> Option<Instant>,
 ) -> Duration {
-    let (now, unix_millis) = (host.runtime.now(), host.runtime.wall_time().as_millisecond());
-    let inherited_millis =
-        host.inherited_clean_time.get().map(|it| unix_millis.saturating_sub(*it));
-    let inherited_age = Duration::from_millis(inherited_millis.unwrap_or(0).max(0) as u64);
+    let now = host.runtime.now();
+    let inherited_age = host.inherited_clean_time.get().map_or(Duration::ZERO, |it| now - *it);
     let ages = state.vms.values().filter_map(|slot| {
         let machine = slot.machine.lock();
         let age = now - get_time(&machine)?;
@@ -33,16 +31,16 @@ pub(super) fn compute_max_age(
 
 /// Reads the predecessor's time, and then keeps the file current.
 pub(crate) async fn record_clean_times(host: Arc<Host>, disk: Arc<dyn Disk>) {
-    if let Ok(data) = disk.read_file_at(FILE_NAME, 0, size_of::<i64>()).await
-        && let Some(unix_millis) = data.first_chunk().copied().map(i64::from_le_bytes)
-        && unix_millis > 0
+    if let Ok(data) = disk.read_file_at(FILE_NAME, 0, size_of::<u64>()).await
+        && let Some(nanos) = data.first_chunk().copied().map(u64::from_le_bytes)
+        && nanos > 0
     {
-        host.inherited_clean_time.get_or_init(|| unix_millis);
+        host.inherited_clean_time.get_or_init(|| Instant::from_nanos(nanos));
     }
     loop {
+        let now = host.runtime.now();
         let age = compute_max_age(&host, &host.state.lock(), VmMachine::get_clean_time);
-        let unix_millis = host.runtime.wall_time().as_millisecond() - age.as_millis() as i64;
-        let data = unix_millis.to_le_bytes().to_vec().into();
+        let data = now.saturating_sub(age).as_nanos().max(1).to_le_bytes().to_vec().into();
         if let Err(error) = async { disk.open(FILE_NAME).await?.write_at(0, data).await }.await {
             tracing::debug!(%error, "cannot write {FILE_NAME}");
         }

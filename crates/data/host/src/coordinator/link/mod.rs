@@ -4,6 +4,7 @@
 //! replica only while the leader does not answer. So the failure of a replica opens no connection
 //! to the others.
 
+mod forward_clock;
 mod heartbeat;
 mod inventory;
 mod reconnection;
@@ -92,8 +93,9 @@ pub struct CoordinatorLink {
     inventory_signal: Notify,
     /// Signals that a heartbeat was answered with a grant.
     grant_signal: Notify,
-    /// The end of the latest grant on the wall clock, in milliseconds since the Unix epoch.
+    /// The end of the latest grant on `wall_clock`, in milliseconds.
     wall_deadline_millis: AtomicI64,
+    wall_clock: Mutex<forward_clock::ForwardClock>,
     hardware_deadline: Mutex<wall_deadline::HardwareDeadline>,
     /// For each replica, signals that the host needs to know at once whether it leads.
     ping_signals: Vec<Notify>,
@@ -184,6 +186,7 @@ impl CoordinatorLink {
             inventory_signal: Notify::new(),
             grant_signal: Notify::new(),
             wall_deadline_millis: AtomicI64::new(i64::MAX),
+            wall_clock: Mutex::default(),
             hardware_deadline: Mutex::default(),
             ping_signals,
         })

@@ -3,7 +3,7 @@
 //! A hypervisor can stop `CLOCK_BOOTTIME` while it pauses the machine. The pause then shows only as
 //! a forward step of the wall clock or of the RTC. Any other step looks the same, so a step ends no
 //! lease and freezes no VM: guest traffic only waits for the next grant, which brings the current
-//! assignments.
+//! assignments. A backward step is left out, because it would cancel a pause.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -11,8 +11,12 @@ use std::time::Duration;
 use sandplane_testpoint::is_bug_planted;
 
 use super::CoordinatorLink;
+use super::forward_clock::ForwardClock;
 
 const HARDWARE_CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
+const WALL_TOLERANCE_MILLIS: i64 = 100;
+/// The clock's resolution, plus the time that a read may take.
+const HARDWARE_TOLERANCE_MILLIS: i64 = 1000 + HARDWARE_CLOCK_TIMEOUT.as_millis() as i64;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Guest traffic waits for a grant for this many stall timeouts, so that it outlasts a lost heartbeat.
 const MAX_WAIT_FACTOR: u32 = 3;
@@ -28,19 +32,26 @@ pub(super) struct WallTimes {
 pub(super) struct HardwareDeadline {
     deadline_seconds: Option<u64>,
     latest_seconds: Option<u64>,
+    clock: ForwardClock,
 }
 
 impl CoordinatorLink {
     fn read_wall_millis(&self) -> i64 {
-        self.runtime.wall_time().as_millisecond()
+        // The lock keeps the readings in order.
+        let mut clock = self.wall_clock.lock();
+        let wall_millis = self.runtime.wall_time().as_millisecond();
+        clock.correct_reading(wall_millis, self.runtime.now(), WALL_TOLERANCE_MILLIS)
     }
 
     /// Reads the hardware clock, if there is one, for [`Self::has_wall_deadline_passed`].
     pub(crate) async fn sample_hardware_clock(&self) -> Option<u64> {
         let read = self.runtime.read_hardware_clock()?;
         let seconds = self.runtime.timeout(HARDWARE_CLOCK_TIMEOUT, read).await.ok()??;
-        self.hardware_deadline.lock().latest_seconds = Some(seconds);
-        Some(seconds)
+        let (mut hardware, now) = (self.hardware_deadline.lock(), self.runtime.now());
+        let millis = i64::try_from(seconds.checked_mul(1000)?).ok()?;
+        let millis = hardware.clock.correct_reading(millis, now, HARDWARE_TOLERANCE_MILLIS);
+        hardware.latest_seconds = Some(millis.unsigned_abs() / 1000);
+        hardware.latest_seconds
     }
 
     pub(super) async fn read_wall_times(&self) -> WallTimes {
@@ -61,7 +72,8 @@ impl CoordinatorLink {
     /// Returns whether the latest grant has ended according to the wall clock, or to the latest
     /// sample of the hardware clock.
     pub(crate) fn has_wall_deadline_passed(&self) -> bool {
-        let HardwareDeadline { deadline_seconds, latest_seconds } = *self.hardware_deadline.lock();
+        let HardwareDeadline { deadline_seconds, latest_seconds, .. } =
+            *self.hardware_deadline.lock();
         (self.read_wall_millis() >= self.wall_deadline_millis.load(Ordering::Acquire)
             || (deadline_seconds.is_some() && latest_seconds >= deadline_seconds))
             && !is_bug_planted("r10_lease_ignores_wall_clock")
