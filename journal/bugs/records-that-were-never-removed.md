@@ -7,7 +7,7 @@ Found by a model that wrote none of the code, testing the core.
 
 **Cause.** The retention was a timer in each process, and only deleted sessions without a retired VM counted.
 
-**Fix.** `ScheduleRemovals` replicates the wall time at which a record became removable. Failed creates count, and
+**Fix.** `ScheduleRemovals` replicates the [time](clock-step-removes-deleted-record.md) at which a record became removable. Failed creates count, and
 need no tombstone, because new sessions start above every removed epoch. A VM on a host whose leases are all lost
 does not keep the record. That host's incarnation is fenced, since it may not have received the retirement; its
 successor reports the VM, and the tombstone destroys it.

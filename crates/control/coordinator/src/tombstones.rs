@@ -27,22 +27,27 @@ const MAX_LOOKUP_COUNT: usize = 3;
 /// Covers the PUT of a challenge, and then a peer's GET.
 const CHALLENGE_TIMEOUT: Duration = STORE_TIMEOUT.saturating_mul(2);
 
-/// As the leader, removes the records that have been removable for `deleted_retention`. The start of
-/// that time is replicated, so no restart resets it. A wrong wall clock only shifts the removal.
+/// As the leader, removes the records that have been removable for `deleted_retention`. Leaders count
+/// that time on a replicated clock, so no restart resets it, and no wall clock affects it.
 pub(crate) async fn remove_deleted_records(node: &Node, engine: &SnapshotEngine) {
     let retention = node.config.deleted_retention;
+    let poll_interval = (retention / 8).min(MAX_REMOVAL_POLL_INTERVAL);
+    let mut previous_time = None;
     loop {
-        node.runtime.sleep((retention / 8).min(MAX_REMOVAL_POLL_INTERVAL)).await;
+        node.runtime.sleep(poll_interval).await;
+        let state = node.read(Clone::clone);
+        let mut time = state.get_retention_time();
+        // Otherwise another leader has counted a part of this interval.
+        if previous_time.replace(time).is_none_or(|previous| previous == time) {
+            time += poll_interval;
+        }
         if node.replica.leader_term().is_none() || !node.is_ready() {
             continue;
         }
-        let now_millis = node.runtime.wall_time().as_millisecond();
         let (mut new_ids, mut expired_ids, mut max_age) = (Vec::new(), Vec::new(), Duration::ZERO);
-        for session in node.read(Clone::clone).list_removable_records() {
-            match session
-                .get_removable_since()
-                .map(|it| Duration::from_millis(now_millis.abs_diff(it)))
-            {
+        let has_records = state.list_removable_records().next().is_some();
+        for session in state.list_removable_records() {
+            match session.get_removable_since().map(|it| time.saturating_sub(it)) {
                 None => new_ids.push(session.id().clone()),
                 Some(age) if age >= retention => {
                     expired_ids.push(session.id().clone());
@@ -51,9 +56,14 @@ pub(crate) async fn remove_deleted_records(node: &Node, engine: &SnapshotEngine)
                 Some(_) => {}
             }
         }
-        for batch in new_ids.chunks(MAX_SESSIONS_PER_REMOVAL) {
+        drop(state);
+        let mut batches = new_ids.chunks(MAX_SESSIONS_PER_REMOVAL);
+        let first_batch = has_records.then(|| batches.next().unwrap_or_default());
+        for batch in first_batch.into_iter().chain(batches) {
             // After a failure the records are new again in the next round.
-            node.propose(Command::ScheduleRemovals(batch.to_vec(), now_millis)).await.ok();
+            if node.propose(Command::ScheduleRemovals(batch.to_vec(), time)).await.is_ok() {
+                previous_time = Some(time);
+            }
         }
         if max_age >= retention + retention / 2 {
             remove_records(node, engine, &expired_ids).await;

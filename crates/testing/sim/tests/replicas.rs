@@ -63,6 +63,25 @@ fn is_late_creation_refused(planted_bug: Option<&str>) -> bool {
 }
 
 #[test]
+fn steps_of_the_wall_clocks_do_not_shorten_the_retention_of_a_record() {
+    run_cluster(None, async |cluster| {
+        let (client, request) =
+            (cluster.create_client(cluster.client_runtime()), create_request("deleted"));
+        client.create_session(&request).await.unwrap();
+        client.delete_session(&request.id, None).await.unwrap();
+        for minutes in [-10, 10, 10] {
+            for node in cluster.list_replicas() {
+                cluster.get_machine(node).step_wall_clock(jiff::SignedDuration::from_mins(minutes));
+            }
+            cluster.world().sleep(RETENTION * 3 / 10).await;
+            assert_eq!(client.get_session(&request.id).await.unwrap().state, SessionState::Dead);
+        }
+        cluster.world().sleep(RETENTION * 6 / 5).await;
+        assert_eq!(cluster.read_committed_state(|state| state.get_record(&request.id)), None);
+    });
+}
+
+#[test]
 fn record_of_a_deleted_session_is_removed_and_its_id_stays_taken() {
     assert!(is_late_creation_refused(None));
     assert!(!is_late_creation_refused(Some("r7_ignores_tombstone")));

@@ -163,8 +163,8 @@ pub enum Command {
     RecordStoreAcceptance(u64, Option<String>),
     /// Notes a manifest that lost commands may have recorded, so that a rollback does not skip it.
     NoteUnrecordedCapture(SessionId, SnapshotId),
-    /// Starts the retention of removable records at the given wall time in milliseconds.
-    ScheduleRemovals(Vec<SessionId>, i64),
+    /// Advances the retention clock to the given time, and starts the retention of removable records.
+    ScheduleRemovals(Vec<SessionId>, std::time::Duration),
     /// Records a snapshot of the lost cluster that the recovery's search did not see, or the one of
     /// [`Self::NoteUnrecordedCapture`].
     RecordLateSearch {

@@ -24,7 +24,7 @@ enum Preamble {
     Version2Uninitialized,
     Version2(ClusterId),
     Version3(Version3Preamble),
-    Version4(Version3Preamble, Version4ClusterFields, Vec<(HostId, Version4HostFields)>),
+    Version4(Version3Preamble, Box<Version4ClusterFields>, Vec<(HostId, Version4HostFields)>),
 }
 
 type Version3Preamble = (
@@ -103,7 +103,7 @@ impl ClusterState {
         let placement = PlacementFacts { health, unhealthy_hosts, rebalancing_budget };
         let version3 = (id, rules_version, damaged_templates, placement, removals);
         let host_fields = self.hosts().map(|host| (host.id.clone(), host.version4.clone()));
-        let preamble = Preamble::Version4(version3, version4, host_fields.collect());
+        let preamble = Preamble::Version4(version3, Box::new(version4), host_fields.collect());
         Header {
             preamble,
             hosts,
@@ -151,7 +151,7 @@ impl ClusterState {
             recovery_phase,
             counter_floor,
             removals,
-            version4,
+            version4: *version4,
             ..Self::default()
         }
     }

@@ -39,8 +39,8 @@ pub(super) struct Version4SessionFields {
     pub(super) platform: RecoveredPlatform,
     /// The `idle_timeout_generation` of the latest update. Unlike that, a restore does not raise it.
     pub(super) idle_timeout_version: Generation,
-    /// The wall time in milliseconds at which a leader first found the record removable.
-    pub(super) removable_since: Option<i64>,
+    /// The cluster's `retention_time` when a leader first found the record removable.
+    pub(super) removable_since: Option<Duration>,
     /// A capture whose manifest was in the store, but not in the log, after all replicas restarted.
     pub(super) unrecorded_capture: Option<crate::SnapshotId>,
     /// The capture whose manifest the latest recovery has read, and found complete.
@@ -102,6 +102,8 @@ pub(super) struct Version4ClusterFields {
     pub(super) abandoned_uploads: imbl::OrdSet<(crate::TemplateName, u64)>,
     /// The hints that the latest restore has read, and whose sessions no manifest or VM has shown yet.
     pub(super) unapplied_hints: imbl::OrdMap<crate::SessionId, super::RecordHint>,
+    /// The time that leaders have counted while any record was removable.
+    pub(super) retention_time: Duration,
 }
 
 /// The encoding of a session's extension. Format version 3 has an `Option` in its place, which has

@@ -150,8 +150,8 @@ impl ClusterState {
                 transaction.remove_records(&ids);
                 Ok(())
             }
-            Command::ScheduleRemovals(ids, unix_millis) => {
-                transaction.schedule_removals(&ids, unix_millis);
+            Command::ScheduleRemovals(ids, time) => {
+                transaction.schedule_removals(&ids, time);
                 Ok(())
             }
             Command::NoteUnrecordedCapture(id, capture) => {

@@ -5,6 +5,8 @@
 //! a coordinator has looked for the tombstone. A lookup names the latest removal that preceded it,
 //! and is void after another.
 
+use std::time::Duration;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -30,8 +32,8 @@ pub(super) struct Removals {
 const UNKNOWN_DELETE_EPOCH: Epoch = Epoch(0);
 
 impl Session {
-    /// Returns the wall time in milliseconds at which the retention of its record began.
-    pub fn get_removable_since(&self) -> Option<i64> {
+    /// Returns the time of [`ClusterState::get_retention_time`] at which the retention of its record began.
+    pub fn get_removable_since(&self) -> Option<Duration> {
         self.extension().version4.removable_since
     }
 }
@@ -61,6 +63,11 @@ impl ClusterState {
         let ids =
             self.sessions_by_state[SessionState::Dead as usize].iter().chain(&self.hidden_sessions);
         ids.filter_map(|id| self.get_record(id)).filter(|it| self.is_record_removable(it))
+    }
+
+    /// Returns the time that leaders have counted while any record was removable.
+    pub fn get_retention_time(&self) -> Duration {
+        self.version4.retention_time
     }
 
     /// Returns whether the record of any session may have been removed.
@@ -126,10 +133,12 @@ impl Transaction<'_> {
         self.state.copy_record(id).filter(|session| self.state.is_record_removable(session))
     }
 
-    pub(super) fn schedule_removals(&mut self, ids: &[SessionId], unix_millis: i64) {
+    pub(super) fn schedule_removals(&mut self, ids: &[SessionId], time: Duration) {
+        let time = time.max(self.state.version4.retention_time);
+        self.state.version4.retention_time = time;
         for id in ids {
             if let Some(mut session) = self.get_removable_record(id) {
-                session.extension_mut().version4.removable_since.get_or_insert(unix_millis);
+                session.extension_mut().version4.removable_since.get_or_insert(time);
                 self.store_session(session);
             }
         }
