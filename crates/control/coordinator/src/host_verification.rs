@@ -1,10 +1,12 @@
 //! Sending [`VerifyHost`] from any replica that can connect to the host.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
 use futures::stream::{FuturesUnordered, StreamExt};
+use futures::{FutureExt, select_biased};
 use sandplane_protocol::node::VerifyHost;
 use sandplane_protocol::rpc::{Message, Rpc, RpcError};
 use sandplane_protocol::{ApiError, ErrorCode};
@@ -14,6 +16,8 @@ use crate::node::Node;
 
 /// Covers a GET and a PUT of the host on a congested store.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(25);
+/// Its sum with [`VERIFICATION_TIMEOUT`] is below the 30 s for which the client waits for an attempt.
+const RELAY_DELAY: Duration = Duration::from_secs(3);
 
 type VerificationReply = <VerifyHost as Rpc>::Reply;
 
@@ -26,29 +30,38 @@ impl Rpc for RelayVerification {
     type Reply = VerificationReply;
 }
 
-/// Returns the reply of the host at `url`. After a transport error, whose cause may be this replica's
-/// network, the other replicas send `request`. If none gets a reply, it returns that error.
+/// Returns the reply of the host at `url`. After an error or [`RELAY_DELAY`], whose cause may be this
+/// replica's network, the other replicas send `request` too. If none gets a reply, it returns this
+/// replica's error.
 pub(crate) async fn verify_from_any_replica(
     node: &Node,
     url: &str,
     request: &VerifyHost,
 ) -> Result<VerificationReply, RpcError> {
-    let local_result = send_verification(node, url, request).await;
-    if !matches!(local_result, Err(RpcError::Transport(_))) {
-        return local_result;
-    }
+    let mut local_call = pin!(send_verification(node, url, request).fuse());
+    let mut local_error = match node.runtime.timeout(RELAY_DELAY, &mut local_call).await {
+        Ok(Ok(reply)) => return Ok(reply),
+        Ok(Err(error)) => error,
+        Err(_) => RpcError::Timeout(VERIFICATION_TIMEOUT),
+    };
     let (config, client) = (&node.config.replica, node.create_replica_client());
     let relay = RelayVerification(request.clone());
-    let mut results: FuturesUnordered<_> = (config.peers.iter())
+    let mut relayed_calls: FuturesUnordered<_> = (config.peers.iter())
         .filter(|(id, _)| **id != config.id)
         .map(|(_, peer_url)| client.call(peer_url, &relay, VERIFICATION_TIMEOUT))
         .collect();
-    while let Some(result) = results.next().await {
-        if result.is_ok() {
-            return result;
+    loop {
+        select_biased! {
+            result = local_call => match result {
+                Ok(reply) => return Ok(reply),
+                Err(error) => local_error = error,
+            },
+            result = relayed_calls.select_next_some() => if result.is_ok() {
+                return result;
+            },
+            complete => return Err(local_error),
         }
     }
-    local_result
 }
 
 pub(crate) async fn relay_verification(
