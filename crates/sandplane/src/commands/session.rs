@@ -17,6 +17,7 @@ use serde::de::{DeserializeOwned, IntoDeserializer};
 
 use super::history::show_history;
 use super::uploads::show_upload_progress;
+use crate::RequestApplied;
 use crate::arguments::{ConnectionArguments, parse_exact_size, parse_size};
 use crate::output::{OutputFormat, format_optional, format_table, print_diagnostic, write_stdout};
 
@@ -154,6 +155,7 @@ fn parse_label(text: &str) -> Result<(String, String), &'static str> {
 pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::Result<()> {
     let SessionArguments { command, format, connection } = arguments;
     let client = connection.create_client()?;
+    let is_read_only = matches!(command, SessionCommand::Get { .. });
     let session = match command {
         SessionCommand::Create { id, template, memory, disk, metadata } => {
             let request = CreateSession {
@@ -237,7 +239,8 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
             return write_guest(&client, position, file, format).await;
         }
     };
-    format.print_result(&session, format_sessions(std::slice::from_ref(&session)))
+    let printed = format.print_result(&session, format_sessions(std::slice::from_ref(&session)));
+    if is_read_only { printed } else { printed.context(RequestApplied) }
 }
 
 /// Marks the failure of a request that follows an applied one of the same command, so that the exit
@@ -307,11 +310,14 @@ async fn write_guest(
     let mut write_sequence = None;
     loop {
         let mut data = Vec::new();
-        let length = input
-            .by_ref()
-            .take(MAX_TRANSFER_BYTES)
-            .read_to_end(&mut data)
-            .context("cannot read the input")?;
+        let result = input.by_ref().take(MAX_TRANSFER_BYTES).read_to_end(&mut data);
+        let length = match result.context("cannot read the input") {
+            Err(error) if written_bytes > 0 => {
+                let message = format!("the write failed after {written_bytes} bytes");
+                return Err(error.context(RequestApplied).context(message));
+            }
+            result => result?,
+        };
         if length == 0 {
             break;
         }
@@ -332,7 +338,9 @@ async fn write_guest(
     }
     let result =
         serde_json::json!({ "written_bytes": written_bytes, "write_sequence": write_sequence });
-    format.print_result(&result, format_args!("wrote {written_bytes} bytes"))
+    format
+        .print_result(&result, format_args!("wrote {written_bytes} bytes"))
+        .context(RequestApplied)
 }
 
 fn format_state(session: &Session) -> String {

@@ -122,7 +122,9 @@ pub(crate) async fn run_template_command(arguments: TemplateArguments) -> anyhow
             upload_template(&client, s3_config, build.name, None, capture, working_set).await?
         }
     };
-    format.print_result(&template, format_templates(std::slice::from_ref(&template)))
+    format
+        .print_result(&template, format_templates(std::slice::from_ref(&template)))
+        .context(crate::RequestApplied)
 }
 
 fn print_build_step(step: BuildStep) {

@@ -192,3 +192,23 @@ async fn empty_transfers_and_closed_output_hide_no_failure() {
     }
     run_without_reader("fleet verify").expect_failure(1, &["verification failed"]);
 }
+
+#[tokio::test]
+async fn applied_change_whose_result_cannot_be_printed_does_not_exit_as_refused() {
+    let cluster = TestCluster::start_without_checkpoints(|_| {}).await;
+    fs::write(cluster.get_directory().join("input"), "data").unwrap();
+    for (arguments, expected_code) in [
+        ("session create full --memory 1MiB --disk 1MiB", 3),
+        ("session write full --file input", 3),
+        ("session get full", 1),
+        ("session delete full", 3),
+        ("fleet drain host-1", 3),
+    ] {
+        let mut command = create_command(arguments);
+        command
+            .current_dir(cluster.get_directory())
+            .env("SANDPLANE_CLUSTER", cluster.get_directory())
+            .stdout(fs::File::options().write(true).open("/dev/full").unwrap());
+        run_command(&mut command).expect_failure(expected_code, &["standard output"]);
+    }
+}

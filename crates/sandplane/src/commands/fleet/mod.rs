@@ -154,7 +154,9 @@ pub(crate) async fn run_fleet_command(arguments: FleetArguments) -> anyhow::Resu
             return format.print_result(&profile, format_profile(&profile));
         }
     };
-    format.print_result(&host, format_hosts(std::slice::from_ref(&host)))
+    format
+        .print_result(&host, format_hosts(std::slice::from_ref(&host)))
+        .context(crate::RequestApplied)
 }
 
 async fn wait_for_drain(client: &Client, draining: &Host) -> anyhow::Result<Host> {

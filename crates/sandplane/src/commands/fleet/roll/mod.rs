@@ -107,7 +107,9 @@ pub(super) async fn roll_fleet(
         );
     }
     remove_file_durably(path).with_context(|| format!("cannot remove {}", path.display()))?;
-    format.print_result(&json!({"host_count": host_count}), format!("rolled {host_count} hosts"))
+    format
+        .print_result(&json!({"host_count": host_count}), format!("rolled {host_count} hosts"))
+        .context(crate::RequestApplied)
 }
 
 fn is_drained(host: &Host) -> bool {
