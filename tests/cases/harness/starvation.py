@@ -12,6 +12,10 @@ BUSY_LOOP_COUNT = 16
 CHAOS_ARGUMENTS = ["--seed", "814", "--faults", "kill_coordinator,kill_store,kill_vm", "--duration", "3m", "--json"]
 
 
+class StartupError(Exception):
+    """`chaos` failed before its first round. The message is its standard error."""
+
+
 def run_starved_chaos(core_group):
     """Return the report of one run. core_group selects the cores: 0 is the last four, and 1 the four before them."""
     cores = sorted(os.sched_getaffinity(0), reverse=True)
@@ -21,12 +25,15 @@ def run_starved_chaos(core_group):
     loop_argv = [*taskset_argv, "bash", "-c", f"while kill -0 {os.getpid()}; do :; done"]
     loops = [subprocess.Popen(loop_argv) for _ in range(0 if IS_CONTROL else BUSY_LOOP_COUNT)]
     result = subprocess.run(
-        [*taskset_argv, "nice", "-n", "14", BINARY, "chaos", *CHAOS_ARGUMENTS], stdout=subprocess.PIPE
+        [*taskset_argv, "nice", "-n", "14", BINARY, "chaos", *CHAOS_ARGUMENTS], capture_output=True, text=True
     )
     for loop in loops:
         loop.kill()
         loop.wait()
-    assert result.stdout, f"chaos exited with {result.returncode} before its first round"
+    print(result.stderr)
+    if not result.stdout:
+        assert result.returncode == 1, f"chaos exited with {result.returncode} before its first round"
+        raise StartupError(result.stderr)
     return json.loads(result.stdout)
 
 
