@@ -16,6 +16,7 @@ its own; a restore had the same mistake. All of this applies only under rules ve
 
 **Not covered.** Any other agent is eligible from its registration, so that a restart refuses no create. If it finds VMs
 of another cluster or host id, they count only from its first inventory, which follows its first lease grant.
+`foreign-vms-exceed-capacity.md` closes that gap.
 
 **Tests.** `vms_of_removed_records_take_the_capacity_of_a_returning_host`,
 `repeated_delete_may_name_its_epoch_after_the_removed_record_returns`, `session_with_a_tombstone_stays_deleted`; the case

@@ -70,6 +70,8 @@ pub struct Register {
     pub coordinator_count: usize,
     /// The latest position that an earlier agent has written to the host's disk.
     pub log_position: Option<LogPosition>,
+    /// The VMs of any cluster that the agent has found on the host.
+    pub listed_vms: Vec<VmKey>,
 }
 
 /// Reply to [`Register`].

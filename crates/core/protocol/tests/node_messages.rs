@@ -66,6 +66,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         platform: None,
         coordinator_count: 1,
         log_position: None,
+        listed_vms: Vec::new(),
     });
     let (sender, id, applied_index) = (identity.clone(), RequestId(9), index);
     fuzz_message(HostMessage::Open { sender, stream_number: 10, applied_index });

@@ -53,6 +53,9 @@ pub(super) async fn register_host(
     }
     // The first heartbeat of a new cluster's host then carries the id, and no upload waits for another.
     node.runtime.timeout(STORE_ID_TIMEOUT, wait_for_store_id(&node)).await.ok();
+    let has_unassigned_vms = node.read(|state| {
+        request.listed_vms.iter().any(|key| !state.is_vm_assigned(&request.host, key))
+    });
     let Register { host: id, previous_incarnation, start_nonce, url, capacity, platform, .. } =
         request;
     let lease_duration = node.config.timeouts.lease_duration;
@@ -65,8 +68,12 @@ pub(super) async fn register_host(
         platform,
         lease_duration,
     };
+    let command = match has_unassigned_vms {
+        true => Command::RegisterHostWithUnassignedVms(registration),
+        false => Command::RegisterHost(registration),
+    };
     // The state below shows the outcome, also of an earlier copy of this request.
-    propose_host_command(&node, Command::RegisterHost(registration)).await?;
+    propose_host_command(&node, command).await?;
     node.read(|state| {
         Ok(Message(match state.get_host(&id) {
             Some(host) if host.start_nonce() == start_nonce => RegisterReply::Registered {

@@ -192,6 +192,9 @@ pub enum Command {
     AbandonUpload(TemplateName, u64),
     /// Records that most hosts have found the marker of this id, if it is the current one.
     ConfirmStore(crate::StoreId),
+    /// [`Self::RegisterHost`] for an agent that has listed a VM without an assignment. The host takes no
+    /// VM before its inventory.
+    RegisterHostWithUnassignedVms(Registration),
 }
 
 impl Command {
@@ -199,6 +202,7 @@ impl Command {
         let Some(phase) = phase else { return true };
         match self {
             Self::RegisterHost(_)
+            | Self::RegisterHostWithUnassignedVms(_)
             | Self::DegradeLease { .. }
             | Self::RenewLease(_)
             | Self::RecordSilence { .. }

@@ -46,7 +46,9 @@ impl Command {
             Self::Checkpoint(..) => EventCause::Checkpoint,
             Self::Delete(..) => EventCause::Delete,
             Self::ApproveCollection { .. } => EventCause::Collection,
-            Self::RegisterHost(_) => EventCause::AgentStarted,
+            Self::RegisterHost(_) | Self::RegisterHostWithUnassignedVms(_) => {
+                EventCause::AgentStarted
+            }
             Self::SetDraining { .. } | Self::ClaimDrain(..) | Self::HastenDrain(..) => {
                 EventCause::Drain
             }

@@ -17,7 +17,11 @@ use crate::{Generation, HostHealth, HostId, Incarnation, VmSize};
 impl Transaction<'_> {
     /// Commits a new incarnation. Activated VMs stay under the previous incarnation's lease until
     /// the new one reports them.
-    pub(super) fn register_host(&mut self, registration: Registration) -> Result<(), Refusal> {
+    pub(super) fn register_host(
+        &mut self,
+        registration: Registration,
+        has_unassigned_vms: bool,
+    ) -> Result<(), Refusal> {
         let Registration {
             host: id,
             previous_incarnation,
@@ -60,11 +64,12 @@ impl Transaction<'_> {
             version4: Version4HostFields {
                 counts_unreported_vms: self.has_version4_rules(),
                 // A restore forgets every assignment, and the hosts that joined after the backup.
-                awaits_inventory: self.has_version4_rules()
-                    && previous.map_or(self.state.counter_floor > 0, |it| {
-                        it.expects_unassigned_vms()
-                            || self.state.is_incarnation_before_restore(it.incarnation)
-                    }),
+                awaits_inventory: has_unassigned_vms
+                    || self.has_version4_rules()
+                        && previous.map_or(self.state.counter_floor > 0, |it| {
+                            it.expects_unassigned_vms()
+                                || self.state.is_incarnation_before_restore(it.incarnation)
+                        }),
                 ..Version4HostFields::default()
             },
             health: HostHealth::Healthy,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::transaction::Transaction;
 use super::{ClusterState, Host, LeaseState, Refusal};
-use crate::{HostId, Incarnation, LogIndex, VmSize};
+use crate::{HostId, Incarnation, LogIndex, VmKey, VmSize};
 
 /// One incarnation's summary of its VMs that have no assignment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +49,13 @@ impl Host {
 }
 
 impl ClusterState {
+    /// Returns whether the VM `key` belongs to this cluster and has an assignment on `host`.
+    pub fn is_vm_assigned(&self, host: &HostId, key: &VmKey) -> bool {
+        let has_assignment =
+            |it: &Host| it.assignments.contains_key(&(key.session.clone(), key.vm));
+        self.id() == Some(&key.cluster) && self.get_host(host).is_some_and(has_assignment)
+    }
+
     /// Returns a host that holds a lease and may have a VM that it has not reported yet.
     pub fn find_unreported_host(&self) -> Option<&Host> {
         let mut hosts = self.hosts().filter(|_| !is_bug_planted("r14_adoption_ends_by_timer"));

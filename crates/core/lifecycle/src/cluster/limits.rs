@@ -17,7 +17,8 @@ impl Command {
     /// keep an invalid command out of the log, and applying a command calls it again.
     pub fn validate(&self) -> Result<(), Refusal> {
         match self {
-            Self::RegisterHost(registration) => {
+            Self::RegisterHost(registration)
+            | Self::RegisterHostWithUnassignedVms(registration) => {
                 check_limit("the length of url", registration.url.len(), MAX_URL_BYTES)
             }
             Self::Report { reports, .. } => {

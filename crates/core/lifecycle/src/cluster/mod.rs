@@ -182,7 +182,10 @@ impl ClusterState {
             Command::ApproveCollection { session, epoch, saved } => {
                 transaction.state.approve_collection(&session, epoch, saved)
             }
-            Command::RegisterHost(registration) => transaction.register_host(registration),
+            Command::RegisterHost(registration) => transaction.register_host(registration, false),
+            Command::RegisterHostWithUnassignedVms(registration) => {
+                transaction.register_host(registration, true)
+            }
             Command::Report { host, incarnation, unix_millis, reports } => {
                 transaction.apply_reports(&host, incarnation, unix_millis, reports)
             }

@@ -35,6 +35,7 @@ pub(crate) async fn register_host(
         platform: config.platform.clone(),
         coordinator_count: config.coordinator_urls.len(),
         log_position,
+        listed_vms: listed_vms.clone(),
     };
     let (tokens, urls) = (config.host_tokens.clone(), config.coordinator_urls.clone());
     let registration = register_incarnation(&runtime, tokens, urls, request).await?;

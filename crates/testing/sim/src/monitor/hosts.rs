@@ -23,7 +23,8 @@ impl HostCommand {
     pub(super) fn new(command: &Command) -> Option<Self> {
         let mut drain_request = None;
         let id = match command {
-            Command::RegisterHost(registration) => &registration.host,
+            Command::RegisterHost(registration)
+            | Command::RegisterHostWithUnassignedVms(registration) => &registration.host,
             Command::Report { host, .. }
             | Command::ReportInventory { host, .. }
             | Command::SetHostHealth { host, .. }

@@ -6,6 +6,7 @@
 mod backups;
 mod bucket_moves;
 mod integrity;
+mod inventories;
 mod lost_log;
 mod removals;
 mod slow_store;
