@@ -19,6 +19,7 @@ use crate::credentials::{Scope, get_header_text};
 use crate::error::E2bError;
 use crate::forwarding::describe_response;
 use crate::input_stream::{INPUT_STREAM_PATH, allow_pauses};
+use crate::javascript::is_javascript_sdk;
 use crate::lifecycle::parse_id;
 use crate::sandbox::{PUBLIC_PORTS_KEY, SandboxState, get_state, reject_rollback};
 
@@ -38,8 +39,7 @@ pub(crate) async fn intercept_guest_request(
     })?;
     let id = parse_id(id)?;
     let is_stream = port == AGENT_PORT && is_streaming_call(request.headers());
-    let is_javascript = get_header_text(request.headers(), "user-agent")
-        .is_some_and(|text| text.starts_with("e2b-js-sdk/"));
+    let is_javascript = is_javascript_sdk(request.headers());
     match adapter.serve_guest_request(&id, port, request).await {
         Err(E2bError::Native(error))
             if is_stream

@@ -11,6 +11,7 @@ mod forwarding;
 mod guest;
 mod idempotency;
 mod input_stream;
+mod javascript;
 mod lifecycle;
 mod listing;
 mod options;
@@ -22,8 +23,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::middleware::from_fn_with_state;
-use axum::routing::{get, post};
+use axum::middleware::{from_fn, from_fn_with_state};
+use axum::routing::{delete, get, post};
 use http::{Method, Uri};
 use parking_lot::Mutex;
 use sandplane_client::{Client, ClientConfig, InvalidConfig};
@@ -73,11 +74,14 @@ pub fn create_router(
     });
     let router = Router::new()
         .route("/sandboxes", post(lifecycle::create_sandbox))
-        .route("/v2/sandboxes", post(lifecycle::create_sandbox).get(listing::list_sandboxes))
-        .route("/sandboxes/{id}", get(lifecycle::get_sandbox).delete(lifecycle::kill_sandbox))
+        .route("/v2/sandboxes", post(lifecycle::create_sandbox))
+        .route("/sandboxes/{id}", delete(lifecycle::kill_sandbox))
+        .route("/sandboxes/{id}/pause", post(lifecycle::pause_sandbox))
+        .route_layer(from_fn(javascript::prevent_retry))
+        .route("/v2/sandboxes", get(listing::list_sandboxes))
+        .route("/sandboxes/{id}", get(lifecycle::get_sandbox))
         .route("/sandboxes/{id}/connect", post(lifecycle::connect_sandbox))
         .route("/v2/sandboxes/{id}/connect", post(lifecycle::connect_sandbox))
-        .route("/sandboxes/{id}/pause", post(lifecycle::pause_sandbox))
         .route("/sandboxes/{id}/timeout", post(lifecycle::set_timeout))
         .route_layer(from_fn_with_state(adapter.clone(), credentials::require_api_key))
         .route("/healthz", get("ok\n"))

@@ -488,6 +488,30 @@ async fn repeated_kill_fails_while_the_host_has_not_confirmed() {
 }
 
 #[tokio::test]
+async fn javascript_sdk_is_told_not_to_repeat_a_failed_create_kill_or_pause() {
+    let mut adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    // The adapter cannot parse these responses, and answers 503.
+    let routes = |_| Router::new().route("/v1/sessions/{id}", delete("?")).fallback("?");
+    adapter.mock_cluster(&sandbox, json!({ "state": "?" }), routes).await;
+    let path = format!("/sandboxes/{}", get_id(&sandbox));
+    for (request_line, user_agent, is_retry_prevented) in [
+        ("POST /v2/sandboxes".to_owned(), "e2b-js-sdk/2.52.0", true),
+        (format!("DELETE {path}"), "e2b-js-sdk/2.52.0", true),
+        (format!("POST {path}/pause"), "e2b-js-sdk/2.52.0", true),
+        (format!("GET {path}"), "e2b-js-sdk/2.52.0", false),
+        (format!("DELETE {path}"), "e2b-python-sdk/2.52.0", false),
+    ] {
+        let headers = [("x-api-key", adapter.api_key.as_str()), ("user-agent", user_agent)];
+        let body =
+            if request_line.contains(&path) { json!({}) } else { json!({ "templateID": "base" }) };
+        let reply = adapter.send_request(&request_line, &headers, body).await;
+        let actual = (reply.status, reply.headers.contains_key("retry-after"));
+        assert_eq!(actual, (503, is_retry_prevented), "{request_line}: {}", reply.body);
+    }
+}
+
+#[tokio::test]
 async fn connect_voids_the_timeout_of_a_concurrent_one_that_found_the_sandbox_paused() {
     let adapter = Adapter::start().await;
     let sandbox = adapter.create_sandbox(json!({})).await;

@@ -1,0 +1,15 @@
+# The JavaScript SDK's `kill` destroyed a sandbox and returned false
+
+**Found by:** A model that wrote none of the code, testing the E2B adapter.
+
+**Symptom:** With the host agent down for 40 s, one `kill` of a live sandbox returned false, which means that there was none.
+
+**Cause:** The first `DELETE` committed and gave 503. That SDK ignores `Should-Retry: false` and repeats any 502 or 503, and the repeat found a deleted
+session. By its source, the same repeat makes a second sandbox of a `create`, and false of a `pause`.
+
+**Fix:** A 5xx of these three calls has a `Retry-After` of a day for that SDK, which makes no retry beyond its request's timeout. A 504 would also prevent
+the retry, but the caller would lose the type `ServiceBusyError`.
+
+**Cost:** As in Python, the caller sees such a failure and must repeat the call. The SDK still repeats a `kill` or `pause` whose connection broke.
+
+**Test:** `javascript_sdk_is_told_not_to_repeat_a_failed_create_kill_or_pause`, and the case `e2b/javascript_kill_reports_not_found`.
