@@ -16,7 +16,7 @@ log has it as starting. After a restart of all replicas, each command that repla
 |---|---|
 | A move, and a silent host's change to `suspect` | Is not proposed |
 | A drain | Waits 10 s, and then gets 503 |
-| A registration | Waits 1 s for the store. It then gets 503, unless the agent follows one of an earlier release and the store fails. See `stale-log-position-skips-restore-check.md` and `missing-inventory-skips-restore-check.md`. |
+| A registration | Waits 1 s for the store. It then gets 503. See `stale-log-position-skips-restore-check.md` and `missing-inventory-skips-restore-check.md`. |
 | An agent's shutdown | Has its log position compared first |
 
 Replicas share the result, so a leader without a store does not block them. Hosts without a starting VM are not affected.

@@ -12,15 +12,14 @@ inventory, but each registration clears the inventory.
 The same exemption applied after 1 s, also to a store that worked. A rollback to a moment before an upgrade therefore lost a checkpoint
 when each GET took 3 s.
 
-**Fix.** The exemption needs the mark that the switch to rules version 4 puts on the host's incarnation, and a replica that reports
-its store as failing. Before that switch no agent is exempt; the leader proposes it first.
+**Fix.** No agent is exempt.
 
-**Cost.** After a restart of all replicas, a host with a starting VM and no inventory waits for the store like any other. After an
-upgrade, such a host waits for the check, for two failed attempts to use the store, or for one that has lasted 15 s.
+**Failed attempt.** The first fix kept the exemption for an incarnation of an earlier release while the replica reported its store as
+failing. A rollback to before the upgrade then lost a checkpoint during an outage of 30 s.
 
-**What stays.** The exemption itself loses the write if the disks go back to before the upgrade and the store fails
-(`recovery/upgrade_skips_restore_check`). Without it, an upgraded host with a starting VM would serve none of its VMs until the store works.
+**Cost.** After an upgrade, a host with a starting VM serves none of its VMs until the store works, as after any restart of all nodes.
+`store_that_has_only_the_marker_of_a_release_is_not_adopted` therefore starts no host.
 
 **Tests.** `starting_vm_that_has_run_is_not_replaced` with `ErasedHostWithoutInventoryInStoreOutage`,
 `upgraded_host_with_a_starting_vm_waits_for_a_slow_store`; the cases `recovery/missing_inventory_skips_restore_check` and
-`recovery/upgrade_skips_restore_check --slow`.
+`recovery/upgrade_skips_restore_check`.

@@ -83,7 +83,12 @@ async fn store_that_has_only_the_marker_of_a_release_is_not_adopted() {
             fs::remove_file(path).unwrap();
         }
     }
-    let cluster = TestCluster::start_in(directory, require_recorded_objects).await;
+    let cluster = TestCluster::start_in(directory, |options| {
+        require_recorded_objects(options);
+        // The stage has a starting VM, whose host cannot register before the store is checked.
+        options.host_count = 0;
+    });
+    let cluster = cluster.await;
     assert_eq!(cluster.list_objects("cluster-marker").await.len(), 1);
     for id in REPLICA_IDS {
         let is_refused = async || cluster.read_log(id).contains("cluster's recorded snapshots");

@@ -1,7 +1,6 @@
 //! Committing a host's new incarnation.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::Extension;
@@ -34,7 +33,7 @@ pub(super) async fn register_host(
     }
     node.read(|state| get_cluster_id(state).map(drop))?;
     let position = request.log_position.as_ref().filter(|it| it.identity.host == request.host);
-    // The local state can lack the host's position, its incarnation and its starting VMs.
+    // The local state can lack the host's position and its starting VMs.
     if position.is_some() || !node.replica.has_caught_up() {
         node.replica.read_barrier().await.map_err(ApiError::from)?;
     }
@@ -42,15 +41,7 @@ pub(super) async fn register_host(
         check_log_loss(&node, &position.identity, position.applied_index).await?;
     }
     // A position is written in the background, so it can precede an activation.
-    let restore_check = check_before_registration(&node, &request.host).await;
-    // An agent of an earlier release has stored no log position, and its host's VMs need no store.
-    let is_upgrade = position.is_none()
-        && node.read(|state| {
-            state.get_host(&request.host).is_some_and(|it| it.is_before_upgrade(it.incarnation()))
-        });
-    if !(is_upgrade && node.is_store_failing.load(Ordering::Relaxed)) {
-        restore_check?;
-    }
+    check_before_registration(&node, &request.host).await?;
     // The first heartbeat of a new cluster's host then carries the id, and no upload waits for another.
     node.runtime.timeout(STORE_ID_TIMEOUT, wait_for_store_id(&node)).await.ok();
     let has_unassigned_vms = node.read(|state| {
