@@ -87,9 +87,19 @@ impl Transaction<'_> {
             if id.vm.0 > session.epoch.0 {
                 self.raise_epoch_alarm(&mut session, Epoch(id.vm.0));
             }
-            let (covered_index, integrity) = (LogIndex::default(), Integrity::Intact);
+            // The capture can inherit the damage, and a rollback to a snapshot that is only
+            // suspect would destroy the VM that holds the intact pages.
+            let has_suspect_parent = session.has_suspect_parent();
+            let integrity = match session.saved() {
+                Some(parent) if parent.is_corrupt() => Integrity::Corrupt,
+                _ => Integrity::Intact,
+            };
+            let covered_index = LogIndex::default();
             let saved = SavedSnapshot { id, snapshot, unix_millis, covered_index, integrity };
             session.saved = Some(Arc::new(saved));
+            if has_suspect_parent {
+                session.request_verification(self.index());
+            }
             manifest.inspect(|manifest| self.apply_manifest(&mut session, manifest));
         }
         let usable = manifest.filter(|it| it.is_complete).map(|it| &it.found.snapshot);
@@ -125,20 +135,8 @@ impl Transaction<'_> {
             && found_id == session.get_unrecorded_capture()
         {
             record_coverage("unrecorded_snapshot_recovered");
-            let has_suspect_parent = session.has_suspect_parent();
-            let has_corrupt_parent = session.saved().is_some_and(SavedSnapshot::is_corrupt);
             self.record_search(id, result, unix_millis);
-            return self.update_session(id, |transaction, session| {
-                // The capture can inherit the damage, and a rollback to a snapshot that is only
-                // suspect would destroy the VM that holds the intact pages.
-                if has_corrupt_parent {
-                    session.set_integrity(Integrity::Corrupt);
-                }
-                if has_suspect_parent {
-                    session.request_verification(transaction.index());
-                }
-                Ok(())
-            });
+            return Ok(());
         }
         let found_id = found_id.filter(|found| {
             session.is_unverified

@@ -268,3 +268,37 @@ fn damaged_snapshot_is_the_dead_reason_once_no_host_can_have_a_vm() {
     fixture.register_host("absent");
     assert_eq!(get_reason(&fixture), Some(DeadReason::SnapshotCorrupt));
 }
+
+#[test]
+fn found_capture_keeps_the_mark_of_its_parent_until_it_is_verified() {
+    let marks = [Integrity::Intact, Integrity::Suspect, Integrity::Corrupt];
+    for (mark, is_late) in marks.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut fixture = Fixture::with_saved_session();
+        if is_late {
+            fixture.recover(Some(3));
+        }
+        if mark != Integrity::Intact {
+            fixture.commit(Command::RequestVerification(get_session_id()));
+        }
+        if mark == Integrity::Corrupt {
+            fixture.commit(fixture.create_verdict(mark));
+        }
+        let (session, result) = (get_session_id(), find_manifest(create_manifest(5)).unwrap());
+        match is_late {
+            true => {
+                _ = fixture.commit(Command::RecordLateSearch { session, unix_millis: 0, result })
+            }
+            false => fixture.recover_with(Some(result)),
+        }
+        let session = fixture.get_session();
+        let saved = session.saved().map(|it| (it.id, it.integrity));
+        assert_eq!(saved, Some((create_snapshot_id(5), mark)), "is_late={is_late}");
+        if mark == Integrity::Corrupt {
+            assert!(fixture.assert_no_effect(create_rollback(session.epoch().0)).is_err());
+        }
+        if mark != Integrity::Intact {
+            fixture.commit(fixture.create_verdict(Integrity::Intact));
+        }
+        fixture.accept_rollback();
+    }
+}
