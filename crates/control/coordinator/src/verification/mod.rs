@@ -13,14 +13,15 @@ use futures::StreamExt;
 use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
 use sandplane_lifecycle::{
-    ClusterId, Command, Integrity, LogIndex, SessionId, SnapshotRef, Template, truncate_message,
+    ClusterId, Command, Integrity, LogIndex, SessionId, SnapshotId, SnapshotRef, Template,
+    truncate_message,
 };
 use sandplane_protocol::ApiError;
 use sandplane_runtime::ObjectStore;
 use sandplane_snapshot::{EngineConfig, RestoreError, SnapshotEngine};
 use tokio::sync::Mutex;
 
-use self::confirmation::{is_intact_on_peer, is_restorable};
+use self::confirmation::{delegate_read, has_cluster_store, is_intact_on_peer, is_restorable};
 use self::queue::VerificationQueue;
 use crate::node::Node;
 
@@ -36,9 +37,16 @@ const TEMPLATE_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// Delay between two reads of a template whose damage is confirmed.
 const TEMPLATE_RECHECK_INTERVAL: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A peer's reply does not name the object.
+const DELEGATED_DAMAGE: &str =
+    "a replica found an object missing or damaged; run `sandplane fleet verify`";
 
 #[derive(Debug, thiserror::Error)]
 enum VerificationError {
+    #[error(
+        "this replica's object store may not be the cluster's, and no peer has read the snapshot"
+    )]
+    NoReader,
     #[error(transparent)]
     Read(#[from] RestoreError),
     #[error(transparent)]
@@ -124,6 +132,9 @@ impl<'a> Verifier<'a> {
                     .map(|(template, damage)| (template.clone(), damage.report_index))
                     .collect()
             });
+            if reports.is_empty() || !has_cluster_store(self.node).await {
+                continue;
+            }
             for (template, report_index) in reports {
                 if self.read_template(&self.retry_engine, &template, report_index).await.is_ok() {
                     // After a failure the report is still there in the next round.
@@ -156,6 +167,12 @@ impl<'a> Verifier<'a> {
         let Some((examined_index, saved, template, may_reject_unreadable)) = request else {
             return Ok(());
         };
+        if !has_cluster_store(self.node).await {
+            let result = delegate_read(self.node, &saved.snapshot).await;
+            let is_intact = result.ok_or(VerificationError::NoReader)?;
+            let damage = (!is_intact).then(|| DELEGATED_DAMAGE.to_owned());
+            return self.record_verdict(id, saved.id, examined_index, damage).await;
+        }
         let template = template.as_deref();
         let result = if saved.snapshot.manifest.is_truncated() {
             match engine.reread_manifest(&saved.snapshot).await {
@@ -182,9 +199,19 @@ impl<'a> Verifier<'a> {
             (Some(_), Err(error)) => Some(truncate_message(error.to_string())),
             (None, Err(error)) => return Err(error.into()),
         };
+        self.record_verdict(id, saved.id, examined_index, damage).await
+    }
+
+    async fn record_verdict(
+        &self,
+        id: &SessionId,
+        snapshot: SnapshotId,
+        examined_index: LogIndex,
+        damage: Option<String>,
+    ) -> Result<(), VerificationError> {
         let command = Command::RecordVerification {
             session: id.clone(),
-            snapshot: saved.id,
+            snapshot,
             examined_index,
             damage: damage.clone(),
         };

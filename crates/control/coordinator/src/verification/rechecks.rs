@@ -11,7 +11,7 @@ use sandplane_lifecycle::{
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::Verifier;
-use super::confirmation::is_restorable;
+use super::confirmation::{delegate_read, has_cluster_store, is_restorable};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// The delay between two reads of a dead session doubles from this to `sweep_interval`.
@@ -101,11 +101,14 @@ impl Verifier<'_> {
         let session = self.node.read(|state| state.get_session(id));
         let session = session.filter(|session| session.pending_verification().is_none());
         let Some(saved) = session.as_deref().and_then(Session::saved) else { return true };
-        let result = match saved.snapshot.manifest.is_truncated() {
-            true => self.engine.reread_manifest(&saved.snapshot).await.map(drop),
-            false => self.engine.verify(&saved.snapshot).await,
+        let result = if !has_cluster_store(self.node).await {
+            delegate_read(self.node, &saved.snapshot).await
+        } else if saved.snapshot.manifest.is_truncated() {
+            is_restorable(&self.engine.reread_manifest(&saved.snapshot).await.map(drop))
+        } else {
+            is_restorable(&self.engine.verify(&saved.snapshot).await)
         };
-        let Some(is_restorable) = is_restorable(&result) else { return false };
+        let Some(is_restorable) = result else { return false };
         if is_restorable != saved.is_corrupt() {
             return true;
         }

@@ -7,6 +7,7 @@ use sandplane_protocol::api::CreateSession;
 use sandplane_runtime_sim::{MessageAction, ObjectDamage};
 use sandplane_sim::Node;
 
+use crate::backups::copy_store;
 use crate::support::{Script, assert_result};
 
 async fn get_later_state(script: &Script) -> SessionState {
@@ -89,4 +90,78 @@ fn verdict_follows_soon_after_a_lost_request_to_the_peers() {
         result.ok().map(|session| session.unwrap().state)
     };
     assert_result(None, get_verified_state, Some(SessionState::Dead));
+}
+
+/// Copies the store, and restarts a follower with the copy. It then becomes the leader if `is_leader`.
+async fn give_copy_to_replica(script: &Script, is_leader: bool) {
+    let cluster = &script.cluster;
+    let leader = cluster.resolve_node(Node::Leader);
+    let followers: Vec<_> = cluster.list_replicas().filter(|&node| node != leader).collect();
+    copy_store(cluster);
+    cluster.set_wrong_store(followers[0], true);
+    script.wait_for_state(|_| true).await;
+    if is_leader {
+        // The other follower misses a command, so that the handover goes to the first.
+        cluster.set_paused(followers[1], true, false);
+        script.client.create_session(&CreateSession::new("other".parse().unwrap())).await.unwrap();
+        cluster.shut_down_replica(leader, Duration::from_secs(10)).await;
+        cluster.set_paused(followers[1], false, false);
+        cluster.start_node(leader);
+        script.wait_for_state(|_| true).await;
+    }
+    assert_eq!(cluster.has_wrong_store(Node::Leader), is_leader);
+}
+
+fn set_replica_stores_blocked(Script { cluster, .. }: &Script, is_blocked: bool) {
+    for node in cluster.list_replicas() {
+        cluster.store().set_blocked(cluster.get_machine(node), is_blocked);
+    }
+}
+
+#[test]
+fn leader_with_a_copy_kills_no_session_while_its_peers_cannot_read() {
+    let get_states = async |script: &Script| {
+        give_copy_to_replica(script, true).await;
+        script.create_idle_session(1).await;
+        set_replica_stores_blocked(script, true);
+        let end_outage = async {
+            let state = get_later_state(script).await;
+            set_replica_stores_blocked(script, false);
+            state
+        };
+        let (session, state) = futures::join!(script.client.verify_session(&script.id), end_outage);
+        [state, session.unwrap().state]
+    };
+    assert_result(None, get_states, [SessionState::Idle; 2]);
+}
+
+#[test]
+fn replica_with_an_intact_copy_hides_neither_damage_nor_its_repair() {
+    for is_leader in [true, false] {
+        let get_states = async |script: &Script| {
+            script.create_idle_session(1).await;
+            let key = script.find_key(|key| key.ends_with(".pack"));
+            give_copy_to_replica(script, is_leader).await;
+            script.cluster.store().damage_object(&key, ObjectDamage::Missing);
+            let state = script.client.verify_session(&script.id).await.unwrap().state;
+            script.cluster.get_wrong_store().remove_object(&key);
+            script.cluster.store().repair_object(&key);
+            [state, get_later_state(script).await]
+        };
+        assert_result(None, get_states, [SessionState::Dead, SessionState::Idle]);
+    }
+}
+
+#[test]
+fn leader_with_an_intact_copy_clears_no_report_of_template_damage() {
+    let is_reported = async |script: &Script| {
+        let name = script.register_template().await.name;
+        let key = script.find_key(|key| key.contains("/templates/") && key.ends_with(".pack"));
+        give_copy_to_replica(script, true).await;
+        script.cluster.store().damage_object(&key, ObjectDamage::Missing);
+        script.client.report_template_damage(&name).await.unwrap();
+        script.cluster.world().sleep(Duration::from_secs(80)).await;
+        script.cluster.read_committed_state(|state| state.is_template_damaged(&name))
+    };
+    assert_result(None, is_reported, true);
 }
