@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A replica that has a copy of the bucket must not decide a snapshot's integrity from that copy.
 
-Steps: copy all objects to a second store, restart one replica with its endpoint, and make it the leader. Save a session,
-and call `verify` while the original store fails for 25 s.
+Steps: copy all objects to a second store, restart one replica with its endpoint, and make it the leader. Save a
+session, and call `verify` while the original store fails for 25 s.
 Expected: the session is `idle` after the outage.
 With --damaged the session is saved before the copy, and its VM holds all pages on a host whose agent is stopped. One
 page is then damaged in the original store. Call `verify`, accept the rollback, and start the agent again.

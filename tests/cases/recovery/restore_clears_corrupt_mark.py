@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """A restore must not record a capture of a corrupt snapshot as intact, so that a rollback destroys the only good copy.
 
-Steps: save 32 MiB, resume on host-1, and let it load all pages. Kill the replicas during a checkpoint's upload, and the agent
-after it. Damage one page of the saved snapshot, verify the session, take a backup and restore it. Accept the rollback,
-and start the agent again.
+Steps: save 32 MiB, resume on host-1, and let it load all pages. Kill the replicas during a checkpoint's upload, and
+the agent after it. Damage one page of the saved snapshot, verify the session, take a backup and restore it. Accept the
+rollback, and start the agent again.
 Expected: the rollback is refused, as before the restore, and the VM on host-1 returns the saved data.
 With --late the checkpoint follows the backup, and its manifest is missing until the restored session is verified.
 With --control no page is damaged, and the rollback succeeds.
