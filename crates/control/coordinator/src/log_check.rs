@@ -24,6 +24,7 @@ use crate::node::Node;
 use crate::peers::{PeerQuery, query_replicas};
 use crate::recovery::{RecoveryError, STORE_TIMEOUT, check_marker, list_session};
 use crate::store_binding::wait_for_store_id;
+use crate::store_witnesses::check_replica_store;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const SEARCH_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -188,6 +189,7 @@ async fn compare_start_hints(node: &Node, engine: &SnapshotEngine) -> Result<(),
     engine.set_store_id(wait_for_store_id(node).await);
     let read = async { Ok(engine.read_start_hints().await?) };
     let (hints, ()) = futures::try_join!(read, check_marker(engine))?;
+    check_replica_store(node, engine).await?;
     let find_loss = |state: &ClusterState| {
         hints.iter().find_map(|StartHint { started_vms, activated_vms }| {
             let starts = started_vms.iter().map(|(id, vm)| (id, state.detect_unissued_vm(id, *vm)));
@@ -256,6 +258,7 @@ async fn record_loss(
 
 async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), RecoveryError> {
     check_marker(engine).await?;
+    check_replica_store(node, engine).await?;
     let mut groups = pin!(engine.list_stored_sessions());
     while let Some(group) = groups.try_next().await? {
         compare_with_log(node, &group).await?;

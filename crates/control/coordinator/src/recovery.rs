@@ -20,8 +20,8 @@ use sandplane_snapshot::{
 use sandplane_testpoint::is_bug_planted;
 
 use crate::node::{Node, ReplicatedState};
-use crate::store_binding::wait_for_store_id;
-use crate::store_witnesses::check_host_witnesses;
+use crate::store_binding::{BindingError, wait_for_store_id};
+use crate::store_witnesses::{check_host_witnesses, check_replica_store};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -38,6 +38,8 @@ const MAX_SESSIONS_PER_COMMAND: usize = 256;
 pub(crate) enum RecoveryError {
     #[error("the object store has no marker of this cluster; check its endpoint and bucket")]
     MarkerMissing,
+    #[error("this replica's object store may be a copy of the cluster's: {0}")]
+    PossibleCopy(#[from] BindingError),
     #[error(
         "{denial_count} of {host_count} hosts use another object store than the replicas; check the \
          endpoint and bucket of each, since the cluster may have moved after the backup"
@@ -267,9 +269,12 @@ pub(crate) async fn list_session(
         // The first start after an upgrade binds the store.
         engine.set_store_id(wait_for_store_id(node).await);
         let listing = async { Ok(engine.list_stored_session(id.clone()).await?) };
-        Ok(futures::try_join!(listing, check_marker(engine))?.0)
+        Ok::<_, RecoveryError>(futures::try_join!(listing, check_marker(engine))?.0)
     };
-    node.runtime.timeout(STORE_TIMEOUT, list).await.map_err(|_| RecoveryError::Timeout)?
+    let listed =
+        node.runtime.timeout(STORE_TIMEOUT, list).await.map_err(|_| RecoveryError::Timeout)??;
+    check_replica_store(node, wait_for_engine(node).await).await?;
+    Ok(listed)
 }
 
 /// Lists a recovered session, or one with an unrecorded capture, again if

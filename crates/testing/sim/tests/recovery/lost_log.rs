@@ -8,7 +8,9 @@ use sandplane_protocol::guest::Device;
 use sandplane_runtime_sim::{DiskImage, MessageAction, ObjectDamage};
 use sandplane_sim::host_messages::decode_reports;
 use sandplane_sim::{ClusterConfig, Node};
+use sandplane_throttle::Latency;
 
+use crate::backups::copy_store;
 use crate::support::{Script, assert_result, run_script_with_config};
 
 const HOST: Node = Node::Host(1);
@@ -151,6 +153,51 @@ fn rollback_uses_the_checkpoint_whose_command_was_lost() {
     };
     assert_result(None, read_recovered_value, 2);
     assert_result(Some("r14_rollback_skips_unrecorded_capture"), read_recovered_value, 1);
+}
+
+#[test]
+fn replica_with_a_copy_rolls_back_past_no_unrecorded_checkpoint() {
+    for (number, has_copy_at_start) in (1..=3).flat_map(|it| [(it, false), (it, true)]) {
+        let read_recovered_value = async |script: &Script| {
+            write_after_copy(script).await;
+            let images = copy_replica_disks(script);
+            copy_store(&script.cluster);
+            script.save_checkpoint().await;
+            script.cluster.cut_power(HOST);
+            script.cluster.set_wrong_store(Node::Replica(number), has_copy_at_start);
+            restart_replicas(script, images).await;
+            script.wait_for_session_state(SessionState::Unreachable).await;
+            script.cluster.set_wrong_store(Node::Replica(number), true);
+            script.wait_for_state(|_| true).await;
+            script.accept_rollback().await.unwrap();
+            script.read_value().await
+        };
+        assert_result(None, read_recovered_value, 2);
+    }
+}
+
+#[test]
+fn replica_with_a_copy_hides_no_start_hint() {
+    for number in 1..=3 {
+        let is_log_lost = async |script: &Script| {
+            script.create_idle_session(1).await;
+            let images = copy_replica_disks(script);
+            copy_store(&script.cluster);
+            script.resume_on_host(1).await.unwrap();
+            script.write_value(2).await;
+            script.cluster.world().sleep(Duration::from_secs(5)).await;
+            script.cluster.cut_power(HOST);
+            script.cluster.set_wrong_store(Node::Replica(number), true);
+            // The copy answers first.
+            let mut profile = script.cluster.store().model().get_profile();
+            profile.get_latency = Latency::Constant(Duration::from_secs(8));
+            script.cluster.store().model().set_profile(profile).unwrap();
+            restart_replicas(script, images).await;
+            script.cluster.world().sleep(Duration::from_secs(60)).await;
+            script.cluster.read_committed_state(ClusterState::is_log_lost)
+        };
+        assert_result(None, is_log_lost, true);
+    }
 }
 
 /// Saves the disk page, and damages its pack after a later capture has inherited it. That capture's
