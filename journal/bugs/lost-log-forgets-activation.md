@@ -25,7 +25,8 @@ Replicas share the result, so a leader without a store does not block them. Host
 then require rollbacks, and a create would end `dead`.
 
 **Failed attempt.** The first version refused every agent without a log position. That kept an upgraded host out while the store was
-unusable, which `store_that_has_only_the_marker_of_a_release_is_not_adopted` showed.
+unusable, which `store_that_has_only_the_marker_of_a_release_is_not_adopted` showed. The exemption for such a host
+[lost a checkpoint](missing-inventory-skips-restore-check.md), and was removed again.
 
 **What stays.** The gap of `lost-log-forgets-silent-vm.md`: a host that completes no PUT after the activation leaves no evidence.
 
