@@ -48,7 +48,7 @@ impl<M: StateMachine> Node<M> {
         // The first attempts can use pooled connections that the exit has not closed yet.
         for _ in 0..MAX_PROBE_COUNT {
             let timeout = self.config.tuning.election_timeout;
-            match self.call(leader.id, QueryFloor { nonce: 0 }, timeout).await {
+            match self.call(leader.id, QueryFloor::default(), timeout).await {
                 Err(RpcError::Transport(TransportError::NotSent(_))) => {
                     let position = self.log.get_last_position();
                     return position.filter(|_| self.is_floor_reached_by(position));

@@ -12,8 +12,13 @@
 //!
 //! The log floor can name an entry that its holder later loses before syncing it. Such an entry
 //! was never committed, and asking again lowers the floor.
+//!
+//! All this holds only while the peers are intact. If one is lost or has not caught up either, the floor
+//! can miss committed entries. The replica announces such a *joint recovery* to all members before it
+//! uses that floor, so that the application can look for other evidence of those entries.
 
 use std::io;
+use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
 use sandplane_protocol::ErrorCode;
@@ -32,12 +37,21 @@ const WARNING_INTERVAL: u64 = 50;
 impl<M: StateMachine> Node<M> {
     /// Reports the log in memory, because a leader sends entries before they are durable.
     pub(crate) fn answer_floor_query(&self, query: QueryFloor) -> FloorReply {
+        if query.is_joint_recovery {
+            self.joint_recovery_count.modify(|count| {
+                *count += 1;
+                true
+            });
+        }
+        // Read first, so that the position is at least the one with which the replica caught up.
+        let has_caught_up = self.is_recovered.load(Ordering::SeqCst);
         FloorReply {
             nonce: query.nonce,
             term: self.log.get_term(),
             last_position: self.log.get_last_position(),
             group_id: self.log.get_metadata().group_id,
             backup_hash: self.backup_hash,
+            has_caught_up,
         }
     }
 
@@ -68,7 +82,9 @@ impl<M: StateMachine> Node<M> {
             record_coverage("raft_started_below_floor");
         }
         *self.log_floor.lock() = floor;
-        self.log.adopt_group_id(replies.iter().find_map(|reply| reply.group_id)).await?;
+        let group_id = replies.iter().find_map(|reply| reply.group_id);
+        self.is_group_new.store(group_id.is_none(), Ordering::SeqCst);
+        self.log.adopt_group_id(group_id).await?;
         let peer_term = replies.iter().map(|reply| reply.term).max().unwrap_or(0);
         let peer_term = if is_bug_planted("r13_ignores_term_floor") { 0 } else { peer_term };
         self.log.raise_term(peer_term.max(self.log.get_term())).await
@@ -97,23 +113,33 @@ impl<M: StateMachine> Node<M> {
         last_position >= *self.log_floor.lock() || is_bug_planted("r13_votes_below_log_floor")
     }
 
-    /// Returns a fresh reply from every member, except for lost peers that do not answer.
+    /// Returns a fresh reply from every member, except for lost peers that do not answer. Announces a
+    /// joint recovery unless all peers have caught up.
     async fn collect_floor_replies(&self) -> Vec<FloorReply> {
-        let nonce = self.runtime.random_u64();
-        let queries = self.config.peers.keys().map(|&id| self.query_floor(id, nonce));
+        let query = QueryFloor { nonce: self.runtime.random_u64(), is_joint_recovery: false };
+        let replies = self.query_members(query).await;
+        let caught_up_count = replies.iter().filter(|reply| reply.has_caught_up).count();
+        if caught_up_count + 1 < self.config.peers.len() {
+            self.query_members(QueryFloor { is_joint_recovery: true, ..query }).await;
+        }
+        replies
+    }
+
+    async fn query_members(&self, query: QueryFloor) -> Vec<FloorReply> {
+        let queries = self.config.peers.keys().map(|&id| self.query_floor(id, query));
         join_all(queries).await.into_iter().flatten().collect()
     }
 
-    async fn query_floor(&self, peer_id: u64, nonce: u64) -> Option<FloorReply> {
+    async fn query_floor(&self, peer_id: u64, query: QueryFloor) -> Option<FloorReply> {
         if peer_id == self.config.id {
-            return Some(self.answer_floor_query(QueryFloor { nonce }));
+            return Some(self.answer_floor_query(query));
         }
         let mut backoff = self.create_backoff();
         let mut failure_count = 0;
         loop {
             let timeout = self.config.tuning.rpc_timeout;
-            let error = match self.call(peer_id, QueryFloor { nonce }, timeout).await {
-                Ok(reply) if reply.nonce == nonce => return Some(reply),
+            let error = match self.call(peer_id, query, timeout).await {
+                Ok(reply) if reply.nonce == query.nonce => return Some(reply),
                 Ok(_) => RpcError::from(ErrorCode::Unavailable.with_message("stale nonce")),
                 Err(error) => error,
             };

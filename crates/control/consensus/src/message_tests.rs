@@ -38,7 +38,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() {
     let (prev_log_id, leader_commit) = (Some(log_id), Some(log_id));
     let transfer_id = TransferId { term: 3, sequence: 7 };
 
-    fuzz_request(QueryFloor { nonce: 8 });
+    fuzz_request(QueryFloor { nonce: 8, is_joint_recovery: true });
     let request = AppendEntriesRequest { vote, prev_log_id, entries, leader_commit };
     fuzz_exchange::<_, <AppendStream as StreamProtocol>::ServerMessage>(Append(request));
     fuzz_request(ConfirmLeaderExit { term: 3 });

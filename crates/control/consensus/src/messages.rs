@@ -30,9 +30,11 @@ impl<T: Rpc> Rpc for Envelope<T> {
     type Reply = T::Reply;
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct QueryFloor {
     pub(crate) nonce: u64,
+    /// Whether the sender has found a peer that is lost or has not caught up either.
+    pub(crate) is_joint_recovery: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,6 +46,7 @@ pub(crate) struct FloorReply {
     pub(crate) group_id: Option<u64>,
     /// The hash of the configured backup.
     pub(crate) backup_hash: Option<[u8; 32]>,
+    pub(crate) has_caught_up: bool,
 }
 
 #[derive(Serialize, Deserialize)]

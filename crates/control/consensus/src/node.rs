@@ -61,6 +61,10 @@ pub(crate) struct Node<M: StateMachine> {
     pub(crate) log_floor: Mutex<Option<Position>>,
     /// Whether the log has reached the floor and the state has been current since the start.
     pub(crate) is_recovered: AtomicBool,
+    /// The number of floor queries since the start that have announced a joint recovery.
+    pub(crate) joint_recovery_count: Watched<u64>,
+    /// Whether no member had a group id when this replica learned its floor.
+    pub(crate) is_group_new: AtomicBool,
     pub(crate) proposals: Proposals<M::Output>,
     pub(crate) seen_batches: Mutex<SeenMessages>,
     /// Signals that a stream of appends to this replica has ended.

@@ -144,6 +144,22 @@ impl<M: StateMachine> Replica<M> {
         self.node.is_recovered.load(Ordering::SeqCst)
     }
 
+    /// Returns a counter that rises when two members turn out to recover at the same time. If both have
+    /// lost data, the log can lack committed commands. It rises before the replica serves such a log.
+    pub fn get_joint_recovery_count(&self) -> u64 {
+        self.node.joint_recovery_count.get()
+    }
+
+    /// Waits until [`Self::get_joint_recovery_count`] exceeds `count`.
+    pub async fn wait_for_joint_recovery(&self, count: u64) {
+        self.node.joint_recovery_count.wait_until(|current| *current > count).await;
+    }
+
+    /// Returns whether the replica started before any member had a group id.
+    pub fn has_joined_new_group(&self) -> bool {
+        self.node.is_group_new.load(Ordering::SeqCst)
+    }
+
     /// Returns whether the replica has caught up since it started, and has recently heard from a
     /// leader or, as the leader, from a quorum.
     pub fn is_ready(&self) -> bool {

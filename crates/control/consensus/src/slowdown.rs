@@ -268,7 +268,7 @@ impl<M: StateMachine> Node<M> {
         let base = &self.slowdown.0.base;
         let started_at = base.now();
         for &id in peer_ids {
-            let query = self.call(id, QueryFloor { nonce: 0 }, QUERY_TIMEOUT);
+            let query = self.call(id, QueryFloor::default(), QUERY_TIMEOUT);
             queries.push(Box::pin(async move {
                 base.timeout(QUERY_TIMEOUT, query).await.ok()?.ok()?;
                 Some((base.now() - started_at).min(MAX_ROUND_TRIP))

@@ -75,6 +75,8 @@ pub(crate) async fn start_node<M: StateMachine>(
         raft: Default::default(),
         log_floor: Default::default(),
         is_recovered: Default::default(),
+        joint_recovery_count: Watched::new(0),
+        is_group_new: Default::default(),
         proposals,
         seen_batches: Default::default(),
         closed_stream_signal: Default::default(),

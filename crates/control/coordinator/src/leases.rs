@@ -72,12 +72,13 @@ pub(crate) async fn grant_lease(
 ) -> Result<HeartbeatReply, RequestFailure> {
     wait_for_batch(node).await;
     loop {
+        let log_check = node.get_log_check();
         let term = match node.replica.leader_term() {
             Some(term) if is_bug_planted("r10_grant_without_quorum") => term,
             _ => node.replica.confirm_leadership().await.map_err(ApiError::from)?,
         };
         check_log_loss(node, &heartbeat.sender, heartbeat.applied_index).await?;
-        node.log_check.record_heartbeat(&heartbeat.sender.host);
+        log_check.record_heartbeat(&heartbeat.sender.host);
         let decide = |timers: &mut LeaseTimers, state: &ClusterState| {
             let host = find_sender(state, &heartbeat.sender)?;
             let update = host.get_assignment_update(heartbeat.applied_index);

@@ -1,11 +1,13 @@
-//! Looking for lost commands after all replicas have restarted.
+//! Looking for lost commands after several replicas have restarted together.
 //!
-//! A replica that restarts learns from its peers how far the log reaches. If all restart, only the
+//! A replica that restarts learns from its peers how far the log reaches. If two or all restart, only the
 //! hosts and the object store can show that their disks were rolled back, so no VM starts before
 //! both have been consulted. Nor is a starting VM replaced, because a lost command may have activated it.
+//! A replica that kept running can lack the same commands, so each joint recovery begins a new check.
 
 use std::collections::BTreeSet;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -13,6 +15,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
 use sandplane_lifecycle::{
     ClusterState, Command, Host, HostId, LeaseState, Refusal, SessionId, SessionState, SnapshotId,
+    VmEvent, VmReport,
 };
 use sandplane_protocol::rpc::Rpc;
 use sandplane_protocol::{ApiError, ErrorCode};
@@ -31,7 +34,7 @@ const SEARCH_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_LISTINGS: usize = 64;
 
-/// What this replica or a peer has checked since its start, in ascending order.
+/// What this replica or a peer has checked, in ascending order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum CheckStage {
     /// A host that holds a live lease may have applied a lost command.
@@ -44,8 +47,10 @@ pub(crate) enum CheckStage {
 
 #[derive(Default)]
 pub(crate) struct LogCheck {
-    /// Whether the replica's disk held data at its start.
-    had_stored_state: bool,
+    /// The replica's count of joint recoveries for which this check is valid.
+    joint_recovery_count: u64,
+    /// Whether this replica has finished an earlier check since its start.
+    is_repeated: bool,
     stage: Mutex<CheckStage>,
     /// The hosts whose heartbeats this replica has compared with the log.
     checked_hosts: Mutex<BTreeSet<HostId>>,
@@ -55,11 +60,21 @@ pub(crate) struct LogCheck {
     are_restores_checked: AtomicBool,
 }
 
-impl LogCheck {
-    pub(crate) fn new(had_stored_state: bool) -> Self {
-        Self { had_stored_state, ..Self::default() }
+impl Node {
+    /// Returns the check that follows the latest joint recovery.
+    pub(crate) fn get_log_check(&self) -> Arc<LogCheck> {
+        let mut check = self.log_check.lock();
+        let joint_recovery_count = self.replica.get_joint_recovery_count();
+        if check.joint_recovery_count != joint_recovery_count {
+            let is_repeated = check.is_repeated || check.is_finished();
+            *check =
+                Arc::new(LogCheck { joint_recovery_count, is_repeated, ..LogCheck::default() });
+        }
+        check.clone()
     }
+}
 
+impl LogCheck {
     fn get_stage(&self) -> CheckStage {
         *self.stage.lock()
     }
@@ -118,13 +133,34 @@ impl Rpc for GetCheckStage {
 
 impl PeerQuery for GetCheckStage {
     fn answer(&self, node: &Node) -> Self::Reply {
-        (node.log_check.get_stage(), !node.log_check.needs_restore_check())
+        // Until it has caught up, a replica can hold a stage from before a joint recovery.
+        let check =
+            if node.replica.has_caught_up() { node.get_log_check() } else { Arc::default() };
+        (check.get_stage(), !check.needs_restore_check())
     }
 }
 
-/// Advances the check until it is finished. A peer that has kept running ends it at once.
+/// Runs a check after the start, and after each joint recovery.
 pub(crate) async fn run_log_check(node: &Node, engine: &SnapshotEngine) {
-    let check = &node.log_check;
+    loop {
+        let check = node.get_log_check();
+        let advance = async {
+            advance_check(node, &check, engine).await;
+            future::pending::<()>().await;
+        };
+        let recovery = node.replica.wait_for_joint_recovery(check.joint_recovery_count);
+        future::select(pin!(recovery), pin!(advance)).await;
+    }
+}
+
+/// Advances `check` until it is finished. If only this replica has restarted, a peer ends it at once.
+async fn advance_check(node: &Node, check: &LogCheck, engine: &SnapshotEngine) {
+    // Before the quorum returns, a peer may not know of the joint recovery, and no host is heard.
+    while check.joint_recovery_count > 0
+        && !(node.replica.has_caught_up() && node.replica.read_barrier().await.is_ok())
+    {
+        node.runtime.sleep(POLL_INTERVAL).await;
+    }
     let follow_peers = async {
         while check.get_stage() != CheckStage::Finished {
             let replies = query_replicas(node, &GetCheckStage).await.into_iter();
@@ -149,7 +185,7 @@ pub(crate) async fn run_log_check(node: &Node, engine: &SnapshotEngine) {
             futures::join!(check_hints, check_restores);
             check.are_restores_checked.store(true, Ordering::Relaxed);
         };
-        futures::join!(wait_for_hosts(node), check_starts);
+        futures::join!(wait_for_hosts(node, check), check_starts);
         while check.get_stage() != CheckStage::Finished {
             if node.replica.leader_term().is_some() {
                 match search_store(node, engine).await {
@@ -164,15 +200,16 @@ pub(crate) async fn run_log_check(node: &Node, engine: &SnapshotEngine) {
 }
 
 /// Ends [`CheckStage::AwaitingHosts`], at the latest when a silent host is due to be suspect.
-async fn wait_for_hosts(node: &Node) {
-    let (check, mut deadline) = (&node.log_check, None);
+async fn wait_for_hosts(node: &Node, check: &LogCheck) {
+    let mut deadline = None;
     while check.get_stage() == CheckStage::AwaitingHosts {
         if node.replica.is_ready() {
             let (state, now) = (node.read(Clone::clone), node.runtime.now());
             let timeout = node.config.timeouts.silence_before(LeaseState::Suspect);
+            let is_cluster_new = node.replica.has_joined_new_group() && !check.is_repeated;
             // A recovery examines the hosts and the store itself, and a new cluster has lost nothing.
             if state.recovery_phase().is_some()
-                || (!check.had_stored_state && state.get_session_id_at(0).is_none())
+                || (is_cluster_new && state.get_session_id_at(0).is_none())
             {
                 return check.advance_stage(CheckStage::Finished);
             }
@@ -236,7 +273,7 @@ async fn compare_while_needed<F: Future<Output = Result<(), RecoveryError>>>(
 }
 
 async fn wait_while_needed(node: &Node, is_needed: fn(&LogCheck) -> bool) {
-    while is_needed(&node.log_check) {
+    while is_needed(&node.get_log_check()) {
         node.runtime.sleep(POLL_INTERVAL).await;
     }
 }
@@ -301,12 +338,11 @@ async fn compare_with_log(node: &Node, sessions: &[ListedSession]) -> Result<(),
 /// Returns once a create or resume of `id` cannot start a VM from a state that the check could show as
 /// stale.
 pub(crate) async fn check_before_start(node: &Node, id: &SessionId) -> Result<(), ApiError> {
-    let check = &node.log_check;
     let has_serving_vm = || {
         let state = node.read(|state| state.get_session(id)).map(|session| session.state());
         matches!(state, Some(SessionState::Active | SessionState::Evicting))
     };
-    if check.get_stage() == CheckStage::Finished
+    if node.get_log_check().is_finished()
         || has_serving_vm()
         || is_bug_planted("r14_resume_precedes_log_check")
     {
@@ -314,17 +350,13 @@ pub(crate) async fn check_before_start(node: &Node, id: &SessionId) -> Result<()
     }
     let to_error = |cause: &dyn std::fmt::Display| {
         ErrorCode::Unavailable.with_message(format_args!(
-            "all replicas have restarted, and session {id} cannot be checked for lost commands: {cause}"
+            "several replicas have restarted, and session {id} cannot be checked for lost commands: {cause}"
         ))
     };
-    let wait = async {
-        while check.get_stage() == CheckStage::AwaitingHosts {
-            node.runtime.sleep(POLL_INTERVAL).await;
-        }
-    };
+    let wait = wait_while_needed(node, |check| check.get_stage() == CheckStage::AwaitingHosts);
     let timeout = 2 * node.config.timeouts.silence_before(LeaseState::Suspect);
     node.runtime.timeout(timeout, wait).await.map_err(|error| to_error(&error))?;
-    if check.get_stage() == CheckStage::Finished {
+    if node.get_log_check().is_finished() {
         return Ok(());
     }
     let session = list_session(node, id).await.map_err(|error| to_error(&error))?;
@@ -336,7 +368,7 @@ pub(crate) async fn check_before_start(node: &Node, id: &SessionId) -> Result<()
 
 /// Returns whether a command that replaces the starting VMs of `host` must wait for the check.
 pub(crate) fn has_unchecked_restore(node: &Node, host: &HostId) -> bool {
-    !node.log_check.may_replace_starting_vms() && has_starting_vm(node, host)
+    !node.get_log_check().may_replace_starting_vms() && has_starting_vm(node, host)
 }
 
 fn has_starting_vm(node: &Node, host: &HostId) -> bool {
@@ -360,18 +392,38 @@ pub(crate) async fn check_before_registration(node: &Node, host: &HostId) -> Res
     check_host_restores(node, host, LogCheck::needs_restore_check, REGISTRATION_TIMEOUT).await
 }
 
+/// Returns once `reports` cannot activate a VM that has the id of a lost one. A replica that kept running
+/// can commit a start that it proposed before the loss, and only a starting VM reveals that.
+pub(crate) async fn check_before_reports(
+    node: &Node,
+    reports: &[VmReport],
+) -> Result<(), ApiError> {
+    if !node.get_log_check().needs_restore_check()
+        || !reports.iter().any(|report| report.event == VmEvent::Restored)
+    {
+        return Ok(());
+    }
+    let wait = wait_while_needed(node, LogCheck::needs_restore_check);
+    node.runtime.timeout(REGISTRATION_TIMEOUT, wait).await.map_err(|_| {
+        ErrorCode::Unavailable.with_message(format_args!(
+            "several replicas have restarted, and the restored VMs have not been checked for lost \
+             commands within {REGISTRATION_TIMEOUT:?}"
+        ))
+    })
+}
+
 async fn check_host_restores(
     node: &Node,
     host: &HostId,
     is_needed: fn(&LogCheck) -> bool,
     timeout: Duration,
 ) -> Result<(), ApiError> {
-    if !is_needed(&node.log_check) || !has_starting_vm(node, host) {
+    if !is_needed(&node.get_log_check()) || !has_starting_vm(node, host) {
         return Ok(());
     }
     node.runtime.timeout(timeout, wait_while_needed(node, is_needed)).await.map_err(|_| {
         ErrorCode::Unavailable.with_message(format_args!(
-            "all replicas have restarted, and the starting VMs of host {host} have not been checked \
+            "several replicas have restarted, and the starting VMs of host {host} have not been checked \
              for lost commands within {timeout:?}"
         ))
     })

@@ -91,7 +91,8 @@ pub(crate) struct Node {
     /// Whether this replica's latest two checks of its object store have failed, or one gets no answer.
     pub(crate) is_store_failing: AtomicBool,
     pub(crate) host_challenges: crate::host_stores::HostChallenges,
-    pub(crate) log_check: LogCheck,
+    /// Read it with [`Self::get_log_check`].
+    pub(crate) log_check: Mutex<Arc<LogCheck>>,
     pub(crate) resume_times: ResumeTimes,
     /// The timers of the latest term that this replica led. Lock order: this, then the state.
     pub(crate) lease_timers: Mutex<LeaseTimers>,
@@ -105,8 +106,6 @@ impl Node {
         runtime: Runtime,
         disk: Arc<dyn Disk>,
     ) -> Result<Self, StartError> {
-        // The replica's start reports an unreadable disk.
-        let had_stored_state = sandplane_consensus::has_stored_state(&*disk).await.unwrap_or(true);
         let changes = Arc::new(Changes::new(&config.replica));
         let (recorder, clock) = (changes.clone(), runtime.clone());
         let on_apply = Box::new(move |applied| recorder.record(applied, &clock));
@@ -130,7 +129,7 @@ impl Node {
             is_store_move_checked: AtomicBool::new(false),
             is_store_failing: AtomicBool::new(false),
             host_challenges: Mutex::default(),
-            log_check: LogCheck::new(had_stored_state),
+            log_check: Mutex::default(),
             resume_times,
         })
     }

@@ -23,7 +23,7 @@ pub(crate) async fn sweep_templates(node: &Node, engine: &SnapshotEngine) {
 /// Returns whether the log has every registration that this cluster has ever acknowledged.
 pub(crate) fn has_whole_log(node: &Node) -> bool {
     // The check's stage is read first, because it finishes only after a loss is committed.
-    node.log_check.is_finished()
+    node.get_log_check().is_finished()
         && node.read(|it| {
             it.get_counter_floor() == 0 && !it.is_log_lost() && it.recovery_phase().is_none()
         })

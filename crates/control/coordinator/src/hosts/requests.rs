@@ -21,6 +21,7 @@ use super::batches::Batch;
 use super::stream::OpenStream;
 use super::{check_log_loss, find_sender, propose_host_command};
 use crate::leases::{Heartbeat, grant_lease};
+use crate::log_check::check_before_reports;
 use crate::node::Node;
 use crate::store_move::remove_foreign_snapshots;
 use crate::tombstones::record_lookups;
@@ -67,7 +68,7 @@ pub(super) async fn answer_request(
         }
         HostRequest::Inventory(inventory) => {
             // A shutdown replaces the host's starting VMs, and can precede its first heartbeat.
-            if inventory.is_shutting_down && !node.log_check.is_finished() {
+            if inventory.is_shutting_down && !node.get_log_check().is_finished() {
                 node.replica.read_barrier().await.map_err(ApiError::from)?;
                 check_log_loss(node, &stream.identity, applied_index).await?;
             }
@@ -125,6 +126,7 @@ async fn commit_reports(
         Some(RecoveryPhase::Adopting) => record_lookups(node, &sender.host, &reports).await?,
         _ => {}
     }
+    check_before_reports(node, &reports).await?;
     let (host, incarnation) = (sender.host.clone(), sender.incarnation);
     let unix_millis = node.runtime.wall_time().as_millisecond();
     commit_for_host(node, sender, Command::Report { host, incarnation, unix_millis, reports }).await

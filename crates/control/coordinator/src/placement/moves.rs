@@ -286,7 +286,7 @@ impl Mover<'_> {
     async fn move_restore(&self, restore: &Restore, health: HostHealth, search: Search<'_>) {
         let (node, Restore { session, vm, host }) = (self.node, restore);
         if node.read(|state| find_movable(state, session, *vm).is_none())
-            || !node.log_check.may_replace_starting_vms()
+            || !node.get_log_check().may_replace_starting_vms()
         {
             return;
         }

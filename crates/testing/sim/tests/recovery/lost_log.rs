@@ -1,7 +1,8 @@
-//! The disks of all replicas are rolled back.
+//! The disks of all replicas are rolled back, or two are lost.
 
 use std::time::Duration;
 
+use sandplane_client::Client;
 use sandplane_lifecycle::{ClusterState, LeaseState, SessionState};
 use sandplane_protocol::api::{CreateSession, ResumeSession};
 use sandplane_protocol::guest::Device;
@@ -62,6 +63,119 @@ fn store_shows_the_loss_before_a_resume_while_the_host_is_away() {
     };
     assert_result(None, is_resumed, false);
     assert_result(UNCHECKED_RESUME, is_resumed, true);
+}
+
+/// Cuts a replica off from all other nodes, and returns it.
+fn isolate_replica(Script { cluster, .. }: &Script, is_leader: bool) -> Node {
+    let has_role = |node: &Node| cluster.get_coordinator(*node).unwrap().is_leader() == is_leader;
+    let replica = cluster.list_replicas().find(has_role).unwrap();
+    cluster.world().network().set_isolated(cluster.get_machine(replica), true);
+    replica
+}
+
+/// Starts `replicas` with empty disks, ends all partitions, and waits until the replicas are ready.
+async fn replace_replicas(script: &Script, replicas: impl Iterator<Item = Node>) {
+    let cluster = &script.cluster;
+    let replicas: Vec<_> = replicas.collect();
+    replicas.iter().for_each(|it| cluster.cut_power(*it));
+    // A simulated machine that is powered again at once retransmits the packets of its former process.
+    cluster.world().sleep(Duration::from_secs(5)).await;
+    for replica in replicas {
+        cluster.get_machine(replica).disk().erase();
+        cluster.start_node(replica);
+    }
+    cluster.world().network().heal();
+    script.wait_for_state(|_| true).await;
+}
+
+#[test]
+fn lagging_survivor_of_two_lost_disks_looks_for_lost_commands() {
+    for variant in [(false, false), (false, true), (true, false), (true, true)] {
+        let (is_leader, has_session) = variant;
+        let is_refused = async |script: &Script| {
+            let cluster = &script.cluster;
+            if has_session {
+                script.create_idle_session(1).await;
+            }
+            cluster.world().sleep(Duration::from_secs(2)).await;
+            let survivor = isolate_replica(script, is_leader);
+            script.create_session().await;
+            script.write_value(2).await;
+            script.save_checkpoint().await;
+            [1, 2].into_iter().for_each(|it| cluster.cut_power(Node::Host(it)));
+            replace_replicas(script, cluster.list_replicas().filter(|it| *it != survivor)).await;
+            let request = CreateSession::new(script.id.clone());
+            let is_refused = script.client.create_session(&request).await.is_err();
+            (variant, is_refused, script.client.get_overview().await.unwrap().is_log_lost)
+        };
+        assert_result(None, is_refused, (variant, true, true));
+    }
+}
+
+#[test]
+fn resume_that_the_survivor_has_proposed_does_not_hide_the_lost_vm() {
+    let is_log_lost = async |script: &Script| {
+        let cluster = &script.cluster;
+        script.create_idle_session(1).await;
+        cluster.world().sleep(Duration::from_secs(2)).await;
+        let survivor = isolate_replica(script, true);
+        let (network, machine) = (cluster.world().network(), cluster.get_machine(survivor));
+        network.heal();
+        for node in cluster.list_servers().filter(|it| *it != survivor) {
+            network.partition(machine, cluster.get_machine(node));
+        }
+        let mut config = cluster.create_client_config();
+        let index = cluster.list_replicas().position(|it| it == survivor).unwrap();
+        config.coordinator_urls = vec![config.coordinator_urls[index].clone()];
+        let client = Client::new(cluster.client_runtime(), config).unwrap();
+        let request = ResumeSession { host: Some(cluster.get_host_id(2)), ..Default::default() };
+        let resume = client.resume_session(&script.id, &request);
+        cluster.client_runtime().timeout(Duration::from_millis(100), resume).await.unwrap_err();
+        network.set_isolated(machine, true);
+        script.resume_on_host(1).await.unwrap();
+        script.write_value(2).await;
+        script.save_checkpoint().await;
+        cluster.cut_power(HOST);
+        for replica in cluster.list_replicas() {
+            cluster.store().set_blocked(cluster.get_machine(replica), true);
+        }
+        replace_replicas(script, cluster.list_replicas().filter(|it| *it != survivor)).await;
+        cluster.world().sleep(Duration::from_secs(3)).await;
+        for replica in cluster.list_replicas() {
+            cluster.store().set_blocked(cluster.get_machine(replica), false);
+        }
+        cluster.world().sleep(Duration::from_secs(30)).await;
+        script.client.get_overview().await.unwrap().is_log_lost
+    };
+    assert_result(None, is_log_lost, true);
+}
+
+#[test]
+fn replacement_of_one_replica_at_a_time_needs_no_store() {
+    let read_value = async |script: &Script| {
+        let cluster = &script.cluster;
+        let other_id = "other".parse().unwrap();
+        script.client.create_session(&CreateSession::new(other_id)).await.unwrap();
+        cluster.store().set_available(false);
+        for replica in cluster.list_replicas() {
+            replace_replicas(script, [replica].into_iter()).await;
+        }
+        script.create_session().await;
+        script.write_value(1).await;
+        script.read_value().await
+    };
+    assert_result(None, read_value, 1);
+}
+
+#[test]
+fn loss_of_two_disks_raises_no_alarm_if_the_survivor_has_every_command() {
+    let read_value = async |script: &Script| {
+        script.create_idle_session(1).await;
+        script.cluster.world().sleep(Duration::from_secs(2)).await;
+        replace_replicas(script, script.cluster.list_replicas().skip(1)).await;
+        script.read_value().await
+    };
+    assert_result(None, read_value, 1);
 }
 
 #[test]
