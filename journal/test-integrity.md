@@ -4,6 +4,7 @@
 
 A model that wrote none of the code compared each former test with the code of d696891, and ran those under [Runs of this review](#runs-of-this-review).
 Another model that wrote none of the code judged B3, B14 and the [later changes](#changes-after-d696891) by reading, and ran nothing.
+A third judged B14 again after 4b927dc, and the changes from e23ed76 on, also by reading.
 A cap is a `known_max`, above which the run fails. Each expected failure is in the README's [known issues](../README.md#unmet-bounds).
 This section supersedes the older ones below where they differ.
 
@@ -11,7 +12,7 @@ This section supersedes the older ones below where they differ.
 
 | # | Test | Former | Present | What is missing |
 |---|---|---|---|---|
-| B14 | `needless_loss` under CPU load | It failed `chaos` at nice 14 beside 16 busy loops | `load/starved_cluster_stays_safe` excuses it, and the case that checks it cannot fail CI | That rule in the required case. It is the failure for which the load exists: [run 10](leases.md#chaos-under-cpu-load), on 0dd6cdd, would pass. None of 22 later runs needed the excuse. The rule also covers a VM that exits without a kill, which has no deadline. The tests of `leases.rs` guard the known causes, and `.ci/cpu-load` checks the rule at equal priority. |
+| B14 | The start of `chaos` under CPU load | Any failure before the first round failed the run, and until 4b927dc also `load/starved_cluster_stays_safe` | That case starts again, for up to three runs, unless the error contains `exited` | A failure for each error of the start that is no deadline. An I/O error, a refused template, and a node that exits or panics after its readiness and so fails the template's upload are all retried: only a round checks the nodes. Only `is not ready after` and a timeout of the upload should be. |
 
 ### Restored, replaced or expected to fail
 
@@ -30,7 +31,8 @@ This section supersedes the older ones below where they differ.
 | B11 | `-past-lease`, `-past-lost-timeout` | Missed resumes and requests: 620 + 37,600 and 14,900 + 62,700 | 1,200 + 37,000 and 16,600 + 61,000 | Replaced by one as strict. Misses changed their class, and no sum exceeds the former one, at either size. |
 | B12 | CI at 800 hosts | 13 scenarios for their first 30 to 315 s | `.ci/fleet` runs `fleet-roll`, `heartbeat-partition` and `replica-race` to their end, without the bounds on times and missed cold resumes | Restored for these three, which now also reach settling and the audit. The other 14 run only reduced. |
 | B13 | The load's deadline | A request is cancelled at its deadline | The same, but after a failed request of its session it has at least 3 s | Replaced by one as strict: a session's first failure has the former deadline, and a late answer is a miss |
-| B14 | Settling under CPU load | `chaos --seed 814` at nice 14, with 16 busy loops on 4 cores | The same command and load, in the two cases `load/starved_cluster_*` | The workload is restored, and its history and node exits can fail CI. Settling, readiness and cleanup are an expected failure, which 1 of 9 runs showed, as `nothing_verified`. The cause of the original `not_settled` is inferred. The required case can pass with one verified answer and no audit. For `needless_loss`, see [above](#not-restored). |
+| B14 | Settling under CPU load | `chaos --seed 814` at nice 14, with 16 busy loops on 4 cores | The same command and load, in the two cases `load/starved_cluster_*` | The workload is restored, and its history and node exits can fail CI. Settling, readiness and cleanup are an expected failure, which 1 of 9 runs showed, as `nothing_verified`. The cause of the original `not_settled` is inferred. The required case can pass with one verified answer and no audit. For the start, see [above](#not-restored). |
+| B14 | `needless_loss` under CPU load | It failed `chaos` at nice 14 beside 16 busy loops | Since 4b927dc it fails the required `load/starved_cluster_stays_safe` in any of its runs, also for a VM that exits without a kill | Restored: [run 10](leases.md#chaos-under-cpu-load) would fail. A run that misses a deadline checks the rule only until then. |
 | B15 | Hedging in the process and E2B tests | Off | The client's default | Restored |
 | B16 | The restore of a backup | Every VM ends without a repeated delete | The same: `save_all_vms` precedes the final deletes | Restored |
 | B17 | Seed bounds of eight planted bugs | 100 to 2,000 | The same for seven; 200 for `r8_compaction_drops_unread_pages` | Seven are restored. The eighth replaced another bug, whose bound was 100, and has a [measured rate](planted-bugs.md#bounds-that-had-been-raised): 100 would miss it once in 100 code changes. |
@@ -82,6 +84,7 @@ These are the listed commits and all from f29e379 to d696891. Other changes betw
 ### Changes after d696891
 
 These are 2515e64 again, and all commits from d696891 to af0627a.
+Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fbb071d and 4b927dc were read.
 
 | Commit | Change | Verdict |
 |---|---|---|
@@ -93,6 +96,11 @@ These are 2515e64 again, and all commits from d696891 to af0627a.
 | bfe0381 | A late packet in flight on a host's stream explains one more heartbeat interval for each replica, and at most two more | Looser after a failed seed, but the former check was wrong: it ended the fault before its packets arrived. Alone and at equal clock rates this explains no expiry, which a test shows. Beside another fault it also lengthens the renewal after that fault, as a replica's fault already did. |
 | af0627a | The check of a rewrite omits a capture that a late search records | As strict on what is lost. Such a capture is no rewrite, and it is omitted only while it keeps its parent's mark, so the next snapshot is checked. The product's bug was fixed too. By its author's run, the seed fails the new check without that fix. |
 | f10abcb, 80016cf | Synthetic hosts answer a new request; a test's steps moved into a function | As strict |
+| e23ed76 | `starting_vm_that_has_run_is_not_replaced` has another variant; `recovery/upgrade_skips_restore_check` is a new expected failure | Stricter: the former variants keep their steps, and no existing case became an expected failure |
+| 7da6199 | `template_is_registered_on_a_slow_store` sets its latency with a shared function | As strict |
+| 4587de4 | The test of the unsaved age has two more restarts, with steps of the wall clock; `does_replaced_vm_answer` has two more variants | Stricter: the first three restarts, the bound and the former variants are unchanged |
+| 2253564 | `operator/roll_stops_at_replica_without_host_route` also verifies behind a 502 and a held connection | Stricter: the closed connection is still verified, and the rolls still run with it |
+| 4b927dc | `load/starved_cluster_stays_safe` fails for `needless_loss`, and retries a failed start | Stricter on losses, which restores that rule of B14. **Looser on the start, after a failed run**, so not as strict as a whole. A missed deadline of the start joins the expected failure of readiness, although `load/starved_cluster_misses_time_bounds` reports it as `could not start`. Its other errors are [not restored](#not-restored). |
 | All others | New tests and variants, or no test | No existing check changed |
 
 ### Runs of this review
