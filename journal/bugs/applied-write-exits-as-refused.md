@@ -7,6 +7,7 @@ applied, and named no written bytes. With standard output on a full disk, an app
 
 **Cause.** Only the errors of requests were marked as following an applied one, and local errors were not.
 
-**Fix.** Those errors carry `RequestApplied`, and exit with 3. So do those of `template build` and of the `fleet` commands that change a host.
+**Fix.** Those errors carry `RequestApplied`, and exit with 3. So do those of `template build` and of the `fleet` commands that change a host or the
+local store; the first fix had missed `fleet throttle`.
 
 **Tests.** `clients/partial_write_exits_as_refused` and `applied_change_whose_result_cannot_be_printed_does_not_exit_as_refused`.

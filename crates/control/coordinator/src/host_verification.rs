@@ -40,8 +40,8 @@ pub(crate) async fn verify_from_any_replica(
 ) -> Result<VerificationReply, RpcError> {
     let mut local_call = pin!(send_verification(node, url, request).fuse());
     let mut local_error = match node.runtime.timeout(RELAY_DELAY, &mut local_call).await {
-        Ok(Ok(reply)) => return Ok(reply),
-        Ok(Err(error)) => error,
+        Ok(Err(error)) if is_path_error(&error) => error,
+        Ok(result) => return result,
         Err(_) => RpcError::Timeout(VERIFICATION_TIMEOUT),
     };
     let (config, client) = (&node.config.replica, node.create_replica_client());
@@ -53,14 +53,23 @@ pub(crate) async fn verify_from_any_replica(
     loop {
         select_biased! {
             result = local_call => match result {
-                Ok(reply) => return Ok(reply),
-                Err(error) => local_error = error,
+                Err(error) if is_path_error(&error) => local_error = error,
+                result => return result,
             },
             result = relayed_calls.select_next_some() => if result.is_ok() {
                 return result;
             },
             complete => return Err(local_error),
         }
+    }
+}
+
+/// Returns `false` for a refusal of the host. Another replica may get a reply with an outdated token.
+fn is_path_error(error: &RpcError) -> bool {
+    match error {
+        RpcError::Transport(_) | RpcError::Timeout(_) => true,
+        // This includes the answer of a gateway, which cannot be decoded.
+        RpcError::Remote(error) => error.code == ErrorCode::Unavailable,
     }
 }
 

@@ -203,6 +203,7 @@ async fn applied_change_whose_result_cannot_be_printed_does_not_exit_as_refused(
         ("session get full", 1),
         ("session delete full", 3),
         ("fleet drain host-1", 3),
+        ("fleet throttle --latency 1ms", 3),
     ] {
         let mut command = create_command(arguments);
         command

@@ -151,7 +151,9 @@ pub(crate) async fn run_fleet_command(arguments: FleetArguments) -> anyhow::Resu
                 store_latency: latency,
             };
             let profile = update_throttle(&connection, &changes).await?;
-            return format.print_result(&profile, format_profile(&profile));
+            return format
+                .print_result(&profile, format_profile(&profile))
+                .context(crate::RequestApplied);
         }
     };
     format

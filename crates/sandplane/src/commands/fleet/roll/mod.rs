@@ -106,7 +106,9 @@ pub(super) async fn roll_fleet(
             path.display()
         );
     }
-    remove_file_durably(path).with_context(|| format!("cannot remove {}", path.display()))?;
+    remove_file_durably(path)
+        .with_context(|| format!("cannot remove {}", path.display()))
+        .context(crate::RequestApplied)?;
     format
         .print_result(&json!({"host_count": host_count}), format!("rolled {host_count} hosts"))
         .context(crate::RequestApplied)
