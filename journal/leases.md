@@ -123,6 +123,6 @@ Run 11's logs are gone, so its cause is an inference from these runs.
 One failure in nine is too many for `.ci/cpu-load`, so the load is in two cases. `load/starved_cluster_stays_safe` fails for
 `needless_loss` and for each rule without a deadline of the runner. `load/starved_cluster_misses_time_bounds` requires every check, and is an expected failure. `needless_loss`
 was excused there at first, because a host that gets no core for 3 s must lose its lease. A review found that the case then missed the failure
-for which the load exists, and no run had needed the excuse. At a load average above 120 one run failed before its first round, so such a run now counts like
-`node_not_ready`, unless a node exited.
+for which the load exists, and no run had needed the excuse. At a load average above 120 one run failed before its first round, so a node that is not
+ready by the start's deadline counts like `node_not_ready`. That run's message was not kept; its 166 s fit the deadline of 120 s.
 Each passed once with the load and once without it.

@@ -23,8 +23,8 @@ def check_safety():
         try:
             report = run_starved_chaos(core_group=0)
         except StartupError as error:
-            # The start has deadlines too.
-            check_that("exited" not in str(error), "no node exits during the start", str(error))
+            # This is node_not_ready before the first round.
+            check_that("is not ready after" in str(error), "only a deadline ends the start", str(error))
             continue
         violations = [it for it in report["history"]["violations"] if it["rule"] not in TIMED_RULES]
         check_equal(violations, [], "the history has no violation")
