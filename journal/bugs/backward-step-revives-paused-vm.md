@@ -14,7 +14,8 @@ the readings are not simultaneous, and their errors would add up with each guest
 
 **What remains.** A step and a pause with no reading between them are a pause that no clock has counted.
 
-**Cost.** A lock and one more clock reading for each check of a guest request.
+**Cost.** A lock and one more clock reading for each check of a guest request. A clock that is set back and then corrected looks like a step
+and a pause, so guest traffic waits for the next grant, as after any forward step. In a partition those requests fail.
 
 **Tests.** `replaced_vm_does_not_answer_after_a_backward_step_and_a_pause` and `replaced_vm_does_not_answer_after_a_pause_and_a_backward_step`.
 The simulated RTC cannot step, so no test sets one back.
