@@ -29,9 +29,10 @@ pub(crate) fn to_api_error(refusal: Refusal) -> ApiError {
         | Refusal::HostAlive(_) => ErrorCode::InvalidState,
         Refusal::Dead(_) => ErrorCode::SessionDead,
         Refusal::NoCapacity | Refusal::NoCompatibleHost(_) => ErrorCode::NoCapacity,
-        Refusal::AwaitingDrain | Refusal::AwaitingVm(_) | Refusal::Recovering => {
-            ErrorCode::Unavailable
-        }
+        Refusal::AwaitingDrain
+        | Refusal::AwaitingVm(_)
+        | Refusal::AwaitingVerification
+        | Refusal::Recovering => ErrorCode::Unavailable,
     };
     code.with_message(refusal)
 }

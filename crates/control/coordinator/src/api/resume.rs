@@ -24,7 +24,9 @@ use sandplane_testpoint::{is_bug_planted, publish_event, record_coverage};
 use super::admission::reserve_wait;
 use super::binding_probe::probe_bindings;
 use super::conversions::{describe_death, to_api_error, to_api_session};
-use super::verification::{verify_rollback_target, verify_saved_snapshot, wait_for_verification};
+use super::verification::{
+    join_verification, verify_rollback_target, verify_saved_snapshot, wait_for_verification,
+};
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
 use super::waiters::Priority;
 use crate::hosts::bindings::BindingWatch;
@@ -197,6 +199,10 @@ async fn make_active(
                     Err(error) => error,
                 }
             }
+            Ok(Err(Refusal::AwaitingVerification)) => match join_verification(node, id).await {
+                Ok(()) => continue,
+                Err(error) => error,
+            },
             Ok(Err(refusal @ Refusal::Dead(_))) => node
                 .read(|state| describe_death(state, &*state.get_session(id)?))
                 .unwrap_or(to_api_error(refusal)),
@@ -208,7 +214,9 @@ async fn make_active(
         return Err(error.into());
     }
     Err(ErrorCode::Unavailable
-        .with_message("the session was evicted again after each resume")
+        .with_message(
+            "the session was evicted, or its snapshot was reported as damaged, after each attempt",
+        )
         .into())
 }
 

@@ -57,6 +57,15 @@ pub(super) async fn verify_saved_snapshot(node: &Node, id: &SessionId) -> Result
     wait_for_verification(node, id, accepted.index, TRANSFER_TIMEOUT).await
 }
 
+/// Waits for the pending verification, and requests one only if there is none: each request keeps the
+/// snapshot suspect until a later read.
+pub(super) async fn join_verification(node: &Node, id: &SessionId) -> Result<(), ApiError> {
+    match node.read(|state| state.get_session(id)?.pending_verification()) {
+        Some(index) => wait_for_verification(node, id, index, TRANSFER_TIMEOUT).await,
+        None => verify_saved_snapshot(node, id).await,
+    }
+}
+
 /// Verifies the saved snapshot if a resume with `options` would destroy an unsavable VM, which can
 /// hold the only intact copy of its pages. The caller has passed a read barrier.
 pub(super) async fn verify_rollback_target(

@@ -387,6 +387,9 @@ pub enum Refusal {
          are deleted; build the template again"
     )]
     UploadAbandoned(TemplateName),
+    /// A rollback could destroy the VM that holds the only intact copy of saved pages.
+    #[error("the saved snapshot may be damaged, so a rollback must wait for its verification")]
+    AwaitingVerification,
 }
 
 /// What a command changed, for the replica that applied it.

@@ -108,6 +108,18 @@ impl Session {
 }
 
 impl Transaction<'_> {
+    /// Refuses a rollback that gives up a VM while the saved snapshot may be damaged, because that VM can
+    /// hold the only intact copy of its pages. After a restore, a host that is away can have such a VM.
+    pub(super) fn check_rollback_target(&self, session: &Session) -> Result<(), Refusal> {
+        let may_have_vm = session.activated.is_some() || session.is_unverified;
+        let may_be_damaged = session.saved().is_some_and(|it| it.integrity != Integrity::Intact)
+            || self.state.is_template_damage_unexamined(session);
+        if may_have_vm && may_be_damaged && self.has_version4_rules() {
+            return Err(Refusal::AwaitingVerification);
+        }
+        Ok(())
+    }
+
     pub(super) fn request_verification(&mut self, id: &SessionId) -> Result<(), Refusal> {
         self.update_session(id, |transaction, session| {
             session.request_verification(transaction.index());

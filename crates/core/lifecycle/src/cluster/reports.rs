@@ -187,6 +187,12 @@ impl Transaction<'_> {
     }
 
     fn activate(&self, session: &mut Session) {
+        // The damage may have been reported after the rollback began.
+        if self.check_rollback_target(session).is_err() {
+            let cause = "the saved snapshot may be damaged, so the rollback keeps the former VM";
+            self.abandon_starting_vm(session, cause);
+            return;
+        }
         let Some(starting) = session.starting.take() else { return };
         if starting.rollback_epoch.is_some() {
             record_coverage("rollback_completed");

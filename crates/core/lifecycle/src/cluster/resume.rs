@@ -197,6 +197,7 @@ impl Transaction<'_> {
         if session.saved().is_none_or(|saved| saved.is_corrupt()) {
             return Err(Refusal::NothingSaved);
         }
+        self.check_rollback_target(session)?;
         self.start_vm(session, options.host, options.epoch)
     }
 

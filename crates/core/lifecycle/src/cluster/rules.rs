@@ -32,6 +32,7 @@ pub enum RulesVersion {
     /// - Nothing starts, runs or is retired after a host has shown that committed commands are lost.
     /// - The VMs of a lost host take capacity until its next agent reports them absent. So do
     ///   VMs without an assignment.
+    /// - A rollback gives up a VM only while the saved snapshot is intact.
     /// - A failed restore marks its host only once another host has completed it.
     /// - Retired VMs do not keep a restore from moving, and a resume without a host unpins it.
     Version4,

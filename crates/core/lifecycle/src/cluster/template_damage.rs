@@ -32,9 +32,12 @@ impl ClusterState {
         self.damaged_templates.get(name).is_some_and(|damage| damage.is_confirmed)
     }
 
-    /// Returns the log index of the report that the template of `session` is damaged.
-    pub(super) fn get_template_damage_index(&self, session: &Session) -> Option<LogIndex> {
-        Some(self.damaged_templates.get(session.get_template_name()?)?.report_index)
+    /// Returns whether the saved snapshot of `session` may rely on a damaged template, and has not been
+    /// verified since that report.
+    pub(super) fn is_template_damage_unexamined(&self, session: &Session) -> bool {
+        let damage = session.get_template_name().and_then(|name| self.damaged_templates.get(name));
+        session.extension().last_vm.is_template_suspect
+            && damage.is_some_and(|it| it.report_index > session.extension().verified_index)
     }
 
     pub(super) fn has_damaged_template(&self, session: &Session) -> bool {

@@ -74,9 +74,7 @@ impl Transaction<'_> {
     /// Applies a host's report that it cannot save the VM of `session`. The saved snapshot is verified
     /// first, and again after a later report about its template. The host repeats the report meanwhile.
     pub(super) fn record_unsavable_vm(&self, session: &mut Session) {
-        let is_template_unexamined = session.extension().last_vm.is_template_suspect
-            && self.state.get_template_damage_index(session)
-                > Some(session.extension().verified_index);
+        let is_template_unexamined = self.state.is_template_damage_unexamined(session);
         if session.saved().is_some_and(|it| it.integrity == Integrity::Intact)
             && (is_template_unexamined || !session.has_unsavable_report())
         {

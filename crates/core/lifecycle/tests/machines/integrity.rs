@@ -83,6 +83,65 @@ fn revived_session_still_needs_its_rollback() {
     assert_eq!(fixture.resume(), Err(Refusal::RollbackRequired(Epoch(2))));
 }
 
+/// Returns a cluster in which the saved session `s` is unreachable on host `a` at epoch 2.
+fn create_unreachable_session() -> Fixture {
+    let mut fixture = Fixture::with_saved_session();
+    fixture.degrade_lease("a", LeaseState::Expired);
+    fixture
+}
+
+#[test]
+fn rollback_that_gives_up_a_vm_starts_only_after_the_pending_verification() {
+    for (verdict, refusal) in [(Intact, None), (Corrupt, Some(Refusal::NothingSaved))] {
+        let mut fixture = create_unreachable_session();
+        fixture.commit(Command::RequestVerification(get_session_id()));
+        let outcome = fixture.assert_no_effect(create_rollback(2));
+        assert_eq!(outcome, Err(Refusal::AwaitingVerification));
+        fixture.commit(fixture.create_verdict(verdict));
+        assert_eq!(fixture.apply(create_rollback(2)).err(), refusal);
+    }
+}
+
+#[test]
+fn rollback_gives_up_a_vm_only_if_the_snapshot_is_intact_at_the_activation() {
+    for verdict in [None, Some(Corrupt), Some(Intact)] {
+        let mut fixture = create_unreachable_session();
+        fixture.commit(create_rollback(2));
+        fixture.commit(Command::RequestVerification(get_session_id()));
+        if let Some(verdict) = verdict {
+            fixture.commit(fixture.create_verdict(verdict));
+        }
+        fixture.report("b", VmEvent::Restored);
+        if verdict == Some(Intact) {
+            assert_eq!(fixture.get_assignment("a").intent, Intent::Retire);
+            continue;
+        }
+        assert_eq!(fixture.get_assignment("a").intent, Intent::Hold);
+        assert_eq!(fixture.get_assignment("b").intent, Intent::Retire);
+        assert_eq!(fixture.get_session().rollback_count(), 0);
+        fixture.return_host("a");
+        fixture.assert_state(SessionState::Active, 5);
+        assert!(fixture.get_assignment("a").is_rewrite_required);
+    }
+}
+
+#[test]
+fn rollback_to_a_suspect_snapshot_proceeds_after_an_exit_and_before_version_4() {
+    let mut exited = Fixture::with_saved_session();
+    exited.report("a", VmEvent::Exited);
+    let mut released = Fixture::with_rules(RulesVersion::Version3);
+    released.commit(Command::CreateSession(create_request("s")));
+    released.report("a", VmEvent::Restored);
+    released.report("a", released.create_stored_event("a", SnapshotPurpose::Checkpoint));
+    for mut fixture in [exited, released] {
+        fixture.degrade_lease("a", LeaseState::Expired);
+        fixture.commit(Command::RequestVerification(get_session_id()));
+        fixture.commit(create_rollback(fixture.get_session().epoch().0));
+        fixture.report("b", VmEvent::Restored);
+        assert_eq!(fixture.get_session().rollback_count(), 1);
+    }
+}
+
 #[test]
 fn read_that_began_before_a_report_does_not_clear_it() {
     let mut fixture = Fixture::with_saved_session();
@@ -185,6 +244,19 @@ fn unsavable_vm_of_a_damaged_template_is_given_up_after_a_verification() {
         fixture.report("a", VmEvent::Unsavable);
         assert_eq!(fixture.get_session().state(), state);
     }
+}
+
+#[test]
+fn rollback_gives_up_the_vm_of_a_damaged_template_only_after_a_verification() {
+    let (mut fixture, name) = create_session_from_template();
+    fixture.report("a", fixture.create_stored_event("a", SnapshotPurpose::Checkpoint));
+    fixture.degrade_lease("a", LeaseState::Expired);
+    fixture.commit(Command::ReportTemplateDamage(name));
+    assert_eq!(fixture.assert_no_effect(create_rollback(2)), Err(Refusal::AwaitingVerification));
+    verify_snapshot(&mut fixture, Intact);
+    fixture.commit(create_rollback(2));
+    fixture.report("b", VmEvent::Restored);
+    assert_eq!(fixture.get_assignment("a").intent, Intent::Retire);
 }
 
 #[test]

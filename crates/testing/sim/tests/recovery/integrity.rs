@@ -5,10 +5,10 @@ use std::time::Duration;
 use sandplane_lifecycle::SessionState;
 use sandplane_protocol::api::CreateSession;
 use sandplane_runtime_sim::{MessageAction, ObjectDamage};
-use sandplane_sim::Node;
+use sandplane_sim::{ClusterConfig, Node};
 
 use crate::backups::copy_store;
-use crate::support::{Script, assert_result};
+use crate::support::{Script, assert_result, run_script_with_config};
 
 async fn get_later_state(script: &Script) -> SessionState {
     script.cluster.world().sleep(Duration::from_secs(40)).await;
@@ -164,4 +164,48 @@ fn leader_with_an_intact_copy_clears_no_report_of_template_damage() {
         script.cluster.read_committed_state(|state| state.is_template_damaged(&name))
     };
     assert_result(None, is_reported, true);
+}
+
+/// Returns whether a rollback is accepted that is requested while a verification is pending.
+async fn roll_back_during_verification(script: &Script, is_damaged: bool) -> bool {
+    let cluster = &script.cluster;
+    script.create_idle_session(1).await;
+    script.resume_on_host(1).await.unwrap();
+    script.write_value(2).await;
+    let saved_id = script.save_checkpoint().await.saved_snapshot.unwrap().id.to_string();
+    cluster.kill_node(Node::Host(1));
+    script.wait_for_session_state(SessionState::Unreachable).await;
+    if is_damaged {
+        let key = script.find_key(|key| key.contains(&saved_id) && key.ends_with(".pack"));
+        cluster.damage_object(&key, ObjectDamage::InvertedByte(0));
+    }
+    set_replica_stores_blocked(script, true);
+    let roll_back = async {
+        script.wait_for_state(|state| state.list_pending_verifications().len() == 1).await;
+        script.accept_rollback().await.is_ok()
+    };
+    let release_store = async {
+        cluster.world().sleep(Duration::from_secs(2)).await;
+        assert_eq!(script.get_session().await.state, SessionState::Unreachable);
+        set_replica_stores_blocked(script, false);
+    };
+    let (_, is_accepted, ()) =
+        futures::join!(script.client.verify_session(&script.id), roll_back, release_store);
+    cluster.start_node(Node::Host(1));
+    script.wait_for_session_state(SessionState::Active).await;
+    assert_eq!(script.read_value().await, 2);
+    is_accepted
+}
+
+#[test]
+fn rollback_waits_for_the_verdict_and_keeps_the_vm_of_a_corrupt_snapshot() {
+    // Without a working set, a restore succeeds before it reads the damaged pack.
+    let mut config = ClusterConfig { host_count: 2, ..ClusterConfig::default() };
+    config.engine.working_set_bytes = 0;
+    for is_damaged in [false, true] {
+        let roll_back =
+            async |script: &Script| roll_back_during_verification(script, is_damaged).await;
+        let results = run_script_with_config(None, config.clone(), roll_back);
+        assert!(results.iter().all(|&is_accepted| is_accepted != is_damaged), "{results:?}");
+    }
 }

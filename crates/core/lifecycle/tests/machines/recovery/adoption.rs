@@ -249,3 +249,12 @@ fn vm_that_a_rollback_has_replaced_is_not_adopted() {
     assert_eq!(fixture.report_unassigned("a", 1, WRITTEN), Some(Intent::Retire));
     assert!(matches!(fixture.report_unassigned("b", 3, WRITTEN), Some(Intent::Evict { .. })));
 }
+
+#[test]
+fn rollback_of_a_recovered_session_waits_for_the_pending_verification() {
+    let mut fixture = Fixture::with_saved_session();
+    fixture.recover(Some(1));
+    fixture.commit(Command::RequestVerification(get_session_id()));
+    let refusal = fixture.assert_no_effect(create_rollback(UNIX_MICROS));
+    assert_eq!(refusal, Err(Refusal::AwaitingVerification));
+}
