@@ -25,9 +25,10 @@ impl Transaction<'_> {
         let is_other_session =
             session.deleted_at_epoch.is_none() && reporter.vm.0 < session.first_epoch.0;
         // A VM runs only after every earlier VM of its session was retired.
-        let rollback_vm = session.extension().version4.last_rollback.map(|it| it.vm);
-        let newest_vm = session.activated.as_ref().map(|vm| vm.placement.vm).max(rollback_vm);
+        let newest_vm = session.activated.as_ref().map(|vm| vm.placement.vm);
+        let last_rollback = session.extension().version4.last_rollback;
         let is_superseded = newest_vm.max(session.saved_id().map(|id| id.vm)) > Some(reporter.vm)
+            || last_rollback.is_some_and(|it| it.has_discarded_vm(reporter.vm))
             // A late duplicate of its report must not adopt a VM that was saved and destroyed.
             || session.extension().version4.adopted_vm >= Some(reporter.vm);
         let may_hold_writes = is_other_session || (session.is_unverified && !is_superseded);

@@ -9,19 +9,27 @@ use serde::{Deserialize, Serialize};
 use super::session_commands::validate_idle_timeout;
 use super::transaction::Transaction;
 use super::{ClusterState, Session};
-use crate::{Epoch, Generation, SessionId, SnapshotId, VmId};
+use crate::{Epoch, Generation, Incarnation, SessionId, SnapshotId, SnapshotRef, VmId};
 
-/// A completed rollback. It has discarded each capture between its snapshot and its VM.
+/// A completed rollback. It has discarded each VM below `vm` except `kept_vm`, and their captures after
+/// `snapshot`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Rollback {
-    pub(super) vm: VmId,
+    /// The VM that it activated, or a bound between all earlier and all later VMs if it activated none.
+    vm: VmId,
     snapshot: SnapshotId,
+    /// The adopted VM on which the session continued. A discarded VM can have a higher id.
+    kept_vm: Option<VmId>,
 }
 
 impl Rollback {
+    pub(super) fn has_discarded_vm(self, vm: VmId) -> bool {
+        vm < self.vm && Some(vm) != self.kept_vm
+    }
+
     fn has_discarded(self, capture: SnapshotId) -> bool {
         capture > self.snapshot
-            && capture.vm < self.vm
+            && self.has_discarded_vm(capture.vm)
             && !is_bug_planted("r14_discarded_capture_returns")
     }
 }
@@ -92,7 +100,21 @@ impl Session {
     /// Records that `vm` has been activated from the saved snapshot by a rollback.
     pub(super) fn record_rollback(&mut self, vm: VmId) {
         self.extension_mut().version4.last_rollback =
-            self.saved_id().map(|snapshot| Rollback { vm, snapshot });
+            self.saved_id().map(|snapshot| Rollback { vm, snapshot, kept_vm: None });
+    }
+
+    /// Records that a rollback continues on the activated VM, which was adopted after a restore.
+    pub(super) fn record_rollback_to_adopted_vm(&mut self) {
+        let Some(vm) = &self.activated else { return };
+        // The captures of an earlier session with this id are kept.
+        let first_id =
+            SnapshotId { vm: VmId(self.first_epoch.0), incarnation: Incarnation(0), sequence: 0 };
+        // The search can have missed the VM's base.
+        let base_id = vm.base.as_ref().and_then(SnapshotRef::snapshot_id);
+        let snapshot = self.saved_id().max(base_id).map_or(first_id, |id| id.max(first_id));
+        let kept_vm = Some(vm.placement.vm);
+        self.extension_mut().version4.last_rollback =
+            Some(Rollback { vm: VmId(self.epoch.0), snapshot, kept_vm });
     }
 }
 

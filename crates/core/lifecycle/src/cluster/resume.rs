@@ -61,13 +61,6 @@ impl Session {
         Ok(())
     }
 
-    /// Records that a client has accepted the state of the activated VM at `epoch`, after a restore.
-    pub(super) fn accept_adopted_vm(&mut self, epoch: Option<Epoch>) {
-        self.activated.iter_mut().for_each(|vm| vm.rollback_epoch = epoch);
-        self.rollback_count += 1;
-        (self.is_unverified, self.has_lost_vm) = (false, false);
-    }
-
     fn has_leased_vm(&self) -> bool {
         self.activated.as_ref().is_some_and(|vm| vm.contact == Contact::Leased)
     }
@@ -154,7 +147,7 @@ impl Transaction<'_> {
                 return self.roll_back(session, options);
             }
             // A VM that was adopted after a restore is newer than the saved snapshot.
-            session.accept_adopted_vm(options.epoch);
+            self.accept_adopted_vm(session, options.epoch);
         } else {
             // Before version 4, the epoch of a rollback stayed valid for the life of its VM.
             let keeps_rollback_epoch =
@@ -190,6 +183,16 @@ impl Transaction<'_> {
         }
         vm.resume_index = self.index();
         Ok(())
+    }
+
+    /// Records that a client has accepted the state of the activated VM at `epoch`, after a restore.
+    pub(super) fn accept_adopted_vm(&self, session: &mut Session, epoch: Option<Epoch>) {
+        session.activated.iter_mut().for_each(|vm| vm.rollback_epoch = epoch);
+        session.rollback_count += 1;
+        (session.is_unverified, session.has_lost_vm) = (false, false);
+        if self.has_version4_rules() {
+            session.record_rollback_to_adopted_vm();
+        }
     }
 
     /// Starts a replacement VM. The old one is kept until the replacement is active.

@@ -111,7 +111,7 @@ impl Transaction<'_> {
                 return Err(Refusal::RollbackRequired(session.epoch));
             }
             self.state.check_vms_adopted(session)?;
-            session.accept_adopted_vm(options.epoch);
+            self.accept_adopted_vm(session, options.epoch);
         }
         options.epoch.map_or(Ok(()), |epoch| session.check_epoch(epoch))?;
         if fence.is_some_and(|fence| fence.eviction_count < session.attempt) {

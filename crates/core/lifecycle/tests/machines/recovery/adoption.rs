@@ -258,3 +258,69 @@ fn rollback_of_a_recovered_session_waits_for_the_pending_verification() {
     let refusal = fixture.assert_no_effect(create_rollback(UNIX_MICROS));
     assert_eq!(refusal, Err(Refusal::AwaitingVerification));
 }
+
+/// Returns a cluster in which a client has accepted the adopted VM 1 on host `a`.
+fn accept_adopted_vm(is_unsavable: bool) -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.recover(Some(1));
+    fixture.report_unassigned("a", 1, WRITTEN);
+    if is_unsavable {
+        fixture.report("a", VmEvent::Unsavable);
+        fixture.commit(fixture.create_verdict(Integrity::Intact));
+        fixture.report("a", VmEvent::Unsavable);
+        assert!(fixture.get_session().is_vm_unsavable());
+    }
+    fixture.accept_rollback();
+    fixture
+}
+
+#[test]
+fn vm_that_the_acceptance_of_an_older_vm_gave_up_is_not_used_by_the_next_restore() {
+    for (is_unsavable, is_in_backup) in [(false, false), (false, true), (true, false)] {
+        let accepted = accept_adopted_vm(is_unsavable);
+        let hint = accepted.get_session().to_record_hint();
+        let own_capture = SnapshotId { sequence: 101, ..create_snapshot_id(1) };
+        assert!(hint.is_capture_discarded(create_snapshot_id(2)));
+        assert!(!hint.is_capture_discarded(own_capture));
+
+        let mut fixture = if is_in_backup { accepted } else { Fixture::new() };
+        fixture.begin_recovery(2 * UNIX_MICROS);
+        fixture.register_host("a");
+        fixture.register_host("b");
+        let sessions = vec![(get_session_id(), SearchResult::Manifest(create_manifest(1).into()))];
+        for step in [
+            RecoveryStep::RecordSearch { unix_millis: 0, sessions },
+            RecoveryStep::ApplyHints(Vec::from_iter((!is_in_backup).then_some(hint))),
+            RecoveryStep::StartAdoption,
+        ] {
+            fixture.commit(Command::Recover(step));
+        }
+        assert_eq!(fixture.report_unassigned("b", 2, WRITTEN), Some(Intent::Retire));
+        for (host, vm) in [("a", 1), ("b", UNIX_MICROS + 10)] {
+            let intent = fixture.report_unassigned(host, vm, WRITTEN);
+            assert!(matches!(intent, Some(Intent::Evict { .. })), "VM {vm} has {intent:?}");
+        }
+    }
+}
+
+#[test]
+fn acceptance_of_an_adopted_vm_keeps_earlier_discards() {
+    let mut fixture = accept_adopted_vm(false);
+    fixture.recover(Some(1));
+    fixture.report_unassigned("b", UNIX_MICROS + 10, WRITTEN);
+    fixture.accept_rollback();
+    assert!(fixture.get_session().is_capture_discarded(create_snapshot_id(2)));
+}
+
+#[test]
+fn acceptance_of_an_adopted_vm_discards_neither_its_base_nor_an_earlier_session() {
+    let base = create_manifest(2).found.snapshot;
+    for contents in [trace_vm(Some(base), None), trace_vm(None, Some(create_lineage(3)))] {
+        let mut fixture = Fixture::new();
+        fixture.recover(Some(1));
+        fixture.report_unassigned("b", 4, contents);
+        fixture.accept_rollback();
+        let is_discarded = |vm| fixture.get_session().is_capture_discarded(create_snapshot_id(vm));
+        assert_eq!([2, 4, 5].map(is_discarded), [false, false, true]);
+    }
+}
