@@ -72,6 +72,8 @@ pub struct Register {
     pub log_position: Option<LogPosition>,
     /// The VMs of any cluster that the agent has found on the host.
     pub listed_vms: Vec<VmKey>,
+    /// Whether the host's disk was full when the agent started.
+    pub is_disk_full: bool,
 }
 
 /// Reply to [`Register`].

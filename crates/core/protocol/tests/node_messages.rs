@@ -67,6 +67,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         coordinator_count: 1,
         log_position: None,
         listed_vms: Vec::new(),
+        is_disk_full: false,
     });
     let (sender, id, applied_index) = (identity.clone(), RequestId(9), index);
     fuzz_message(HostMessage::Open { sender, stream_number: 10, applied_index });

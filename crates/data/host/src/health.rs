@@ -95,6 +95,11 @@ impl HealthMonitor {
         miss.is_some_and(|(time, id)| Some(id) == store_id && now - time < MISSED_CHALLENGE_TIMEOUT)
     }
 
+    /// Measures the free space for a registration, which a disk that stalls must not hold back.
+    pub(crate) async fn is_disk_full_at_start(&self, runtime: &Runtime) -> bool {
+        runtime.timeout(DISK_TIMEOUT, self.is_disk_full()).await.unwrap_or(false)
+    }
+
     async fn is_disk_full(&self) -> bool {
         self.disk.get_space().await.is_ok_and(|space| space.available_bytes < MIN_AVAILABLE_BYTES)
     }

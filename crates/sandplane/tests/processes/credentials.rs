@@ -123,6 +123,7 @@ async fn a_host_token_cannot_act_for_another_host() {
         coordinator_count: 1,
         log_position: None,
         listed_vms: Vec::new(),
+        is_disk_full: false,
     };
     let denied = ErrorCode::PermissionDenied;
     assert_rpc_refused(other.call(&url, &register, WAIT_TIMEOUT).await, denied);

@@ -184,6 +184,7 @@ fn small_population_and_cluster_with_a_real_host_are_refused() {
         coordinator_count: 1,
         log_position: None,
         listed_vms: Vec::new(),
+        is_disk_full: false,
     };
     let token = create_token("node").derive_host_token(&registration.host);
     let rpc = RpcClient::new(fixture.runtime.clone(), token);

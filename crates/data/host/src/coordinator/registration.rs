@@ -36,6 +36,7 @@ pub(crate) async fn register_host(
         coordinator_count: config.coordinator_urls.len(),
         log_position,
         listed_vms: listed_vms.clone(),
+        is_disk_full: health_monitor.is_disk_full_at_start(&runtime).await,
     };
     let (tokens, urls) = (config.host_tokens.clone(), config.coordinator_urls.clone());
     let registration = register_incarnation(&runtime, tokens, urls, request).await?;

@@ -134,6 +134,26 @@ fn a_host_reports_a_full_disk_and_a_lost_store_without_a_restore() {
     });
 }
 
+#[test]
+fn a_restarted_agent_with_a_full_disk_is_not_healthy_when_it_passes_its_verification() {
+    run_script(&create_config(), &[], async |script| {
+        let (cluster, id) = (&script.cluster, script.cluster.get_host_id(1));
+        let disk = cluster.get_machine(FIRST_HOST).disk();
+        script.start_eviction().await;
+        script.wait_for_state(SessionState::Idle).await;
+        disk.set_full(true);
+        cluster.kill_node(FIRST_HOST);
+        cluster.start_node(FIRST_HOST);
+        while script.client.verify_host(&id).await.unwrap().problem.is_some() {
+            script.sleep(Duration::from_millis(10)).await;
+        }
+        assert_eq!(get_first_host_status(script).1, HostHealth::DiskFull);
+        disk.set_full(false);
+        let is_healthy = || get_first_host_status(script).1 == HostHealth::Healthy;
+        script.wait_until("a healthy first host", is_healthy).await;
+    });
+}
+
 /// Resumes with a fault that lasts 4 s, and checks that the first restore completes.
 async fn check_restore_stays(script: &Script, request: ResumeSession, set_fault: impl Fn(bool)) {
     let idle_epoch = script.get_session().await.epoch;
