@@ -27,7 +27,7 @@ the store, which now waits. Its proxy passes the reads of the marker during the 
 **Rejected.** Keeping the confirmation in each replica's memory, as before: in a cluster that was ever restored, each
 restart of a replica would make creates and deletes depend on the store and on most hosts again.
 
-**Not covered.** If most hosts that hold a lease have the former bucket too, nothing shows the move.
+**Not covered.** Most hosts can have the former bucket too; see `host-majority-confirms-former-bucket.md`.
 
 **Tests.** `recovery_from_the_former_bucket_allows_no_rollback_unless_most_hosts_confirm_it`,
 `recovery_from_the_former_bucket_allows_no_create_or_delete`,

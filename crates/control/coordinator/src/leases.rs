@@ -18,6 +18,7 @@ use crate::hosts::{check_log_loss, find_sender, get_host_timeouts};
 use crate::log_check::has_unchecked_restore;
 use crate::node::Node;
 use crate::store_move::get_announced_store_id;
+use crate::store_witnesses::is_store_trusted;
 
 const MAX_CONCURRENT_PROPOSALS: usize = 256;
 /// Limit on the quorum rounds for heartbeats in one heartbeat interval.
@@ -102,6 +103,7 @@ pub(crate) async fn grant_lease(
                     timeouts,
                     update,
                     store_id: get_announced_store_id(node, state),
+                    is_store_trusted: is_store_trusted(state),
                 },
             ))
         };

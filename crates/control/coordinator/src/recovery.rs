@@ -9,8 +9,8 @@ use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use sandplane_consensus::{Backup, FormatError};
 use sandplane_lifecycle::{
-    ClusterState, Command, LeaseState, RecoveryPhase, RecoveryStep, Refusal, ResumeOptions,
-    SearchResult, Session, SessionId, TemplateName,
+    ClusterState, Command, HostId, LeaseState, RecoveryPhase, RecoveryStep, Refusal, ResumeOptions,
+    SearchResult, Session, SessionId, StoreId, TemplateName,
 };
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::Backoff;
@@ -54,6 +54,11 @@ pub(crate) enum RecoveryError {
         "no host holds a lease, so none can confirm the replicas' object store; start the hosts"
     )]
     NoHostWitness,
+    #[error(
+        "host {host} knows the cluster's store {id}, whose marker the replicas' object store lacks; \
+         check the endpoint and bucket of each node, since the cluster may have moved after the backup"
+    )]
+    TrustedMarkerMissing { host: HostId, id: StoreId },
     #[error("the object store has not answered within {STORE_TIMEOUT:?}")]
     Timeout,
     #[error(transparent)]

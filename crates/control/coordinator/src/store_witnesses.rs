@@ -3,15 +3,17 @@
 //! Addresses prove nothing: one store can have several. A node uses the store if it finds an object
 //! that was just written there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use axum::extract::State;
 use futures::StreamExt;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
-use sandplane_lifecycle::{ClusterState, Command, Host, LeaseState, SessionId};
-use sandplane_protocol::node::FindStoreMarker;
+use sandplane_lifecycle::{ClusterState, Command, Host, HostId, LeaseState, SessionId, StoreId};
+use sandplane_protocol::node::{FindStoreMarker, GetTrustedStoreId};
 use sandplane_protocol::rpc::{Message, Rpc};
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_snapshot::SnapshotEngine;
@@ -24,6 +26,8 @@ use crate::recovery::{RecoveryError, STORE_TIMEOUT, read_recovered_state, wait_f
 use crate::store_binding::BindingError;
 
 const MAX_CONCURRENT_HOST_CALLS: usize = 256;
+/// Limit on the wait for the trusted store id of a host that the majority does not include.
+const NON_WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Asks a replica for its store address, if that store has the challenge with this nonce.
 #[derive(Serialize, Deserialize)]
@@ -94,9 +98,9 @@ pub(crate) fn is_address_recorded(node: &Node, state: &ClusterState) -> bool {
     state.get_store_address(node.config.replica.id) == Some(&node.config.store_address)
 }
 
-/// Fails unless most hosts that hold a lease find the current marker, or have done so since the restore. A
-/// backup does not know of a later move, so only the hosts can show that it was restored with the former
-/// bucket. A host that does not answer counts against the store.
+/// Fails unless most hosts that hold a lease find the current marker and none knows a store id whose marker
+/// is missing, or that was so since the restore. A backup does not know of a later move, so only the hosts can
+/// show that it was restored with the former bucket. A host that does not answer counts against the store.
 pub(crate) async fn check_host_witnesses(node: &Node) -> Result<(), RecoveryError> {
     if node.read(ClusterState::get_unconfirmed_store_id).is_none()
         || is_bug_planted("r14_restore_ignores_hosts_store")
@@ -106,39 +110,116 @@ pub(crate) async fn check_host_witnesses(node: &Node) -> Result<(), RecoveryErro
     // The local state can lack the registration of a host.
     let state = &node.read_linearizable(Clone::clone).await?;
     let Some(id) = state.get_unconfirmed_store_id() else { return Ok(()) };
+    let has_lease = |state| !matches!(state, LeaseState::Expired | LeaseState::Lost);
+    let hosts: Vec<_> = state.hosts().filter(|host| has_lease(host.lease().state)).collect();
+    let witnesses = find_host_witnesses(node, state, &hosts, id).await?;
+    let trusted_ids = collect_trusted_ids(node, state, &hosts, &witnesses).await?;
+    let check = check_trusted_markers(node, state, id, trusted_ids);
+    node.runtime.timeout(STORE_TIMEOUT, check).await.map_err(|_| RecoveryError::Timeout)??;
+    node.propose(Command::ConfirmStore(id)).await??;
+    Ok(())
+}
+
+/// Returns a majority of `hosts` that find the marker of `id`.
+async fn find_host_witnesses(
+    node: &Node,
+    state: &ClusterState,
+    hosts: &[&Host],
+    id: StoreId,
+) -> Result<BTreeSet<HostId>, RecoveryError> {
     let ask_host = async |host: &Host| {
         let request = FindStoreMarker { recipient: get_identity(state, host).ok()?, id };
         let client = node.create_host_client(host.id());
-        client.call_and_close(host.url(), &request, STORE_TIMEOUT).await.ok()
+        let has_marker = client.call_and_close(host.url(), &request, STORE_TIMEOUT).await.ok()?;
+        Some((host.id().clone(), has_marker))
     };
-    let has_lease = |state| !matches!(state, LeaseState::Expired | LeaseState::Lost);
-    let hosts = state.hosts().filter(|host| has_lease(host.lease().state));
-    let calls: Vec<_> = hosts.map(ask_host).collect();
-    let (host_count, mut witness_count, mut denial_count) = (calls.len(), 0, 0);
+    let calls: Vec<_> = hosts.iter().copied().map(ask_host).collect();
+    let (host_count, mut witnesses, mut denial_count) = (calls.len(), BTreeSet::new(), 0);
     let mut replies = futures::stream::iter(calls).buffer_unordered(MAX_CONCURRENT_HOST_CALLS);
-    while let Some(has_marker) = replies.next().await {
-        witness_count += usize::from(has_marker == Some(true));
-        denial_count += usize::from(has_marker == Some(false));
-        if witness_count * 2 > host_count {
-            node.propose(Command::ConfirmStore(id)).await??;
-            return Ok(());
+    while let Some(reply) = replies.next().await {
+        match reply {
+            Some((host, true)) => _ = witnesses.insert(host),
+            Some((_, false)) => denial_count += 1,
+            None => {}
+        }
+        if witnesses.len() * 2 > host_count {
+            return Ok(witnesses);
         }
     }
     Err(match (host_count, denial_count) {
         (0, _) => RecoveryError::NoHostWitness,
-        (_, 0) => RecoveryError::HostsUnconfirmed { witness_count, host_count },
+        (_, 0) => RecoveryError::HostsUnconfirmed { witness_count: witnesses.len(), host_count },
         _ => RecoveryError::HostsUseOtherStore { denial_count, host_count },
     })
+}
+
+/// Returns the trusted store ids of `hosts`, each with one host that has it. All `witnesses` must answer.
+async fn collect_trusted_ids(
+    node: &Node,
+    state: &ClusterState,
+    hosts: &[&Host],
+    witnesses: &BTreeSet<HostId>,
+) -> Result<BTreeMap<StoreId, HostId>, RecoveryError> {
+    let ask_host = async |host: &Host| {
+        let request = GetTrustedStoreId { recipient: get_identity(state, host).ok()? };
+        let timeout =
+            if witnesses.contains(host.id()) { STORE_TIMEOUT } else { NON_WITNESS_TIMEOUT };
+        let client = node.create_host_client(host.id());
+        let id = client.call_and_close(host.url(), &request, timeout).await.ok()?;
+        Some((host.id().clone(), id))
+    };
+    let calls: Vec<_> = hosts.iter().copied().map(ask_host).collect();
+    let (mut trusted_ids, mut witness_count) = (BTreeMap::new(), 0);
+    let mut replies = futures::stream::iter(calls).buffer_unordered(MAX_CONCURRENT_HOST_CALLS);
+    while let Some(reply) = replies.next().await {
+        let Some((host, id)) = reply else { continue };
+        witness_count += usize::from(witnesses.contains(&host));
+        trusted_ids.extend(id.map(|id| (id, host)));
+    }
+    match witness_count == witnesses.len() {
+        true => Ok(trusted_ids),
+        false => Err(RecoveryError::HostsUnconfirmed { witness_count, host_count: hosts.len() }),
+    }
+}
+
+/// Fails unless the store of `current_id` has the marker of each of `trusted_ids`. A move copies the earlier
+/// markers, and writes the next one only to the new bucket. Hosts that it has overlooked learn that id too.
+async fn check_trusted_markers(
+    node: &Node,
+    state: &ClusterState,
+    current_id: StoreId,
+    trusted_ids: BTreeMap<StoreId, HostId>,
+) -> Result<(), RecoveryError> {
+    let engine = wait_for_engine(node).await;
+    let ids: BTreeSet<_> = trusted_ids
+        .keys()
+        .copied()
+        .chain([current_id])
+        .chain(state.get_backup_store_id())
+        .collect();
+    let lookups: Vec<_> = ids.iter().map(|&id| engine.find_marker(id)).collect();
+    let markers: BTreeMap<_, _> = ids.into_iter().zip(try_join_all(lookups).await?).collect();
+    if !markers[&current_id] {
+        return Err(RecoveryError::MarkerMissing);
+    }
+    // Only `accept_empty_store` binds a store without the backup's marker, and gives up what that lacks.
+    let is_accepted = state.get_backup_store_id().is_some_and(|id| !markers[&id]);
+    match trusted_ids.into_iter().find(|(id, _)| !markers[id]) {
+        Some((id, host)) if !is_accepted => Err(RecoveryError::TrustedMarkerMissing { host, id }),
+        _ => Ok(()),
+    }
+}
+
+/// Returns whether no restore has put the store of `state` in doubt, or the hosts have confirmed it since.
+pub(crate) fn is_store_trusted(state: &ClusterState) -> bool {
+    state.recovery_phase().is_none() && state.get_unconfirmed_store_id().is_none()
 }
 
 /// Applies [`check_host_witnesses`] to a create or delete of `id`. A second restore, with the right bucket,
 /// would undo the delete, or prefer the new VM to a stored session with that id.
 pub(crate) async fn check_restored_store(node: &Node, id: &SessionId) -> Result<(), ApiError> {
-    let is_confirmed = |state: &ClusterState| {
-        state.recovery_phase().is_none() && state.get_unconfirmed_store_id().is_none()
-    };
     // A replica that has not caught up can lack the restore.
-    if node.replica.has_caught_up() && node.read(is_confirmed) {
+    if node.replica.has_caught_up() && node.read(is_store_trusted) {
         return Ok(());
     }
     read_recovered_state(node).await?;

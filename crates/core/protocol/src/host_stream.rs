@@ -142,6 +142,8 @@ pub struct HeartbeatReply {
     pub update: AssignmentUpdate,
     /// The id of the cluster's store, once it has one.
     pub store_id: Option<StoreId>,
+    /// Whether no restore has put `store_id` in doubt, or the hosts have confirmed it since.
+    pub is_store_trusted: bool,
 }
 
 /// A request has failed.

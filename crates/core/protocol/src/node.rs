@@ -139,6 +139,19 @@ impl Rpc for FindStoreMarker {
     type Reply = bool;
 }
 
+/// Coordinator to host: asks for the latest store id that a heartbeat has given this agent or an earlier
+/// one as trusted. The host may never have found its marker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetTrustedStoreId {
+    /// The agent that may answer.
+    pub recipient: HostIdentity,
+}
+
+impl Rpc for GetTrustedStoreId {
+    const PATH: &'static str = "/node/v4/trusted-store-id";
+    type Reply = Option<StoreId>;
+}
+
 /// Coordinator to host: asks whether the host's object store has a challenge.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FindStoreChallenge {

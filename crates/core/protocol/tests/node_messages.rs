@@ -80,6 +80,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         timeouts,
         update: update.clone(),
         store_id: Some(sandplane_lifecycle::StoreId::FIRST),
+        is_store_trusted: true,
     };
     fuzz_message(ReplicaMessage::Reply(id, Ok(HostReply::Heartbeat(reply))));
     fuzz_message(ReplicaMessage::Assignments(update.clone()));

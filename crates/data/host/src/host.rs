@@ -50,7 +50,7 @@ pub(crate) struct Host {
     pub(crate) changed_vms: ChangedVms,
     /// Signals that a new lease period has started.
     pub(crate) lease_signal: Notify,
-    /// Signals that an assignment update was applied.
+    /// Signals that an assignment update was applied, or that the trusted store id has changed.
     pub(crate) assignment_signal: Notify,
     pub(crate) latest_starts: LatestStarts,
     pub(crate) eviction_pauses: Histogram,
@@ -68,6 +68,8 @@ pub(crate) struct HostState {
     pub(crate) is_heartbeat_failing: bool,
     /// Index of the latest applied assignment update.
     pub(crate) applied_index: LogIndex,
+    /// The answer to a `GetTrustedStoreId`.
+    pub(crate) trusted_store_id: Option<sandplane_lifecycle::StoreId>,
     pub(crate) vms: BTreeMap<(SessionId, VmId), Arc<VmSlot>>,
     pub(crate) foreign_vms: ForeignVms,
 }
@@ -116,6 +118,7 @@ impl Host {
             timeouts: registration.timeouts,
             is_heartbeat_failing: false,
             applied_index: LogIndex::default(),
+            trusted_store_id: None,
             vms: BTreeMap::new(),
             foreign_vms: ForeignVms::new(),
         };

@@ -6,10 +6,10 @@ use axum::Router;
 use axum::extract::State;
 use axum::middleware::from_fn_with_state;
 use axum::routing::{any, get, post};
-use sandplane_lifecycle::{HostHealth, VmKey};
+use sandplane_lifecycle::{HostHealth, StoreId, VmKey};
 use sandplane_protocol::node::{
-    ConfirmChallengeMiss, FindStoreChallenge, FindStoreMarker, GUEST_PATH_PREFIX, HostIdentity,
-    ListUploads, ListVms, ProbeHost, UploadProgress, VerifyHost,
+    ConfirmChallengeMiss, FindStoreChallenge, FindStoreMarker, GUEST_PATH_PREFIX,
+    GetTrustedStoreId, HostIdentity, ListUploads, ListVms, ProbeHost, UploadProgress, VerifyHost,
 };
 use sandplane_protocol::proxy::GuestPath;
 use sandplane_protocol::rpc::{Message, Rpc};
@@ -34,6 +34,7 @@ pub(crate) fn create_router(
         .route(ProbeHost::PATH, post(answer_probe))
         .route(VerifyHost::PATH, post(verify_host))
         .route(FindStoreMarker::PATH, post(find_store_marker))
+        .route(GetTrustedStoreId::PATH, post(get_trusted_store_id))
         .route(FindStoreChallenge::PATH, post(find_store_challenge))
         .route(ConfirmChallengeMiss::PATH, post(confirm_challenge_miss))
         .route(ListVms::PATH, post(list_vms))
@@ -94,6 +95,13 @@ async fn find_store_marker(
     let result =
         get_recipient(&registered, &request.recipient)?.engine.find_marker(request.id).await;
     result.map(Message).map_err(|error| ErrorCode::Unavailable.with_message(error))
+}
+
+async fn get_trusted_store_id(
+    State(registered): State<Registered>,
+    Message(request): Message<GetTrustedStoreId>,
+) -> Result<Message<Option<StoreId>>, ApiError> {
+    Ok(Message(get_recipient(&registered, &request.recipient)?.state.lock().trusted_store_id))
 }
 
 async fn find_store_challenge(

@@ -66,6 +66,11 @@ impl ClusterState {
         }
     }
 
+    /// Returns the id of the latest restored backup, also after its recovery.
+    pub fn get_backup_store_id(&self) -> Option<StoreId> {
+        self.version4.backup_store_id
+    }
+
     /// Returns whether the id is still that of a restored backup. The lost cluster may have replaced
     /// it, so that several stores hold its marker.
     pub fn is_store_id_from_backup(&self) -> bool {

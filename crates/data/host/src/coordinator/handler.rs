@@ -32,8 +32,8 @@ impl LinkHandler for Host {
         }
     }
 
-    fn record_store_id(&self, id: sandplane_lifecycle::StoreId) {
-        let state = self.state.lock();
+    fn record_store_id(&self, id: sandplane_lifecycle::StoreId, is_trusted: bool) {
+        let mut state = self.state.lock();
         if self.engine.get_store_id().is_some_and(|previous_id| previous_id < id) {
             // No queued report of a snapshot may be sent with the new id.
             for (key, slot) in &state.vms {
@@ -42,6 +42,11 @@ impl LinkHandler for Host {
             }
         }
         self.engine.set_store_id(id);
+        // Replies can arrive out of order.
+        let is_latest = self.engine.get_store_id() == Some(id);
+        if is_trusted && is_latest && state.trusted_store_id.replace(id) != Some(id) {
+            self.assignment_signal.notify_one();
+        }
     }
 
     fn get_confirmed_store(&self) -> Option<ConfirmedStore> {

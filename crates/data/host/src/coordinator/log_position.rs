@@ -1,11 +1,13 @@
 //! Keeping the agent's log position on disk. Its successor registers with it, which shows a rollback
-//! of all replicas' disks although the agent restarted too.
+//! of all replicas' disks although the agent restarted too. The file also has the trusted store id, which
+//! shows a restore that the cluster has moved to another bucket.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use sandplane_lifecycle::StoreId;
 use sandplane_protocol::node::{HostIdentity, LogPosition};
 use sandplane_protocol::rpc::{decode_message, encode_message};
 use sandplane_runtime::{Disk, File};
@@ -21,8 +23,11 @@ const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(250);
 /// A disk that stalls must not delay the registration.
 pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The position, and the trusted store id of its cluster.
+pub(crate) type PositionRecord = (LogPosition, Option<StoreId>);
+
 /// Returns `None` if the file is missing, unreadable or damaged.
-pub(crate) async fn read_log_position(disk: &dyn Disk) -> Option<LogPosition> {
+pub(crate) async fn read_log_position(disk: &dyn Disk) -> Option<PositionRecord> {
     let data = disk.read_file_at(FILE_NAME, 0, FILE_BYTES).await.ok()?;
     let (checksum, record) = data.split_first_chunk::<CHECKSUM_BYTES>()?;
     let (&length, record) = record.split_first_chunk()?;
@@ -30,7 +35,7 @@ pub(crate) async fn read_log_position(disk: &dyn Disk) -> Option<LogPosition> {
     decode_message(record).ok().filter(|_| crc32fast::hash(record).to_le_bytes() == *checksum)
 }
 
-fn encode_log_position(position: &LogPosition) -> Bytes {
+fn encode_log_position(position: &PositionRecord) -> Bytes {
     let record = encode_message(position);
     let (checksum, length) = (crc32fast::hash(&record), record.len() as u16);
     let mut data = [&checksum.to_le_bytes()[..], &length.to_le_bytes(), &record].concat();
@@ -44,8 +49,11 @@ pub(crate) async fn write_log_positions(host: Arc<Host>, disk: Arc<dyn Disk>) {
     let (mut file, identity) = (None::<Arc<dyn File>>, &host.identity);
     loop {
         host.assignment_signal.notified().await;
-        let applied_index = host.state.lock().applied_index;
-        let position = LogPosition { identity: HostIdentity::clone(identity), applied_index };
+        let position = {
+            let state = host.state.lock();
+            let (identity, applied_index) = (HostIdentity::clone(identity), state.applied_index);
+            (LogPosition { identity, applied_index }, state.trusted_store_id)
+        };
         let write = async {
             let open_file = match file.take() {
                 Some(file) => file,

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use sandplane_lifecycle::Incarnation;
-use sandplane_protocol::node::{LogPosition, Register};
+use sandplane_protocol::node::Register;
 use sandplane_runtime::{ObjectStore, Runtime};
 use sandplane_snapshot::{CachePin, ObjectCache, SnapshotEngine};
 use sandplane_testpoint::is_bug_planted;
 use sandplane_vm::VmDriver;
 
 use crate::coordinator::link::register_incarnation;
+use crate::coordinator::log_position::PositionRecord;
 use crate::health::HealthMonitor;
 use crate::host::Host;
 use crate::{AgentError, HostConfig};
@@ -23,7 +24,7 @@ pub(crate) async fn register_host(
     store: Arc<dyn ObjectStore>,
     (cache, cache_pin): (Arc<ObjectCache>, CachePin),
     health_monitor: HealthMonitor,
-    log_position: Option<LogPosition>,
+    position_record: Option<PositionRecord>,
 ) -> Result<Arc<Host>, AgentError> {
     let listed_vms = driver.list_vms().await.map_err(AgentError::ListVms)?;
     let request = Register {
@@ -34,7 +35,7 @@ pub(crate) async fn register_host(
         capacity: config.capacity,
         platform: config.platform.clone(),
         coordinator_count: config.coordinator_urls.len(),
-        log_position,
+        log_position: position_record.as_ref().map(|(position, _)| position.clone()),
         listed_vms: listed_vms.clone(),
         is_disk_full: health_monitor.is_disk_full_at_start(&runtime).await,
     };
@@ -55,6 +56,8 @@ pub(crate) async fn register_host(
     );
     let host = Host::new(config, runtime, driver, engine, &registration, health_monitor);
     host.state.lock().foreign_vms = foreign_vms.into_iter().map(|key| (key, None)).collect();
+    host.state.lock().trusted_store_id = position_record
+        .and_then(|(position, id)| id.filter(|_| position.identity.cluster == identity.cluster));
     host.load_vms(own_vms, registration.update);
     drop(cache_pin);
     Ok(host)

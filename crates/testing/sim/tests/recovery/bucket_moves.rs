@@ -104,6 +104,83 @@ fn recovery_from_the_former_bucket_allows_no_rollback_unless_most_hosts_confirm_
     }
 }
 
+/// Saves 1 before a backup and a move that overlooks hosts 2 and 3, saves 2 through host 1, and restores
+/// with the former store while `stopped_host` is off.
+async fn restore_after_partial_move(script: &Script, stopped_host: Option<Node>) {
+    let cluster = &script.cluster;
+    script.create_idle_session(1).await;
+    let backup = script.client.export_backup().await.unwrap();
+    cluster.list_servers().for_each(|node| cluster.kill_node(node));
+    copy_store(cluster);
+    for node in cluster.list_servers() {
+        cluster.set_wrong_store(node, !matches!(node, Node::Host(2 | 3)));
+        cluster.start_node(node);
+    }
+    get_settled_store_id(script).await;
+    script.write_value(2).await;
+    script.evict_session().await;
+    cluster.list_replicas().chain(stopped_host).for_each(|node| cluster.kill_node(node));
+    set_replica_stores(script, false);
+    cluster.restore_backup(backup);
+    get_settled_store_id(script).await;
+}
+
+#[test]
+fn hosts_that_a_move_has_overlooked_do_not_confirm_the_former_bucket() {
+    for stopped_host in [None, Some(Node::Host(1))] {
+        let read_recovered_value = async |script: &Script| {
+            let cluster = &script.cluster;
+            restore_after_partial_move(script, stopped_host).await;
+            cluster.read_committed_state(ClusterState::recovery_phase)?;
+            // Host 3 keeps the former bucket.
+            cluster.set_wrong_store(Node::Host(2), true);
+            stopped_host.into_iter().for_each(|host| cluster.start_node(host));
+            set_replica_stores(script, true);
+            script.wait_for_state(|state| state.recovery_phase().is_none()).await;
+            script.accept_rollback().await.unwrap();
+            Some(script.read_value().await)
+        };
+        let config = ClusterConfig { host_count: 3, ..ClusterConfig::default() };
+        let results = run_script_with_config(None, config, read_recovered_value);
+        assert!(results.iter().all(|&it| it == Some(2)), "{stopped_host:?}: {results:?}");
+    }
+}
+
+#[test]
+fn written_marker_gives_up_the_bucket_that_the_hosts_know() {
+    let is_marker_required = async |script: &Script| {
+        let cluster = &script.cluster;
+        restore_after_partial_move(script, None).await;
+        let is_waiting = cluster.read_committed_state(ClusterState::recovery_phase).is_some();
+        for key in
+            cluster.get_wrong_store().list_keys().iter().filter(|it| it.contains("/stores/1-"))
+        {
+            cluster.store().insert_object(key, "accepted".into());
+        }
+        script.wait_for_state(|state| state.recovery_phase().is_none()).await;
+        is_waiting
+    };
+    let config = ClusterConfig { host_count: 3, ..ClusterConfig::default() };
+    let results = run_script_with_config(None, config, is_marker_required);
+    assert!(results.iter().all(|&it| it), "{results:?}");
+}
+
+#[test]
+fn restore_into_an_accepted_empty_store_needs_no_marker_that_the_hosts_know() {
+    let get_recovery_phase = async |script: &Script| {
+        let (cluster, store) = (&script.cluster, script.cluster.store());
+        get_settled_store_id(script).await;
+        let backup = script.client.export_backup().await.unwrap();
+        store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
+        cluster.restore_backup(backup);
+        get_settled_store_id(script).await;
+        cluster.restart_with_store_acceptance(Node::Replica(1), Some("true"));
+        get_settled_store_id(script).await;
+        cluster.read_committed_state(|it| (it.recovery_phase(), it.get_unconfirmed_store_id()))
+    };
+    assert_result(None, get_recovery_phase, (None, None));
+}
+
 #[test]
 fn restore_needs_a_majority_of_all_hosts_whatever_their_ids() {
     for is_first_group_blocked in [true, false] {

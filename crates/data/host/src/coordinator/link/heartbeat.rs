@@ -143,8 +143,10 @@ fn select_replica(link: &CoordinatorLink, unanswered_index: Option<usize>) -> us
 
 /// Applies the reply to a heartbeat that was sent at `sent_at`, and returns whether it is a grant.
 fn apply_reply(link: &CoordinatorLink, reply: HeartbeatReply, sent_at: Instant) -> bool {
-    let HeartbeatReply { is_granted, timeouts, update, store_id } = reply;
-    store_id.inspect(|&id| link.notify_handler(|handler| handler.record_store_id(id)));
+    let HeartbeatReply { is_granted, timeouts, update, store_id, is_store_trusted } = reply;
+    store_id.inspect(|&id| {
+        link.notify_handler(|handler| handler.record_store_id(id, is_store_trusted))
+    });
     link.state.lock().timeouts = timeouts;
     let grant_index = update.index;
     let is_granted = link.apply_update(update) >= grant_index && is_granted;

@@ -60,7 +60,7 @@ pub trait LinkHandler: Send + Sync {
     /// from that time, and the assignments up to the grant have been applied.
     fn record_heartbeat_reply(&self, timeouts: Timeouts, granted_at: Option<Instant>);
     /// A heartbeat was answered with the id of the cluster's store.
-    fn record_store_id(&self, _id: sandplane_lifecycle::StoreId) {}
+    fn record_store_id(&self, _id: sandplane_lifecycle::StoreId, _is_trusted: bool) {}
     /// Returns the host's store, once the host has found a marker in it.
     fn get_confirmed_store(&self) -> Option<sandplane_protocol::host_stream::ConfirmedStore> {
         None
