@@ -85,6 +85,7 @@ These are the listed commits and all from f29e379 to d696891. Other changes betw
 
 These are 2515e64 again, and all commits from d696891 to af0627a.
 Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fbb071d and 4b927dc were read.
+These are 2515e64 again, all commits from d696891 to af0627a, and 65a1daa8.
 
 | Commit | Change | Verdict |
 |---|---|---|
@@ -101,6 +102,7 @@ Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fb
 | 4587de4 | The test of the unsaved age has two more restarts, with steps of the wall clock; `does_replaced_vm_answer` has two more variants | Stricter: the first three restarts, the bound and the former variants are unchanged |
 | 2253564 | `operator/roll_stops_at_replica_without_host_route` also verifies behind a 502 and a held connection | Stricter: the closed connection is still verified, and the rolls still run with it |
 | 4b927dc | `load/starved_cluster_stays_safe` fails for `needless_loss`, and retries a failed start | Stricter on losses, which restores that rule of B14. **Looser on the start, after a failed run**, so not as strict as a whole. A missed deadline of the start joins the expected failure of readiness, although `load/starved_cluster_misses_time_bounds` reports it as `could not start`. Its other errors are [not restored](#not-restored). |
+| 65a1daa8 | `store_that_has_only_the_marker_of_a_release_is_not_adopted` starts no host instead of two | As strict on adoption, and looser on hosts; judged by a tester that wrote none of it. Its store, its wait for each replica's refusal and its assertions are the same. Its start no longer requires that two hosts become ready beside a refused store. For host-1, which has the starting VM, that was the exemption which the fix removes. For host-2 the fix did not require the omission, and the test no longer shows that it registers, or that the refusal holds beside a running agent. Both held in 2 runs of a script on real processes, which CI does not run. |
 | All others | New tests and variants, or no test | No existing check changed |
 
 ### Runs of this review
