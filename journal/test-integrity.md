@@ -84,8 +84,7 @@ These are the listed commits and all from f29e379 to d696891. Other changes betw
 ### Changes after d696891
 
 These are 2515e64 again, and all commits from d696891 to af0627a.
-Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fbb071d and 4b927dc were read.
-These are 2515e64 again, all commits from d696891 to af0627a, and 65a1daa8.
+Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fbb071d, 4b927dc and 65a1daa were read.
 
 | Commit | Change | Verdict |
 |---|---|---|

@@ -7,8 +7,12 @@
 **Cause:** The first `DELETE` committed and gave 503. That SDK ignores `Should-Retry: false` and repeats any 502 or 503, and the repeat found a deleted
 session. By its source, the same repeat makes a second sandbox of a `create`, and false of a `pause`.
 
-**Fix:** A 5xx of these three calls has a `Retry-After` of a day for that SDK, which makes no retry beyond its request's timeout. A 504 would also prevent
+**Fix:** A 5xx of these three calls has a `Retry-After` of 24 days, the most that it accepts, for that SDK, which makes no retry beyond its request's timeout. A 504 would also prevent
 the retry, but the caller would lose the type `ServiceBusyError`.
+
+**The first fix was incomplete.** It sent a day, and knew the SDK only by its `User-Agent`. Another such model, testing that fix, set the longest
+`requestTimeoutMs`, so the SDK slept for that day, and set its own `User-Agent`, so `kill` returned false again (`e2b/javascript_long_timeout_blocks_failed_call`).
+The header `lang` now identifies the SDK too. With a timeout within 0.65 s of the longest, a call that fails at once still sleeps.
 
 **Cost:** As in Python, the caller sees such a failure and must repeat the call. The SDK still repeats a `kill` or `pause` whose connection broke.
 

@@ -509,6 +509,9 @@ async fn javascript_sdk_is_told_not_to_repeat_a_failed_create_kill_or_pause() {
         let actual = (reply.status, reply.headers.contains_key("retry-after"));
         assert_eq!(actual, (503, is_retry_prevented), "{request_line}: {}", reply.body);
     }
+    let headers = [("x-api-key", adapter.api_key.as_str()), ("user-agent", "app"), ("lang", "js")];
+    let reply = adapter.send_request(&format!("DELETE {path}"), &headers, json!({})).await;
+    assert_eq!(reply.headers["retry-after"], (i32::MAX / 1000).to_string());
 }
 
 #[tokio::test]
