@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A failed `create` or `kill` must return to a JavaScript caller whose `requestTimeoutMs` exceeds a day (e2b.md: Retries).
+"""A failed `create` or `kill` must return to a JavaScript caller whose `requestTimeoutMs` exceeds a day.
 
 Steps: stop the host agent with SIGTERM, call both with `requestTimeoutMs: 2 ** 31 - 1`, and start the agent 40 s later.
 Expected: each call returns or fails within 60 s of that start. --control uses 3,600,000 ms.
