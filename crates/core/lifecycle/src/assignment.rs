@@ -102,6 +102,7 @@ impl Assignment {
     pub fn to_lineage(&self) -> SessionLineage {
         let (template, platform) = (self.template.clone(), self.platform.clone());
         SessionLineage {
+            vm_reboot_count: self.vm_reboot_count,
             template,
             platform,
             first_epoch: self.first_epoch,

@@ -22,6 +22,8 @@ pub struct SessionLineage {
     pub idle_timeout: Option<Duration>,
     /// Orders the values of `idle_timeout`: the generation that its latest update began.
     pub idle_timeout_version: Generation,
+    /// Number of guest reboots in the VM of a capture, up to that capture.
+    pub vm_reboot_count: u64,
 }
 
 /// What a VM keeps about its creation.

@@ -339,7 +339,7 @@ impl Session {
     }
 
     /// Raises the activated VM's reboot count to `count`, and the session's total with it.
-    fn record_reboots(&mut self, count: u64) {
+    pub(super) fn record_reboots(&mut self, count: u64) {
         let extension = self.extension_mut();
         let new_count = count.saturating_sub(extension.last_vm.reboot_count);
         extension.last_vm.reboot_count += new_count;

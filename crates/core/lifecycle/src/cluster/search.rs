@@ -39,6 +39,13 @@ pub struct FoundManifest {
 }
 
 impl SearchResult {
+    fn get_lineage(&self) -> Option<&SessionLineage> {
+        match self {
+            Self::Manifest(manifest) => manifest.lineage.as_ref(),
+            Self::Deleted | Self::NoManifest | Self::Unreadable(_) => None,
+        }
+    }
+
     /// Returns the newest snapshot, whether or not it is usable.
     fn get_snapshot(&self) -> Option<&SnapshotRef> {
         match self {
@@ -135,6 +142,8 @@ impl Transaction<'_> {
             && found_id == session.get_unrecorded_capture()
         {
             record_coverage("unrecorded_snapshot_recovered");
+            session.record_reboots(result.get_lineage().map_or(0, |it| it.vm_reboot_count));
+            self.store_session(session);
             self.record_search(id, result, unix_millis);
             return Ok(());
         }
@@ -145,11 +154,7 @@ impl Transaction<'_> {
                 && self.state.is_incarnation_before_restore(found.incarnation)
         });
         let Some(found_id) = found_id else { return Ok(()) };
-        let lineage = match &result {
-            SearchResult::Manifest(manifest) => manifest.lineage.as_ref(),
-            _ => None,
-        };
-        let first_epoch = lineage.map(|it| it.first_epoch).unwrap_or_default();
+        let first_epoch = result.get_lineage().map(|it| it.first_epoch).unwrap_or_default();
         match session.activated.as_deref().map(|vm| (vm.placement.clone(), vm.contact)) {
             // The adopted VM holds all that the snapshot does.
             Some((placement, Contact::Leased)) if placement.vm >= found_id.vm => return Ok(()),

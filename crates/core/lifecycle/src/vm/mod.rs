@@ -253,6 +253,11 @@ impl VmMachine {
         self.assignment.as_deref()
     }
 
+    /// Returns the known number of guest reboots since the VM was created.
+    pub fn get_reboot_count(&self) -> u64 {
+        self.reboot_count
+    }
+
     /// Returns whether an upload is between its start and its record.
     pub fn has_upload_in_flight(&self) -> bool {
         self.upload.is_some()

@@ -19,13 +19,15 @@ pub struct KeptSnapshot {
     /// The incarnation of the assignment under which `stored.purpose` holds. It is later than that of
     /// `stored.id` once another agent has adopted the VM.
     pub incarnation: Incarnation,
+    /// Number of guest reboots since the VM was created. The snapshot must not be recorded without them.
+    pub reboot_count: u64,
 }
 
 impl VmMachine {
     /// Returns the record of the newest stored snapshot for a later agent.
     pub fn get_kept_snapshot(&self) -> Option<KeptSnapshot> {
-        let incarnation = self.assignment()?.incarnation;
-        Some(KeptSnapshot { stored: self.get_stored_snapshot()?, incarnation })
+        let (incarnation, reboot_count) = (self.assignment()?.incarnation, self.reboot_count);
+        Some(KeptSnapshot { stored: self.get_stored_snapshot()?, incarnation, reboot_count })
     }
 
     /// Returns the newest stored snapshot.
@@ -62,6 +64,7 @@ impl VmMachine {
             }
             SnapshotPurpose::Checkpoint => false,
         };
+        self.reboot_count = self.reboot_count.max(kept.reboot_count);
         // A repeated `Find` can follow a report of the VM, which has changed the assignment.
         if self.last_stored.is_some() {
             return;

@@ -222,13 +222,17 @@ impl VmTask {
 
     fn observe(&mut self, observation: Observation) {
         let is_stored = matches!(observation, Observation::Uploaded(_));
+        // The report of a reboot can follow the end of an upload that has captured the new boot.
+        let is_new_reboot = matches!(observation, Observation::Rebooted(count)
+            if count > self.slot.machine.lock().get_reboot_count());
         self.slot.observe(observation, self.host.runtime.now());
-        if is_stored {
+        if is_stored || is_new_reboot {
             self.update_stored_snapshot(true);
         }
     }
 
-    /// Keeps the stored snapshot for the next agent if it `is_new`, or is final for a new reason.
+    /// Keeps the stored snapshot for the next agent if its record `is_new`, or it is final for a new
+    /// reason.
     fn update_stored_snapshot(&mut self, is_new: bool) {
         let Some(snapshot) = self.slot.machine.lock().get_kept_snapshot() else { return };
         let is_final = snapshot.stored.purpose != SnapshotPurpose::Checkpoint;

@@ -4,7 +4,9 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::future::{Either, select};
-use sandplane_lifecycle::{ManifestDigest, Observation, SnapshotOrigin, UploadPlan};
+use sandplane_lifecycle::{
+    ManifestDigest, Observation, SessionLineage, SnapshotOrigin, UploadPlan,
+};
 use sandplane_snapshot::{UploadError, UploadOptions, UploadRequest};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use sandplane_vm::{Vm, VmError};
@@ -74,11 +76,12 @@ async fn capture_and_upload(
         template: assignment.template.clone(),
         reuse_stored_packs,
     };
+    let vm_reboot_count = slot.machine.lock().get_reboot_count();
     let options = UploadOptions {
         working_set: create_hint(host, slot).await,
         handle: slot.upload_handle.clone(),
         rewrite: is_rewrite.then_some(rewrite),
-        lineage: Some(assignment.to_lineage()),
+        lineage: Some(SessionLineage { vm_reboot_count, ..assignment.to_lineage() }),
     };
     let upload = pin!(host.engine.upload_with_options(request, options));
     match select(pin!(wait_for_replaceable_capture(slot)), upload).await {

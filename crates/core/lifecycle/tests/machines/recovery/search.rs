@@ -259,6 +259,28 @@ fn unrecorded_capture_revives_a_session_of_a_lost_host_but_not_of_an_exited_vm()
 }
 
 #[test]
+fn unrecorded_capture_is_recorded_with_the_reboots_of_its_vm() {
+    for (reported_count, expected_count) in [(0, 2), (1, 2), (3, 3)] {
+        let mut fixture = Fixture::with_active_session();
+        fixture.report("a", VmEvent::Rebooted { count: reported_count });
+        fixture.commit(Command::NoteUnrecordedCapture(get_session_id(), create_snapshot_id(1)));
+        fixture.degrade_lease("a", LeaseState::Lost);
+        let lineage = Some(SessionLineage { vm_reboot_count: 2, ..create_lineage(0) });
+        let result = SearchResult::Manifest(FoundManifest { lineage, ..create_manifest(1) }.into());
+        fixture.commit(Command::RecordLateSearch {
+            session: get_session_id(),
+            unix_millis: 0,
+            result,
+        });
+        let session = fixture.get_session();
+        assert_eq!(
+            (session.saved_id(), session.reboot_count()),
+            (Some(create_snapshot_id(1)), expected_count)
+        );
+    }
+}
+
+#[test]
 fn damaged_snapshot_is_the_dead_reason_once_no_host_can_have_a_vm() {
     let mut fixture = Fixture::with_saved_session();
     fixture.register_host("absent");

@@ -147,8 +147,11 @@ async fn stored_snapshot_is_kept_until_the_destroy<M: Machine>() {
         checkpoint: None,
         purpose: SnapshotPurpose::Checkpoint,
     };
-    let create_snapshot =
-        |sequence| KeptSnapshot { stored: create_stored(sequence), incarnation: Incarnation(2) };
+    let create_snapshot = |sequence| KeptSnapshot {
+        stored: create_stored(sequence),
+        incarnation: Incarnation(2),
+        reboot_count: 3,
+    };
     for sequence in [1000, 2] {
         driver.write_stored_snapshot(&key, create_snapshot(sequence)).await.unwrap();
     }
