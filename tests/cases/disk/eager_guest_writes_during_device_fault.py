@@ -21,7 +21,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from e2b import Sandbox
 from harness import MIB, QemuCluster, check_equal, check_that, get_eager_flags, run_case
 from harness.guests_support import describe_session
-from harness.power_support import IS_CONTROL, move_to_faulty_disk, run_command
+from harness.power_support import IS_CONTROL, move_to_faulty_disk, move_to_overlay
 from harness.qemu_support import NO_CHECKPOINT_FLAGS
 
 IS_STALL = "--stall" in sys.argv[1:]
@@ -42,20 +42,6 @@ def deny_cachestat():
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *it) for it in instructions))
     program = struct.pack("HP", len(instructions), ctypes.addressof(code))
     assert ctypes.CDLL(None).prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, program, 0, 0) == 0, "seccomp is refused"
-
-
-def move_to_overlay(host):
-    """Restart host with its files on an overlayfs whose layers are in its data_directory."""
-    host.stop_process()
-    old_paths = list(host.data_directory.iterdir())
-    lower, upper, work, merged = (host.data_directory / name for name in ("lower", "upper", "work", "merged"))
-    run_command("mkdir", lower, upper, work, merged)
-    run_command("mv", *old_paths, upper)
-    options = f"lowerdir={lower},upperdir={upper},workdir={work}" + (",volatile" if "--volatile" in sys.argv else "")
-    run_command("mount", "-t", "overlay", "-o", options, "overlay", merged)
-    host.set_flag("--data-dir", merged)
-    host.start_process()
-    assert host.wait_until_ready(), f"{host.name} is not ready on overlayfs"
 
 
 def check_writes():

@@ -1,11 +1,13 @@
 //! QEMU's command line.
 
 use std::ffi::OsString;
+use std::fmt::Display;
 use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::path::PathBuf;
 
 use sandplane_guest_init::{CONTROL_PORT_NAME, DATA_PORT_NAME};
+use sandplane_vm::PAGE_BYTES;
 
 use crate::QemuSettings;
 use crate::boot::BootFiles;
@@ -102,6 +104,24 @@ impl<'a> MachineConfig<'a> {
     }
 }
 
+/// Returns the arguments that define the block node `file`, whose contents are those of `path`.
+fn describe_file_nodes(path: impl Display, write_mode: DiskWriteMode) -> String {
+    let direct = if write_mode == DiskWriteMode::Direct { "on" } else { "off" };
+    let options = format!(
+        "filename={path},locking=off,discard=unmap,drop-cache=off,cache.no-flush=on,cache.direct={direct}"
+    );
+    if write_mode == DiskWriteMode::Buffered {
+        return format!("-blockdev file,node-name=file,{options}");
+    }
+    // QEMU zeroes and discards with `fallocate`, which leaves a partial page dirty in both other modes.
+    // Under this filter it zeroes part of a page with a write, and ignores a discard of one. The guest
+    // does not see the alignment.
+    format!(
+        "-blockdev file,node-name=unaligned,{options} \
+         -blockdev blkdebug,node-name=file,image=unaligned,discard=unmap,align={PAGE_BYTES},opt-discard={PAGE_BYTES}"
+    )
+}
+
 pub(crate) fn create_arguments(config: &MachineConfig<'_>, sockets: [RawFd; 4]) -> Vec<OsString> {
     let QemuSettings { accelerator, machine_type, cpu_count, .. } = config.settings;
     let (accelerator, cpu) = (accelerator.get_name(), config.settings.get_cpu_definition());
@@ -109,7 +129,10 @@ pub(crate) fn create_arguments(config: &MachineConfig<'_>, sockets: [RawFd; 4]) 
     // These are descriptor paths, which contain no space and no comma.
     let device_paths = config.devices.get_paths();
     let [memory, disk] = device_paths.each_ref().map(|path| path.display());
-    let direct = if config.disk_write_mode == DiskWriteMode::Direct { "on" } else { "off" };
+    let file_nodes = describe_file_nodes(disk, config.disk_write_mode);
+    // QEMU 7.2 merges requests up to `IOV_MAX` buffers. If it then has to align the result, which adds
+    // two, that request fails at each retry.
+    let merging = if config.disk_write_mode == DiskWriteMode::Buffered { "on" } else { "off" };
     let [monitor, control, data, console] = sockets;
     // Without a geometry QEMU reads the disk while it starts, before the disk has been restored.
     // An error of the host's disk stops the guest until the request is retried.
@@ -120,9 +143,9 @@ pub(crate) fn create_arguments(config: &MachineConfig<'_>, sockets: [RawFd; 4]) 
          -nodefaults -no-user-config -display none -no-reboot \
          -sandbox on,obsolete=deny,elevateprivileges=deny,spawn=deny \
          -object memory-backend-file,id=ram,size={memory_bytes},mem-path={memory},share=on \
-         -blockdev file,node-name=file,filename={disk},locking=off,discard=unmap,drop-cache=off,cache.no-flush=on,cache.direct={direct} \
+         {file_nodes} \
          -blockdev raw,node-name=disk,file=file,discard=unmap \
-         -device virtio-blk-pci,drive=disk,cyls=16383,heads=16,secs=63,werror=stop,rerror=stop \
+         -device virtio-blk-pci,drive=disk,cyls=16383,heads=16,secs=63,werror=stop,rerror=stop,request-merging={merging} \
          -device virtio-serial-pci,max_ports=3 \
          -chardev socket,id=monitor,fd={monitor} -mon chardev=monitor,mode=control \
          -chardev socket,id=control,fd={control} -device virtserialport,chardev=control,name={CONTROL_PORT_NAME} \

@@ -7,6 +7,7 @@ use crate::guests::{run_shell, serve_faults};
 use crate::machines::QemuMachine;
 use crate::support::*;
 use crate::template::{GUEST_SIZE, Snapshot, get_template, split_into_batches};
+use crate::writeback::is_direct_mode_expected;
 
 test_both_modes!(
     trimmed_file_leaves_the_next_capture_and_no_earlier_one => check_trim(Mode::default()),
@@ -50,10 +51,11 @@ async fn check_trim<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
     assert_eq!(run_shell(&*restored, READ_FILES).await, checksum);
 }
 
-/// The last blocks of the guest's disk are free, and the boot files follow them.
+/// The last blocks of the guest's disk are free, and the boot files follow them. Where QEMU must leave
+/// no dirty page, it ignores the partial pages of a discard, and still zeroes exactly.
 async fn check_sectors<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
     const SCRIPT: &str = r#"python3 -c '
-import fcntl, mmap, os, struct
+import fcntl, mmap, os, struct, sys
 BLKDISCARD, BLKZEROOUT, LENGTH = 0x1277, 0x127F, 1 << 20
 disk, buffer = os.open("/dev/vda", os.O_RDWR | os.O_DIRECT), mmap.mmap(-1, LENGTH)
 base = os.lseek(disk, -LENGTH, os.SEEK_END)
@@ -63,12 +65,16 @@ for request in BLKDISCARD, BLKZEROOUT:
         os.pwrite(disk, buffer, base)
         fcntl.ioctl(disk, request, struct.pack("QQ", base + start, end - start))
         os.preadv(disk, [buffer], base)
+        alignment = int(sys.argv[1]) if request == BLKDISCARD else 1
+        start += -start % alignment
+        end = max(start, end - end % alignment)
         if buffer[:] != b"x" * start + bytes(end - start) + b"x" * (LENGTH - end):
             print(request, start, end)
 '"#;
     let driver = machine.open_qemu_driver().await;
     let vm = get_template().await.start_vm(&*driver, &create_key(1)).await;
-    assert_eq!(run_shell(&*vm, SCRIPT).await, "");
+    let discard_alignment = if !IS_LAZY && is_direct_mode_expected() { PAGE } else { 1 };
+    assert_eq!(run_shell(&*vm, &format!("{SCRIPT} {discard_alignment}")).await, "");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -94,7 +94,7 @@ impl<const IS_LAZY: bool> QemuMachine<IS_LAZY> {
         [supervisor, Pid::from_raw(qemu).unwrap()]
     }
 
-    fn get_data_dir(&self) -> std::path::PathBuf {
+    pub(crate) fn get_data_dir(&self) -> std::path::PathBuf {
         self.0.path().join("a name, with a comma")
     }
 }

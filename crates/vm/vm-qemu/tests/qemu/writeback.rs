@@ -1,7 +1,9 @@
 //! A failed writeback of an eager VM's files.
 
 use std::fs::File;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 
 use rustix::process::{Pid, Signal, kill_process};
 use sandplane_vm::{Device, VmError};
@@ -79,8 +81,69 @@ async fn eager_guest_bypasses_the_page_cache_on_ext4_and_xfs() {
     };
     let entries = std::fs::read_dir(format!("/proc/{qemu}/fdinfo")).unwrap().flatten();
     let is_direct = entries.flat_map(|it| std::fs::read_to_string(it.path())).any(has_direct_flag);
+    assert_eq!(is_direct, is_direct_mode_expected());
+}
+
+/// Returns the number of dirty pages of `file`, or `None` before Linux 6.5.
+fn count_dirty_pages(file: &File) -> Option<u64> {
+    const SYS_CACHESTAT: libc::c_long = 451;
+    let (whole_file, mut counts) = ([0u64; 2], [0u64; 5]);
+    // SAFETY: the arrays have the layouts of `cachestat_range` and `cachestat`.
+    let result =
+        unsafe { libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), &whole_file, &mut counts, 0) };
+    (result == 0).then_some(counts[1])
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU; .ci/qemu runs it"]
+async fn eager_guest_leaves_no_dirty_page_after_zeroing_part_of_one() {
+    const SCRIPT: &str = r#"python3 -c '
+import fcntl, os, struct
+BLKDISCARD, BLKZEROOUT, LENGTH = 0x1277, 0x127F, 1 << 20
+disk = os.open("/dev/vda", os.O_RDWR)
+base = os.lseek(disk, -LENGTH, os.SEEK_END)
+os.write(disk, b"x" * LENGTH)
+os.fsync(disk)
+fcntl.ioctl(disk, BLKZEROOUT, struct.pack("QQ", base + 512, 512))
+fcntl.ioctl(disk, BLKDISCARD, struct.pack("QQ", base + LENGTH // 2 + 512, 8192))
+print("done")
+'"#;
+    let machine = QemuMachine::<false>::default();
+    let driver = machine.open_qemu_driver().await;
+    let vm = get_template().await.start_vm(&*driver, &create_key(1)).await;
+    assert_eq!(run_shell(&*vm, SCRIPT).await, "done");
+    let [_, qemu] = machine.find_pids().await;
+    let mut paths =
+        std::fs::read_dir(format!("/proc/{qemu}/fd")).unwrap().flatten().map(|it| it.path());
+    let is_disk =
+        |path: &PathBuf| path.read_link().is_ok_and(|it| it.starts_with(machine.get_data_dir()));
+    let disk = File::open(paths.find(is_disk).unwrap()).unwrap();
+    match count_dirty_pages(&disk).filter(|_| is_direct_mode_expected()) {
+        Some(dirty_count) => assert_eq!(dirty_count, 0),
+        None => eprintln!("skipped: this test needs `cachestat`, and ext4 or XFS"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU; .ci/qemu runs it"]
+async fn eager_guest_completes_an_unaligned_transfer_of_1024_buffers() {
+    const SCRIPT: &str = r#"python3 -c '
+import mmap, os
+disk, buffer = os.open("/dev/vda", os.O_RDWR | os.O_DIRECT), mmap.mmap(-1, 1 << 20)
+offset = os.lseek(disk, -(1 << 20), os.SEEK_END) + 512
+sectors = [memoryview(buffer)[index * 1024 :][:512] for index in range(1024)]
+print(sum(os.pwritev(disk, sectors, offset) + os.preadv(disk, sectors, offset) for _ in range(20)) >> 20)
+'"#;
+    let machine = QemuMachine::<false>::default();
+    let driver = machine.open_qemu_driver().await;
+    let vm = get_template().await.start_vm(&*driver, &create_key(1)).await;
+    assert_eq!(run_shell(&*vm, SCRIPT).await, "20");
+}
+
+/// Returns whether an eager guest in the temporary directory should use `O_DIRECT`.
+pub(crate) fn is_direct_mode_expected() -> bool {
     let file_system = rustix::fs::statfs(std::env::temp_dir()).unwrap().f_type;
-    assert_eq!(is_direct, [libc::EXT4_SUPER_MAGIC, libc::XFS_SUPER_MAGIC].contains(&file_system));
+    [libc::EXT4_SUPER_MAGIC, libc::XFS_SUPER_MAGIC].contains(&file_system)
 }
 
 /// Changes `page` in the file `name` of `supervisor`, as a lost write does.
