@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use rustix::process::{Signal, kill_process};
+use sandplane_protocol::json::read_body;
 use sandplane_vm::{Capture, Device, MissingPages, Pager, Vm, VmDriver, VmError};
 use sandplane_vm_qemu::QemuSettings;
 use serde_json::Value;
@@ -222,11 +223,14 @@ print(ctypes.CDLL(None).mount(b"sysfs", b"/sys", b"sysfs", MS_NOATIME, None))'"#
     assert_eq!(run_shell(&*vm, command).await, "0");
 }
 
-/// A suspension cuts the open requests, so `command` has to be idempotent.
+/// A suspension cuts the open requests, also in a response's body, so `command` has to be idempotent.
 async fn retry_shell(vm: &dyn Vm, command: &str) -> Bytes {
     wait_for_guest(async {
         loop {
-            if let Ok(output) = call(vm, "POST", "/shell", command.to_owned()).await {
+            let request = create_request("POST", "/shell", command.to_owned());
+            let Ok(response) = vm.send_request(request).await else { continue };
+            assert_eq!(response.status(), http::StatusCode::OK);
+            if let Ok(output) = read_body(response.into_body(), usize::MAX).await {
                 return output;
             }
         }
