@@ -15,7 +15,7 @@ only after a read barrier, since its state can lack them just after its start. A
 store returns. The host's other VMs serve nothing during that time. Its lease is not degraded meanwhile.
 
 **Failed attempt.** With that alone, an outage longer than `host_lost_timeout` made the host `lost` as soon as the check ended, which could
-precede the agent's next attempt. The leader now waits 10 s more; a new leader does not know of that delay.
+precede the agent's next attempt. A delay of 10 s for `lost` [was not enough](refused-agent-expires-at-once.md).
 
 **Tests.** `starting_vm_that_has_run_is_not_replaced` with `StalePositionInStoreOutage`,
 `host_whose_registration_waits_for_the_store_is_not_declared_lost`; the case `recovery/stale_log_position_skips_restore_check`. The order of the barrier has no test.

@@ -1,12 +1,11 @@
 //! Granting and expiring leases, on the leader.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use sandplane_lifecycle::{
-    ClusterState, Command, GrantDecision, HostId, Instant, LeaseState, LeaseTimers, LogIndex, Term,
+    ClusterState, Command, GrantDecision, LeaseState, LeaseTimers, LogIndex, Term,
 };
 use sandplane_protocol::host_stream::{HeartbeatReply, RequestFailure};
 use sandplane_protocol::node::{Fenced, HostIdentity};
@@ -15,7 +14,7 @@ use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
 use serde::{Deserialize, Serialize};
 
 use crate::hosts::{check_log_loss, find_sender, get_host_timeouts};
-use crate::log_check::has_unchecked_restore;
+use crate::log_check::{has_unchecked_restore, list_blocked_hosts};
 use crate::node::Node;
 use crate::store_move::get_announced_store_id;
 use crate::store_witnesses::is_store_trusted;
@@ -23,8 +22,6 @@ use crate::store_witnesses::is_store_trusted;
 const MAX_CONCURRENT_PROPOSALS: usize = 256;
 /// Limit on the quorum rounds for heartbeats in one heartbeat interval.
 const MAX_BATCHES_PER_INTERVAL: u32 = 128;
-/// Time for an agent to repeat a registration that the log check has refused.
-const REGISTRATION_GRACE_PERIOD: Duration = Duration::from_secs(10);
 
 /// A host's request for a lease grant.
 #[derive(Serialize, Deserialize)]
@@ -133,15 +130,16 @@ async fn advance_timers(node: &Node, interval: Duration) {
         node.runtime.sleep(interval).await;
         // The confirmation also ensures that the timers start after every grant of earlier terms.
         if let Ok(term) = node.replica.confirm_leadership().await {
+            let blocked_hosts = list_blocked_hosts(node);
             with_timers(node, term, |timers, _| {
                 timers.record_quorum(&node.config.timeouts, node.runtime.now());
+                blocked_hosts.iter().for_each(|host| timers.restart_timers(host));
             });
         }
     }
 }
 
 async fn propose_due_commands(node: &Node, interval: Duration) {
-    let mut deferred_at = BTreeMap::new();
     loop {
         node.runtime.sleep(interval).await;
         let term = node.lease_timers.lock().term();
@@ -152,36 +150,16 @@ async fn propose_due_commands(node: &Node, interval: Duration) {
             timers.collect_due_commands(state, &node.config.timeouts)
         });
         let mut commands = commands.unwrap_or_default();
-        commands.retain_mut(|command| !defer_degradation(node, command, &mut deferred_at));
+        commands.retain(|command| !is_degradation_deferred(node, command));
         stream::iter(commands)
             .for_each_concurrent(MAX_CONCURRENT_PROPOSALS, |command| propose_command(node, command))
             .await;
     }
 }
 
-/// Returns whether `command` must wait for the log check. That check also refuses the host's next agent,
-/// so a loss becomes an expiry for [`REGISTRATION_GRACE_PERIOD`] after the host's time in `deferred_at`.
-fn defer_degradation(
-    node: &Node,
-    command: &mut Command,
-    deferred_at: &mut BTreeMap<HostId, Instant>,
-) -> bool {
-    let Command::DegradeLease { lease, state, .. } = command else { return false };
-    let now = node.runtime.now();
-    if has_unchecked_restore(node, &lease.host) {
-        if *state >= LeaseState::Expired {
-            deferred_at.insert(lease.host.clone(), now);
-        }
-        return true;
-    }
-    if *state == LeaseState::Lost
-        && deferred_at.get(&lease.host).is_some_and(|&time| now - time < REGISTRATION_GRACE_PERIOD)
-    {
-        *state = LeaseState::Expired;
-        return node
-            .read(|it| it.get_host(&lease.host).is_some_and(|it| it.lease().state >= *state));
-    }
-    false
+/// Returns whether `command` must wait for the log check.
+fn is_degradation_deferred(node: &Node, command: &Command) -> bool {
+    matches!(command, Command::DegradeLease { lease, .. } if has_unchecked_restore(node, &lease.host))
 }
 
 /// A command that does not take effect is due again in the next round.

@@ -392,6 +392,17 @@ pub(crate) async fn check_before_registration(node: &Node, host: &HostId) -> Res
     check_host_restores(node, host, LogCheck::needs_restore_check, REGISTRATION_TIMEOUT).await
 }
 
+/// Returns the hosts whose next agent [`check_before_registration`] refuses.
+pub(crate) fn list_blocked_hosts(node: &Node) -> BTreeSet<HostId> {
+    if !node.get_log_check().needs_restore_check() {
+        return BTreeSet::new();
+    }
+    node.read(|state| {
+        let sessions = state.list_sessions(Some(SessionState::Resuming), None, None);
+        sessions.filter_map(|session| session.host().cloned()).collect()
+    })
+}
+
 /// Returns once `reports` cannot activate a VM that has the id of a lost one. A replica that kept running
 /// can commit a start that it proposed before the loss, and only a starting VM reveals that.
 pub(crate) async fn check_before_reports(

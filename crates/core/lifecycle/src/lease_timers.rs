@@ -238,6 +238,14 @@ impl LeaseTimers {
         timers.get_timer(host.incarnation(), host.lease(), now).first_denied_at.get_or_insert(now);
     }
 
+    /// Discards the uncommitted silence of each lease of `host`. The caller refuses that host's
+    /// registrations, so a running agent could not have got a grant.
+    pub fn restart_timers(&mut self, host: &HostId) {
+        for timer in self.hosts.get_mut(host).into_iter().flat_map(|it| it.timers.values_mut()) {
+            (timer.started_at, timer.first_denied_at) = (self.clock.now, None);
+        }
+    }
+
     /// Returns a command for each lease that has been silent for long enough to change its state.
     /// It examines only the hosts with a new lease generation or a due check.
     pub fn collect_due_commands(

@@ -540,6 +540,43 @@ fn host_whose_registration_waits_for_the_store_is_not_declared_lost() {
 }
 
 #[test]
+fn time_in_which_registrations_are_refused_does_not_count_as_silence() {
+    for is_agent_running in [true, false] {
+        let is_rollback_required = async |script: &Script| {
+            let cluster = &script.cluster;
+            let other = Script {
+                cluster: cluster.clone(),
+                client: cluster.create_client(cluster.client_runtime()),
+                id: "other".parse().unwrap(),
+            };
+            other.create_idle_session(1).await;
+            write_after_copy(script).await;
+            cluster.kill_node(HOST);
+            let resume = other.resume_on_host(1);
+            cluster.client_runtime().timeout(Duration::from_secs(1), resume).await.unwrap_err();
+            assert_eq!(other.get_session().await.state, SessionState::Resuming);
+            cluster.store().set_available(false);
+            restart_replicas(script, Vec::new()).await;
+            cluster.start_node(HOST);
+            let timeouts = cluster.config().timeouts;
+            cluster.world().sleep(2 * timeouts.host_lost_timeout).await;
+            // The agent's next attempt comes after the check has ended.
+            cluster.set_paused(HOST, true, false);
+            cluster.store().set_available(true);
+            cluster.world().sleep(timeouts.lease_duration / 2).await;
+            assert!(!script.get_session().await.rollback_required);
+            cluster.set_paused(HOST, !is_agent_running, false);
+            cluster.world().sleep(2 * timeouts.host_lost_timeout).await;
+            if is_agent_running {
+                assert_eq!(script.read_value().await, 2);
+            }
+            script.get_session().await.rollback_required
+        };
+        assert_result(None, is_rollback_required, !is_agent_running);
+    }
+}
+
+#[test]
 fn damaged_hint_blocks_no_resume() {
     let read_value = async |script: &Script| {
         script.create_idle_session(1).await;
