@@ -18,7 +18,8 @@ when each GET took 3 s.
 failing. A rollback to before the upgrade then lost a checkpoint during an outage of 30 s.
 
 **Cost.** After an upgrade, a host with a starting VM serves none of its VMs until the store works, as after any restart of all nodes.
-`store_that_has_only_the_marker_of_a_release_is_not_adopted` therefore starts no host.
+`store_that_has_only_the_marker_of_a_release_is_not_adopted` therefore starts no host;
+`upgraded_hosts_without_a_starting_vm_register_while_the_store_is_refused` shows that other hosts do not wait.
 
 **Tests.** `starting_vm_that_has_run_is_not_replaced` with `ErasedHostWithoutInventoryInStoreOutage`,
 `upgraded_host_with_a_starting_vm_waits_for_a_slow_store`; the cases `recovery/missing_inventory_skips_restore_check` and

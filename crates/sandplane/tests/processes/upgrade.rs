@@ -74,7 +74,18 @@ fn require_recorded_objects(options: &mut sandplane_local_cluster::ClusterOption
 
 #[tokio::test]
 async fn store_that_has_only_the_marker_of_a_release_is_not_adopted() {
-    let (directory, _) = extract_stage("9804ebf", "image");
+    // The first host has a starting VM, and cannot register before the store is checked.
+    assert_store_refused("image", 0).await;
+}
+
+#[tokio::test]
+async fn upgraded_hosts_without_a_starting_vm_register_while_the_store_is_refused() {
+    assert_store_refused("recovered", HOST_COUNT).await;
+}
+
+/// Starts `stage` without its sessions' objects, and waits until `host_count` hosts hold a lease.
+async fn assert_store_refused(stage: &str, host_count: u16) {
+    let (directory, _) = extract_stage("9804ebf", stage);
     let entries =
         WalkDir::new(directory.path().join("nodes/store")).into_iter().map(Result::unwrap);
     for entry in entries.filter(|entry| entry.file_type().is_file()) {
@@ -85,8 +96,7 @@ async fn store_that_has_only_the_marker_of_a_release_is_not_adopted() {
     }
     let cluster = TestCluster::start_in(directory, |options| {
         require_recorded_objects(options);
-        // The stage has a starting VM, whose host cannot register before the store is checked.
-        options.host_count = 0;
+        options.host_count = host_count;
     });
     let cluster = cluster.await;
     assert_eq!(cluster.list_objects("cluster-marker").await.len(), 1);
