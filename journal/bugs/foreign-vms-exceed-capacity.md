@@ -14,7 +14,8 @@ that inventory only if the replicated state predicted such VMs, and it knows not
 
 **Rejected.** If every host waited, each restart of an agent would fail the restores that have no other host.
 
-**Cost.** One key for each VM in the registration request, and none in the log. A host that has such a VM, or only its directory, takes
-VMs one grant and one commit later.
+**Cost.** One key for each VM in the registration request, and none in the log. A host that has such a VM takes
+VMs one grant and one commit later, so a restart of its agent fails the restores that have no other host. At first
+[a directory was enough for that](stale-directory-fails-resumes.md).
 
 **Tests.** `only_an_agent_that_has_listed_an_unassigned_vm_takes_no_vm_before_its_inventory`; the case `core/foreign_vms_exceed_capacity`.

@@ -70,7 +70,7 @@ pub struct Register {
     pub coordinator_count: usize,
     /// The latest position that an earlier agent has written to the host's disk.
     pub log_position: Option<LogPosition>,
-    /// The VMs of any cluster that the agent has found on the host.
+    /// The VMs that the agent has found on the host, except those of other clusters without a process.
     pub listed_vms: Vec<VmKey>,
     /// Whether the host's disk was full when the agent started.
     pub is_disk_full: bool,

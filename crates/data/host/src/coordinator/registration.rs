@@ -1,19 +1,24 @@
 //! Starting an incarnation: committing it, and loading its assignments before any action.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use sandplane_lifecycle::Incarnation;
-use sandplane_protocol::node::Register;
+use futures::future::join_all;
+use sandplane_lifecycle::{Incarnation, VmKey};
+use sandplane_protocol::node::{LogPosition, Register};
 use sandplane_runtime::{ObjectStore, Runtime};
 use sandplane_snapshot::{CachePin, ObjectCache, SnapshotEngine};
 use sandplane_testpoint::is_bug_planted;
-use sandplane_vm::VmDriver;
+use sandplane_vm::{VmDriver, VmLookup};
 
 use crate::coordinator::link::register_incarnation;
 use crate::coordinator::log_position::PositionRecord;
 use crate::health::HealthMonitor;
 use crate::host::Host;
 use crate::{AgentError, HostConfig};
+
+/// A lookup that stalls must not block the registration.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// `cache_pin` lasts until each listed VM has its own pin, because only the assignments show which
 /// cached files may be the only intact copies.
@@ -27,6 +32,9 @@ pub(crate) async fn register_host(
     position_record: Option<PositionRecord>,
 ) -> Result<Arc<Host>, AgentError> {
     let listed_vms = driver.list_vms().await.map_err(AgentError::ListVms)?;
+    let log_position = position_record.as_ref().map(|(position, _)| position.clone());
+    let counted_vms =
+        omit_ended_foreign_vms(&runtime, &*driver, &listed_vms, log_position.as_ref()).await;
     let request = Register {
         host: config.id.clone(),
         previous_incarnation: Incarnation::default(),
@@ -35,8 +43,8 @@ pub(crate) async fn register_host(
         capacity: config.capacity,
         platform: config.platform.clone(),
         coordinator_count: config.coordinator_urls.len(),
-        log_position: position_record.as_ref().map(|(position, _)| position.clone()),
-        listed_vms: listed_vms.clone(),
+        log_position,
+        listed_vms: counted_vms,
         is_disk_full: health_monitor.is_disk_full_at_start(&runtime).await,
     };
     let (tokens, urls) = (config.host_tokens.clone(), config.coordinator_urls.clone());
@@ -61,4 +69,26 @@ pub(crate) async fn register_host(
     host.load_vms(own_vms, registration.update);
     drop(cache_pin);
     Ok(host)
+}
+
+/// Returns `keys` without those of other clusters that have no process, whose files no agent removes.
+/// A failed lookup keeps its key. Without a `position`, each key may be of another cluster.
+async fn omit_ended_foreign_vms(
+    runtime: &Runtime,
+    driver: &dyn VmDriver,
+    keys: &[VmKey],
+    position: Option<&LogPosition>,
+) -> Vec<VmKey> {
+    let mut lookups = Vec::new();
+    for key in keys {
+        lookups.push(async move {
+            let is_omitted = position.is_none_or(|it| it.identity.cluster != key.cluster)
+                && matches!(
+                    runtime.timeout(LOOKUP_TIMEOUT, driver.find_vm(key)).await,
+                    Ok(Ok(VmLookup::Exited | VmLookup::Unknown))
+                );
+            (!is_omitted).then(|| key.clone())
+        });
+    }
+    join_all(lookups).await.into_iter().flatten().collect()
 }

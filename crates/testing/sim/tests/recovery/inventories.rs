@@ -31,3 +31,17 @@ fn only_an_agent_that_has_listed_an_unassigned_vm_takes_no_vm_before_its_invento
         assert_result(None, is_placed, !has_foreign_vm);
     }
 }
+
+#[test]
+fn files_of_an_ended_vm_of_another_cluster_delay_no_placement() {
+    let is_placed = async |script: &Script| {
+        let (cluster, size) = (&script.cluster, VmSize { memory_bytes: 4096, disk_bytes: 4096 });
+        script.create_idle_session(1).await;
+        cluster.add_foreign_vm(1, "other".parse().unwrap(), size).await;
+        let vms = cluster.get_vms(1);
+        vms.get_vms().iter().for_each(|vm| vms.crash_vm(vm.key()));
+        script.restart_agents_without_inventories().await;
+        script.resume_on_host(1).await.is_ok()
+    };
+    assert_result(None, is_placed, true);
+}
