@@ -5,14 +5,13 @@
 A model that wrote none of the code compared each former test with the code of d696891, and ran those under [Runs of this review](#runs-of-this-review).
 Another model that wrote none of the code judged B3, B14 and the [later changes](#changes-after-d696891) by reading, and ran nothing.
 A third judged B14 again after 4b927dc, and the changes from e23ed76 on, also by reading.
+A tester that wrote none of the code judged the start of B14 after 4cf9ad4f, by reading and with one run of `chaos`.
 A cap is a `known_max`, above which the run fails. Each expected failure is in the README's [known issues](../README.md#unmet-bounds).
 This section supersedes the older ones below where they differ.
 
 ### Not restored
 
-| # | Test | Former | Present | What is missing |
-|---|---|---|---|---|
-| B14 | The start of `chaos` under CPU load | Any failure before the first round failed the run, and until 4b927dc also `load/starved_cluster_stays_safe` | That case starts again, for up to three runs, unless the error contains `exited` | A failure for each error of the start that is no deadline. An I/O error, a refused template, and a node that exits or panics after its readiness and so fails the template's upload are all retried: only a round checks the nodes. Only `is not ready after` and a timeout of the upload should be. |
+None. The last was the start of B14, whose row below states what its expected failure can still hide.
 
 ### Restored, replaced or expected to fail
 
@@ -31,7 +30,8 @@ This section supersedes the older ones below where they differ.
 | B11 | `-past-lease`, `-past-lost-timeout` | Missed resumes and requests: 620 + 37,600 and 14,900 + 62,700 | 1,200 + 37,000 and 16,600 + 61,000 | Replaced by one as strict. Misses changed their class, and no sum exceeds the former one, at either size. |
 | B12 | CI at 800 hosts | 13 scenarios for their first 30 to 315 s | `.ci/fleet` runs `fleet-roll`, `heartbeat-partition` and `replica-race` to their end, without the bounds on times and missed cold resumes | Restored for these three, which now also reach settling and the audit. The other 14 run only reduced. |
 | B13 | The load's deadline | A request is cancelled at its deadline | The same, but after a failed request of its session it has at least 3 s | Replaced by one as strict: a session's first failure has the former deadline, and a late answer is a miss |
-| B14 | Settling under CPU load | `chaos --seed 814` at nice 14, with 16 busy loops on 4 cores | The same command and load, in the two cases `load/starved_cluster_*` | The workload is restored, and its history and node exits can fail CI. Settling, readiness and cleanup are an expected failure, which 1 of 9 runs showed, as `nothing_verified`. The cause of the original `not_settled` is inferred. The required case can pass with one verified answer and no audit. For the start, see [above](#not-restored). |
+| B14 | Settling under CPU load | `chaos --seed 814` at nice 14, with 16 busy loops on 4 cores | The same command and load, in the two cases `load/starved_cluster_*` | The workload is restored, and its history and node exits can fail CI. Settling, readiness and cleanup are an expected failure, which 1 of 9 runs showed, as `nothing_verified`. The cause of the original `not_settled` is inferred. The required case can pass with one verified answer and no audit. For the start, see the next row. |
+| B14 | The start of `chaos` under CPU load | Any failure before the first round failed the run, and until 4b927dc also `load/starved_cluster_stays_safe` | Since 4cf9ad4f that case fails for each error of the start without `is not ready after`, which only the launcher's deadline of 120 s prints. After that deadline it starts again, for up to three runs. | Restored for each error but that deadline: an I/O error, a refused template, a node's exit before its readiness, and a failed upload, also by a timeout, fail the case in any of its runs. The deadline is an expected failure: `load/starved_cluster_misses_time_bounds` does not excuse it, and its known issue covers the deadlines of `chaos` without naming the start. **That failure can hide a crash.** Unlike a round, a start that misses the deadline does not check the nodes, so a panic, or an exit after a node's own readiness, is retried with it. With one host paused and a ready replica killed, `chaos` printed only `node host-1 is not ready after 120s`. |
 | B14 | `needless_loss` under CPU load | It failed `chaos` at nice 14 beside 16 busy loops | Since 4b927dc it fails the required `load/starved_cluster_stays_safe` in any of its runs, also for a VM that exits without a kill | Restored: [run 10](leases.md#chaos-under-cpu-load) would fail. A run that misses a deadline checks the rule only until then. |
 | B15 | Hedging in the process and E2B tests | Off | The client's default | Restored |
 | B16 | The restore of a backup | Every VM ends without a repeated delete | The same: `save_all_vms` precedes the final deletes | Restored |
@@ -84,7 +84,7 @@ These are the listed commits and all from f29e379 to d696891. Other changes betw
 ### Changes after d696891
 
 These are 2515e64 again, and all commits from d696891 to af0627a.
-Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fbb071d, 4b927dc and 65a1daa were read.
+Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fbb071d, 4b927dc, 65a1daa, 553c5725, 4cf9ad4f, 850ed90c and fa1c0af6 were read.
 
 | Commit | Change | Verdict |
 |---|---|---|
@@ -100,8 +100,11 @@ Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fb
 | 7da6199 | `template_is_registered_on_a_slow_store` sets its latency with a shared function | As strict |
 | 4587de4 | The test of the unsaved age has two more restarts, with steps of the wall clock; `does_replaced_vm_answer` has two more variants | Stricter: the first three restarts, the bound and the former variants are unchanged |
 | 2253564 | `operator/roll_stops_at_replica_without_host_route` also verifies behind a 502 and a held connection | Stricter: the closed connection is still verified, and the rolls still run with it |
-| 4b927dc | `load/starved_cluster_stays_safe` fails for `needless_loss`, and retries a failed start | Stricter on losses, which restores that rule of B14. **Looser on the start, after a failed run**, so not as strict as a whole. A missed deadline of the start joins the expected failure of readiness, although `load/starved_cluster_misses_time_bounds` reports it as `could not start`. Its other errors are [not restored](#not-restored). |
+| 4b927dc | `load/starved_cluster_stays_safe` fails for `needless_loss`, and retries a failed start | Stricter on losses, which restores that rule of B14. **Looser on the start, after a failed run**, so not as strict as a whole. A missed deadline of the start joins the expected failure of readiness, although `load/starved_cluster_misses_time_bounds` reports it as `could not start`. Its other errors were retried too, until 4cf9ad4f. |
 | 65a1daa8 | `store_that_has_only_the_marker_of_a_release_is_not_adopted` starts no host instead of two | As strict on adoption, and looser on hosts; judged by a tester that wrote none of it. Its store, its wait for each replica's refusal and its assertions are the same. Its start no longer requires that two hosts become ready beside a refused store. For host-1, which has the starting VM, that was the exemption which the fix removes. For host-2 the fix did not require the omission, and the test no longer shows that it registers, or that the refusal holds beside a running agent. Both held in 2 runs of a script on real processes, which CI does not run. |
+| 553c5725 | `mutated_messages_are_decoded_in_bounded_memory` sets the new field of `QueryFloor` | As strict: the same messages and bound, with one more field to mutate |
+| 4cf9ad4f | `load/starved_cluster_stays_safe` retries a start only after `is not ready after` | Stricter: see the start of B14. The workload, the seed and the other checks are unchanged. |
+| 850ed90c, fa1c0af6 | New tests; `recovery/second_restore_prefers_abandoned_vm_without_hint` is a new expected failure, with a known issue | No existing test changed, and no existing case became an expected failure |
 | All others | New tests and variants, or no test | No existing check changed |
 
 ### Runs of this review
