@@ -18,6 +18,8 @@ use crate::node::Node;
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(25);
 /// Its sum with [`VERIFICATION_TIMEOUT`] is below the 30 s for which the client waits for an attempt.
 const RELAY_DELAY: Duration = Duration::from_secs(3);
+/// How long a relayed success waits for another replica to report a refusal, which needs no store request.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 
 type VerificationReply = <VerifyHost as Rpc>::Reply;
 
@@ -56,8 +58,21 @@ pub(crate) async fn verify_from_any_replica(
                 Err(error) if is_path_error(&error) => local_error = error,
                 result => return result,
             },
-            result = relayed_calls.select_next_some() => if result.is_ok() {
-                return result;
+            result = relayed_calls.select_next_some() => match result {
+                Ok(reply) => {
+                    let find_refusal = async {
+                        while let Some(result) = relayed_calls.next().await {
+                            if let Err(error) = result && !is_path_error(&error) {
+                                return Some(error);
+                            }
+                        }
+                        None
+                    };
+                    let refusal = node.runtime.timeout(REFUSAL_TIMEOUT, find_refusal).await;
+                    return refusal.ok().flatten().map_or(Ok(reply), Err);
+                }
+                Err(error) if is_path_error(&error) => {}
+                refusal => return refusal,
             },
             complete => return Err(local_error),
         }
@@ -84,7 +99,10 @@ pub(crate) async fn relay_verification(
         ErrorCode::Unavailable.with_message(format_args!("host {id} is not registered"))
     })?;
     let result = send_verification(&node, &url, &request).await;
-    result.map(Message).map_err(|error| ErrorCode::Unavailable.with_message(error))
+    result.map(Message).map_err(|error| match error {
+        RpcError::Remote(error) => error,
+        error => ErrorCode::Unavailable.with_message(error),
+    })
 }
 
 async fn send_verification(
