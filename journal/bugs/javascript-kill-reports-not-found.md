@@ -14,6 +14,9 @@ the retry, but the caller would lose the type `ServiceBusyError`.
 `requestTimeoutMs`, so the SDK slept for that day, and set its own `User-Agent`, so `kill` returned false again (`e2b/javascript_long_timeout_blocks_failed_call`).
 The header `lang` now identifies the SDK too. With a timeout within 0.65 s of the longest, a call that fails at once still sleeps.
 
-**Cost:** As in Python, the caller sees such a failure and must repeat the call. The SDK still repeats a `kill` or `pause` whose connection broke.
+**Cost:** As in Python, the caller sees such a failure and must repeat the call.
+
+**What stays.** The SDK repeats a `kill` or `pause` whose connection broke (`e2b/javascript_kill_after_lost_reply_is_false`). That repeat has the same bytes as a
+second call of the user, which must return false, so the adapter cannot answer both correctly.
 
 **Test:** `javascript_sdk_is_told_not_to_repeat_a_failed_create_kill_or_pause`, and the case `e2b/javascript_kill_reports_not_found`.
