@@ -9,7 +9,7 @@ retried creates. The host then had 6 VM processes and a `vm_count` of 6 with `--
 that inventory only if the replicated state predicted such VMs, and it knows nothing of another cluster or host id.
 
 **Fix.** The registration names the VMs that the agent has listed. If one has no assignment on that host, the replica proposes
-`RegisterHostWithUnassignedVms`, and the host takes no VM before its inventory. It is a new command because releases have stored
+`RegisterRestrictedHost`, and the host takes no VM before its inventory. It is a new command because releases have stored
 `RegisterHost`.
 
 **Rejected.** If every host waited, each restart of an agent would fail the restores that have no other host.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::State;
-use sandplane_lifecycle::{Command, Host, HostHealth, LogIndex, Registration};
+use sandplane_lifecycle::{Command, Host, LogIndex, Registration};
 use sandplane_protocol::node::{Register, RegisterReply};
 use sandplane_protocol::rpc::Message;
 use sandplane_protocol::{ApiError, AuthenticatedHost, ErrorCode};
@@ -13,7 +13,6 @@ use sandplane_protocol::{ApiError, AuthenticatedHost, ErrorCode};
 use super::{check_log_loss, get_host_timeouts, get_identity, propose_host_command};
 use crate::log_check::check_before_registration;
 use crate::node::{Node, get_cluster_id};
-use crate::placement::record_health;
 use crate::store_binding::wait_for_store_id;
 
 /// A host registers without a store id after this, so that a store outage ends no lease.
@@ -60,19 +59,13 @@ pub(super) async fn register_host(
         platform,
         lease_duration,
     };
-    let command = match has_unassigned_vms {
-        true => Command::RegisterHostWithUnassignedVms(registration),
+    let is_disk_full = request.is_disk_full;
+    let command = match has_unassigned_vms || is_disk_full {
+        true => Command::RegisterRestrictedHost { registration, has_unassigned_vms, is_disk_full },
         false => Command::RegisterHost(registration),
     };
     // The state below shows the outcome, also of an earlier copy of this request.
     propose_host_command(&node, command).await?;
-    // A registration resets the health. A roll undrains the host only once the agent has this reply.
-    if request.is_disk_full
-        && let Some(host) = node.read(|state| state.get_host(&id).cloned())
-        && host.start_nonce() == start_nonce
-    {
-        record_health(&node, &host, HostHealth::DiskFull).await;
-    }
     node.read(|state| {
         Ok(Message(match state.get_host(&id) {
             Some(host) if host.start_nonce() == start_nonce => RegisterReply::Registered {

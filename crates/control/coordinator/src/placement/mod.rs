@@ -73,7 +73,7 @@ async fn probe_host(
 
 /// Commits `health` for the incarnation of `host`, unless the state has it. A failure is not
 /// retried, because the next observation repeats it.
-pub(crate) async fn record_health(node: &Node, host: &Host, health: HostHealth) {
+async fn record_health(node: &Node, host: &Host, health: HostHealth) {
     if node.read(|state| state.get_host(host.id()).map(Host::health)) == Some(health) {
         return;
     }

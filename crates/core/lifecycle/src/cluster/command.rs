@@ -192,9 +192,15 @@ pub enum Command {
     AbandonUpload(TemplateName, u64),
     /// Records that most hosts have found the marker of this id, if it is the current one.
     ConfirmStore(crate::StoreId),
-    /// [`Self::RegisterHost`] for an agent that has listed a VM without an assignment. The host takes no
-    /// VM before its inventory.
-    RegisterHostWithUnassignedVms(Registration),
+    /// [`Self::RegisterHost`] for an agent that must not take VMs like any other.
+    RegisterRestrictedHost {
+        /// The registration.
+        registration: Registration,
+        /// Whether it has listed a VM without an assignment. It then takes no VM before its inventory.
+        has_unassigned_vms: bool,
+        /// Whether its health starts as `disk_full`.
+        is_disk_full: bool,
+    },
 }
 
 impl Command {
@@ -202,7 +208,7 @@ impl Command {
         let Some(phase) = phase else { return true };
         match self {
             Self::RegisterHost(_)
-            | Self::RegisterHostWithUnassignedVms(_)
+            | Self::RegisterRestrictedHost { .. }
             | Self::DegradeLease { .. }
             | Self::RenewLease(_)
             | Self::RecordSilence { .. }

@@ -46,9 +46,7 @@ impl Command {
             Self::Checkpoint(..) => EventCause::Checkpoint,
             Self::Delete(..) => EventCause::Delete,
             Self::ApproveCollection { .. } => EventCause::Collection,
-            Self::RegisterHost(_) | Self::RegisterHostWithUnassignedVms(_) => {
-                EventCause::AgentStarted
-            }
+            Self::RegisterHost(_) | Self::RegisterRestrictedHost { .. } => EventCause::AgentStarted,
             Self::SetDraining { .. } | Self::ClaimDrain(..) | Self::HastenDrain(..) => {
                 EventCause::Drain
             }

@@ -21,6 +21,7 @@ impl Transaction<'_> {
         &mut self,
         registration: Registration,
         has_unassigned_vms: bool,
+        health: HostHealth,
     ) -> Result<(), Refusal> {
         let Registration {
             host: id,
@@ -72,7 +73,7 @@ impl Transaction<'_> {
                         }),
                 ..Version4HostFields::default()
             },
-            health: HostHealth::Healthy,
+            health,
         };
         let Some(previous) = previous else {
             self.state.index_host(&id, None, host.get_availability());

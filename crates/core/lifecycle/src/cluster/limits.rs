@@ -18,7 +18,7 @@ impl Command {
     pub fn validate(&self) -> Result<(), Refusal> {
         match self {
             Self::RegisterHost(registration)
-            | Self::RegisterHostWithUnassignedVms(registration) => {
+            | Self::RegisterRestrictedHost { registration, .. } => {
                 check_limit("the length of url", registration.url.len(), MAX_URL_BYTES)
             }
             Self::Report { reports, .. } => {

@@ -182,9 +182,16 @@ impl ClusterState {
             Command::ApproveCollection { session, epoch, saved } => {
                 transaction.state.approve_collection(&session, epoch, saved)
             }
-            Command::RegisterHost(registration) => transaction.register_host(registration, false),
-            Command::RegisterHostWithUnassignedVms(registration) => {
-                transaction.register_host(registration, true)
+            Command::RegisterHost(registration) => {
+                transaction.register_host(registration, false, crate::HostHealth::Healthy)
+            }
+            Command::RegisterRestrictedHost { registration, has_unassigned_vms, is_disk_full } => {
+                let health = if is_disk_full {
+                    crate::HostHealth::DiskFull
+                } else {
+                    crate::HostHealth::Healthy
+                };
+                transaction.register_host(registration, has_unassigned_vms, health)
             }
             Command::Report { host, incarnation, unix_millis, reports } => {
                 transaction.apply_reports(&host, incarnation, unix_millis, reports)

@@ -24,7 +24,7 @@ impl HostCommand {
         let mut drain_request = None;
         let id = match command {
             Command::RegisterHost(registration)
-            | Command::RegisterHostWithUnassignedVms(registration) => &registration.host,
+            | Command::RegisterRestrictedHost { registration, .. } => &registration.host,
             Command::Report { host, .. }
             | Command::ReportInventory { host, .. }
             | Command::SetHostHealth { host, .. }
