@@ -84,7 +84,8 @@ These are the listed commits and all from f29e379 to d696891. Other changes betw
 ### Changes after d696891
 
 These are 2515e64 again, and all commits from d696891 to af0627a.
-Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fbb071d, 4b927dc, 65a1daa, 553c5725, 4cf9ad4f, 850ed90c and fa1c0af6 were read.
+Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fbb071d, 4b927dc, 65a1daa, 553c5725, 4cf9ad4f, 850ed90c, fa1c0af6,
+8adc92e, 25a51a7 and 5bf075b were read.
 
 | Commit | Change | Verdict |
 |---|---|---|
@@ -105,6 +106,9 @@ Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fb
 | 553c5725 | `mutated_messages_are_decoded_in_bounded_memory` sets the new field of `QueryFloor` | As strict: the same messages and bound, with one more field to mutate |
 | 4cf9ad4f | `load/starved_cluster_stays_safe` retries a start only after `is not ready after` | Stricter: see the start of B14. The workload, the seed and the other checks are unchanged. |
 | 850ed90c, fa1c0af6 | New tests; `recovery/second_restore_prefers_abandoned_vm_without_hint` is a new expected failure, with a known issue | No existing test changed, and no existing case became an expected failure |
+| 8adc92ed | `retry_shell` also repeats a request whose response's body is cut | Looser on one point, where the former check was wrong; judged by reading, by a tester that wrote none of it. `docs/qemu.md` says that a suspension cuts open requests, and the helper already repeated a cut before the header. A cut body with another cause now passes too, in this one test. The timeout, the delays, the check of the status, the exact count of suspensions and the expected output are the same. |
+| 25a51a7a | `discard_zeroes_exactly_its_sectors` expects that an eager guest's discard zeroes only its whole pages | As exact, for a weaker behavior; judged by a tester that wrote none of it. It still compares every byte, with the same ranges. The lazy variant and BLKZEROOUT are unchanged. Two of the five eager discards must now change nothing, and no document promises zeros after a discard. **The expectation is wrong if `TMPDIR` is on overlayfs or Btrfs:** it depends on `is_direct_mode_expected`, but the synchronous mode aligns too. There the test's guest script reported three ranges, in one run on each, so the test would fail for a correct product. |
+| 5bf075b0 | The steps of `store_that_has_only_the_marker_of_a_release_is_not_adopted` moved into a function, which a new test calls with two hosts | Stricter; judged by reading, by a tester that wrote none of it. The former test keeps its stage, its host count and its assertions. The new one requires again that two hosts become ready and that the refusal holds beside them, which 65a1daa8 had dropped. Neither shows that a host registers while another host of the same cluster is refused. |
 | All others | New tests and variants, or no test | No existing check changed |
 
 ### Runs of this review
