@@ -36,7 +36,7 @@ async fn evict_session(cluster: &Cluster, id: &SessionId) {
     client.wait_for_session_state(id, SessionState::Idle).await.unwrap();
 }
 
-/// Returns how long a resume takes at a replica at which `waiter_count` resumes wait for a drain,
+/// Returns the longest of two resumes at a replica at which `waiter_count` resumes wait for a drain,
 /// up to 10 s.
 fn measure_unrelated_resume(waiter_count: usize, planted_bug: Option<&str>) -> Duration {
     let config =
@@ -50,8 +50,12 @@ fn measure_unrelated_resume(waiter_count: usize, planted_bug: Option<&str>) -> D
         let coordinator_urls = config.coordinator_urls[..1].to_vec();
         let client =
             Client::new(runtime.clone(), ClientConfig { coordinator_urls, ..config }).unwrap();
-        let unrelated_id = create_session(cluster, "unrelated", 2).await;
-        evict_session(cluster, &unrelated_id).await;
+        let mut unrelated_ids = Vec::new();
+        for name in ["unrelated", "later"] {
+            let id = create_session(cluster, name, 2).await;
+            evict_session(cluster, &id).await;
+            unrelated_ids.push(id);
+        }
         let mut drained_ids = Vec::new();
         for index in 0..waiter_count {
             drained_ids.push(create_session(cluster, &format!("drained-{index}"), 1).await);
@@ -72,11 +76,15 @@ fn measure_unrelated_resume(waiter_count: usize, planted_bug: Option<&str>) -> D
             waiters.push(runtime.spawn(resume));
             world.sleep(SECOND / 20).await;
         }
-        world.sleep(2 * SECOND).await;
-        let (start_time, request) = (world.now(), ResumeSession::default());
-        let resume = runtime.timeout(10 * SECOND, client.resume_session(&unrelated_id, &request));
-        drop(resume.await.map(Result::unwrap));
-        latency = world.now() - start_time;
+        // At the first resume some clients are between two attempts. At the second all are waiting.
+        latency = Duration::ZERO;
+        for (id, delay) in unrelated_ids.iter().zip([2 * SECOND, 8 * SECOND]) {
+            world.sleep(delay).await;
+            let (start_time, request) = (world.now(), ResumeSession::default());
+            let resume = runtime.timeout(10 * SECOND, client.resume_session(id, &request));
+            drop(resume.await.map(Result::unwrap));
+            latency = latency.max(world.now() - start_time);
+        }
 
         // A refused request is repeated by its client, so none fails.
         cluster.store().set_blocked(machine, false);
