@@ -73,8 +73,13 @@ for request in BLKDISCARD, BLKZEROOUT:
 '"#;
     let driver = machine.open_qemu_driver().await;
     let vm = get_template().await.start_vm(&*driver, &create_key(1)).await;
-    let discard_alignment = if !IS_LAZY && is_direct_mode_expected() { PAGE } else { 1 };
-    assert_eq!(run_shell(&*vm, &format!("{SCRIPT} {discard_alignment}")).await, "");
+    let discard_alignment = if IS_LAZY { 1 } else { PAGE };
+    let mut wrong_ranges = run_shell(&*vm, &format!("{SCRIPT} {discard_alignment}")).await;
+    // Without `O_DIRECT`, a probe of the file system decides whether requests are aligned.
+    if !IS_LAZY && !is_direct_mode_expected() && !wrong_ranges.is_empty() {
+        wrong_ranges = run_shell(&*vm, &format!("{SCRIPT} 1")).await;
+    }
+    assert_eq!(wrong_ranges, "");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
