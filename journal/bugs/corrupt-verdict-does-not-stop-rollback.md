@@ -16,7 +16,7 @@ VM whose template was reported as damaged after the snapshot's last verification
 
 **Cost.** Such a rollback waits for one read of the whole snapshot, and gets 503 for as long as the coordinators reach no
 verdict, also if the former host never returns. A false report during the restore, such as a faulty host's read, fails the rollback
-with 503 unless it is refuted first. A rollback after a VM's exit is unchanged.
+with 503 unless it is refuted first ([its retry](faulty-host-blocks-rollback.md) succeeds). A rollback after a VM's exit is unchanged.
 
 **Rejected.** Delaying the activation until the verdict: the former VM stays frozen while the session is `resuming`, so a verification
 that never ends would block a session whose host has returned. Requesting a new verification for each waiting rollback: each request

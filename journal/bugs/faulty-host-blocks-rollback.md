@@ -9,7 +9,13 @@ rollbacks in a row got 503, although a healthy host completed the restore each t
 made the snapshot `suspect`, the healthy host's lazy restore ended before the verdict, and the activation abandoned it. The faulty
 host's `restore_failed` mark ended after three probes, sooner than the verification, so the retry began on that host again.
 
-**Open.** A resume that names a healthy `host` succeeds. A candidate fix records the host that completed the abandoned restore, and
-starts the next rollback there. It passes on the state machine, and is not yet verified on real processes.
+**Fix.** The abandonment records the host that completed the restore after another had failed it, in `rollback_retry_host`. The
+next rollback without a `host` starts there, if that host is healthy and has capacity. Only placement changes, and the check does not.
 
-**Test.** The case `data/faulty_host_blocks_rollback`, which is an expected failure.
+**Cost.** The first attempt still gets 503. A session record with version 4 fields grows by one optional host id.
+
+**Rejected.** Excluding the hosts that failed: with several faulty hosts, the list would have to grow across attempts, and needs
+a fallback when no other host is left.
+
+**Tests.** `retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore`, and the case
+`data/faulty_host_blocks_rollback`.

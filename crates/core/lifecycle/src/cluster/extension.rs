@@ -61,6 +61,9 @@ pub(super) struct Version4SessionFields {
     pub(super) last_rollback: Option<super::record_hint::Rollback>,
     /// Concerns the activated VM.
     pub(super) deferred_drain: Option<super::drain::DeferredDrain>,
+    /// The host that completed the restore of an abandoned rollback after others had failed it, until
+    /// the next VM starts.
+    pub(super) rollback_retry_host: Option<HostId>,
 }
 
 /// The fields of a host that format version 4 adds.

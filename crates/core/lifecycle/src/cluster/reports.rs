@@ -190,7 +190,11 @@ impl Transaction<'_> {
         // The damage may have been reported after the rollback began.
         if self.check_rollback_target(session).is_err() {
             let cause = "the saved snapshot may be damaged, so the rollback keeps the former VM";
-            self.abandon_starting_vm(session, cause);
+            let vm = self.abandon_starting_vm(session, cause);
+            // A retry on a host with corrupt reads would make the snapshot suspect again.
+            if let Some(vm) = vm.filter(|vm| !vm.refusing_hosts.is_empty()) {
+                session.extension_mut().version4.rollback_retry_host = Some(vm.placement.host);
+            }
             return;
         }
         let Some(starting) = session.starting.take() else { return };

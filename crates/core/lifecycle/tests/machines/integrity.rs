@@ -126,6 +126,32 @@ fn rollback_gives_up_a_vm_only_if_the_snapshot_is_intact_at_the_activation() {
 }
 
 #[test]
+fn retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore() {
+    use HostHealth::{Healthy, RestoreFailed};
+    for (health, pinned_host, expected_host) in
+        [(Healthy, None, "c"), (RestoreFailed, None, "b"), (Healthy, Some("b"), "b")]
+    {
+        let mut fixture = create_unreachable_session();
+        fixture.commit(create_rollback(2));
+        fixture.register_host("c");
+        fixture.report("b", create_restore_failure(RestoreFailureKind::DamagedRead));
+        fixture.report("c", VmEvent::Restored);
+        assert_eq!(fixture.get_session().rollback_count(), 0);
+        for (host, health) in [("b", Healthy), ("c", health)] {
+            fixture.report(host, VmEvent::Destroyed { was_found: true });
+            let incarnation = fixture.get_host(host).incarnation();
+            fixture.commit(Command::SetHostHealth { host: parse_name(host), incarnation, health });
+        }
+        fixture.commit(fixture.create_verdict(Intact));
+        let (epoch, host) = (Some(fixture.get_session().epoch()), pinned_host.map(parse_name));
+        let options = ResumeOptions { allow_rollback: true, epoch, host };
+        fixture.commit(Command::Resume(get_session_id(), options));
+        fixture.report(expected_host, VmEvent::Restored);
+        assert_eq!(fixture.get_session().rollback_count(), 1);
+    }
+}
+
+#[test]
 fn rollback_to_a_suspect_snapshot_proceeds_after_an_exit_and_before_version_4() {
     let mut exited = Fixture::with_saved_session();
     exited.report("a", VmEvent::Exited);

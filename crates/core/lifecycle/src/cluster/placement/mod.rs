@@ -13,7 +13,7 @@ pub(super) use self::index::{AvailableHosts, HostLoad, HostRing, TemplateHosts};
 use super::session::{Placement, StartingVm};
 use super::transaction::Transaction;
 use super::{Host, Refusal, Session, StartFailure};
-use crate::{Epoch, HostId, VmId};
+use crate::{Epoch, HostHealth, HostId, VmId};
 
 /// Number of VMs that one create or resume tries before it fails.
 const MAX_PLACEMENT_COUNT: u32 = 4;
@@ -33,7 +33,9 @@ impl Transaction<'_> {
             self.state.require_host(host)?;
         }
         let host = self
-            .choose_host(session, pinned_host.as_ref(), &[])
+            .take_rollback_retry_host(session)
+            .filter(|_| pinned_host.is_none() && rollback_epoch.is_some())
+            .or_else(|| self.choose_host(session, pinned_host.as_ref(), &[]))
             .ok_or_else(|| self.explain_missing_host(session))?;
         session.epoch = session.epoch.next();
         session.clear_moves();
@@ -79,6 +81,13 @@ impl Transaction<'_> {
         let message = format!("host {}: {cause}", vm.placement.host);
         session.start_failure = Some(Box::new(StartFailure { index: self.index(), message }));
         Some(vm)
+    }
+
+    /// Clears `rollback_retry_host`, and returns that host if it is healthy and can take the VM.
+    fn take_rollback_retry_host(&self, session: &mut Session) -> Option<&Host> {
+        let id = session.extension().version4.rollback_retry_host.clone()?;
+        session.extension_mut().version4.rollback_retry_host = None;
+        self.choose_host(session, Some(&id), &[]).filter(|host| host.health == HostHealth::Healthy)
     }
 
     fn explain_missing_host(&self, session: &Session) -> Refusal {
