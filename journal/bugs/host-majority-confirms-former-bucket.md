@@ -20,11 +20,12 @@ hosts show the move even if every other host is off. A store that `--accept-empt
 - Keeping every announced id: that of the mistaken restore would then refuse the right bucket.
 - Ignoring ids below the backup's: a restore takes the generation back, so the order says nothing across restores.
 
-**Cost.** One more call to each host with a lease, and about three GETs, in each confirmation. Each 256 hosts that do not answer add 2 s.
+**Cost.** One more call to each host with a lease, and about three GETs, in each confirmation.
 A restore into an outdated copy of the bucket waits until the operator writes the missing marker. The heartbeat reply and
 `log-position` have one more field.
 
 **Not covered.** No host with a lease has learned the later id and kept it: each was off since the move, or has lost its disk.
+See `uninformed-hosts-confirm-former-bucket.md`.
 
 **Tests.** `hosts_that_a_move_has_overlooked_do_not_confirm_the_former_bucket`, `written_marker_gives_up_the_bucket_that_the_hosts_know`,
 `restore_into_an_accepted_empty_store_needs_no_marker_that_the_hosts_know`; the case `operator/host_majority_confirms_former_bucket`.

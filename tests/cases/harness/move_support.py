@@ -31,6 +31,28 @@ def start_store_copy(cluster):
     return store
 
 
+def start_empty_store(cluster):
+    """Return a second store without objects, once it answers."""
+    store = Node(cluster.directory, "empty-store")
+    store.arguments = list(cluster.store.arguments)
+    store.set_flag("--listen", f"127.0.0.1:{store.port}")
+    store.set_flag("--data-dir", store.data_directory)
+    store.start_process()
+    assert wait_until(lambda: send_request(store.port, "GET", "/").status, 30), "the empty store does not answer"
+    return store
+
+
+def stop_nodes(nodes, signal_number=signal.SIGTERM):
+    for node in nodes:
+        node.stop_process(signal_number)
+
+
+def get_recovery_error(cluster):
+    """Return the end of the latest failure of a recovery step that a replica has logged."""
+    lines = [line for node in cluster.coordinators for line in node.log_path.read_text().splitlines()]
+    return max((it for it in lines if "recovery step failed" in it), default="")[-300:]
+
+
 def move_bucket(cluster, overlooked_names=()):
     """Stop all nodes, copy all objects, and start the nodes with the new store, except for overlooked_names."""
     for node in cluster.nodes[1:]:

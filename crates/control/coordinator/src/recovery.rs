@@ -59,6 +59,11 @@ pub(crate) enum RecoveryError {
          check the endpoint and bucket of each node, since the cluster may have moved after the backup"
     )]
     TrustedMarkerMissing { host: HostId, id: StoreId },
+    #[error(
+        "host {host} holds a lease, but has not reported which store id it knows; make it reachable \
+         from the replicas, or stop it"
+    )]
+    TrustedIdUnknown { host: HostId },
     #[error("the object store has not answered within {STORE_TIMEOUT:?}")]
     Timeout,
     #[error(transparent)]

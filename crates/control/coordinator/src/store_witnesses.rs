@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use axum::extract::State;
 use futures::StreamExt;
@@ -26,8 +25,6 @@ use crate::recovery::{RecoveryError, STORE_TIMEOUT, read_recovered_state, wait_f
 use crate::store_binding::BindingError;
 
 const MAX_CONCURRENT_HOST_CALLS: usize = 256;
-/// Limit on the wait for the trusted store id of a host that the majority does not include.
-const NON_WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Asks a replica for its store address, if that store has the challenge with this nonce.
 #[derive(Serialize, Deserialize)]
@@ -112,74 +109,68 @@ pub(crate) async fn check_host_witnesses(node: &Node) -> Result<(), RecoveryErro
     let Some(id) = state.get_unconfirmed_store_id() else { return Ok(()) };
     let has_lease = |state| !matches!(state, LeaseState::Expired | LeaseState::Lost);
     let hosts: Vec<_> = state.hosts().filter(|host| has_lease(host.lease().state)).collect();
-    let witnesses = find_host_witnesses(node, state, &hosts, id).await?;
-    let trusted_ids = collect_trusted_ids(node, state, &hosts, &witnesses).await?;
+    check_host_majority(node, state, &hosts, id).await?;
+    let trusted_ids = collect_trusted_ids(node, state, &hosts).await?;
     let check = check_trusted_markers(node, state, id, trusted_ids);
     node.runtime.timeout(STORE_TIMEOUT, check).await.map_err(|_| RecoveryError::Timeout)??;
     node.propose(Command::ConfirmStore(id)).await??;
     Ok(())
 }
 
-/// Returns a majority of `hosts` that find the marker of `id`.
-async fn find_host_witnesses(
+/// Fails unless a majority of `hosts` find the marker of `id`.
+async fn check_host_majority(
     node: &Node,
     state: &ClusterState,
     hosts: &[&Host],
     id: StoreId,
-) -> Result<BTreeSet<HostId>, RecoveryError> {
+) -> Result<(), RecoveryError> {
     let ask_host = async |host: &Host| {
         let request = FindStoreMarker { recipient: get_identity(state, host).ok()?, id };
         let client = node.create_host_client(host.id());
-        let has_marker = client.call_and_close(host.url(), &request, STORE_TIMEOUT).await.ok()?;
-        Some((host.id().clone(), has_marker))
+        client.call_and_close(host.url(), &request, STORE_TIMEOUT).await.ok()
     };
     let calls: Vec<_> = hosts.iter().copied().map(ask_host).collect();
-    let (host_count, mut witnesses, mut denial_count) = (calls.len(), BTreeSet::new(), 0);
+    let (host_count, mut witness_count, mut denial_count) = (calls.len(), 0, 0);
     let mut replies = futures::stream::iter(calls).buffer_unordered(MAX_CONCURRENT_HOST_CALLS);
     while let Some(reply) = replies.next().await {
         match reply {
-            Some((host, true)) => _ = witnesses.insert(host),
-            Some((_, false)) => denial_count += 1,
+            Some(true) => witness_count += 1,
+            Some(false) => denial_count += 1,
             None => {}
         }
-        if witnesses.len() * 2 > host_count {
-            return Ok(witnesses);
+        if witness_count * 2 > host_count {
+            return Ok(());
         }
     }
     Err(match (host_count, denial_count) {
         (0, _) => RecoveryError::NoHostWitness,
-        (_, 0) => RecoveryError::HostsUnconfirmed { witness_count: witnesses.len(), host_count },
+        (_, 0) => RecoveryError::HostsUnconfirmed { witness_count, host_count },
         _ => RecoveryError::HostsUseOtherStore { denial_count, host_count },
     })
 }
 
-/// Returns the trusted store ids of `hosts`, each with one host that has it. All `witnesses` must answer.
+/// Returns the trusted store ids of `hosts`, each with one host that has it. All must answer, because any
+/// one may be the only host that knows of a move. An id that `state` has replaced shows no later move.
 async fn collect_trusted_ids(
     node: &Node,
     state: &ClusterState,
     hosts: &[&Host],
-    witnesses: &BTreeSet<HostId>,
 ) -> Result<BTreeMap<StoreId, HostId>, RecoveryError> {
     let ask_host = async |host: &Host| {
-        let request = GetTrustedStoreId { recipient: get_identity(state, host).ok()? };
-        let timeout =
-            if witnesses.contains(host.id()) { STORE_TIMEOUT } else { NON_WITNESS_TIMEOUT };
+        let request = GetTrustedStoreId { recipient: get_identity(state, host)? };
         let client = node.create_host_client(host.id());
-        let id = client.call_and_close(host.url(), &request, timeout).await.ok()?;
-        Some((host.id().clone(), id))
+        match client.call_and_close(host.url(), &request, STORE_TIMEOUT).await {
+            Ok(id) => Ok(id.map(|id| (id, host.id().clone()))),
+            Err(_) => Err(RecoveryError::TrustedIdUnknown { host: host.id().clone() }),
+        }
     };
     let calls: Vec<_> = hosts.iter().copied().map(ask_host).collect();
-    let (mut trusted_ids, mut witness_count) = (BTreeMap::new(), 0);
+    let mut trusted_ids = BTreeMap::new();
     let mut replies = futures::stream::iter(calls).buffer_unordered(MAX_CONCURRENT_HOST_CALLS);
     while let Some(reply) = replies.next().await {
-        let Some((host, id)) = reply else { continue };
-        witness_count += usize::from(witnesses.contains(&host));
-        trusted_ids.extend(id.map(|id| (id, host)));
+        trusted_ids.extend(reply?.filter(|(id, _)| !state.is_store_id_replaced(*id)));
     }
-    match witness_count == witnesses.len() {
-        true => Ok(trusted_ids),
-        false => Err(RecoveryError::HostsUnconfirmed { witness_count, host_count: hosts.len() }),
-    }
+    Ok(trusted_ids)
 }
 
 /// Fails unless the store of `current_id` has the marker of each of `trusted_ids`. A move copies the earlier
@@ -203,7 +194,12 @@ async fn check_trusted_markers(
         return Err(RecoveryError::MarkerMissing);
     }
     // Only `accept_empty_store` binds a store without the backup's marker, and gives up what that lacks.
-    let is_accepted = state.get_backup_store_id().is_some_and(|id| !markers[&id]);
+    // A backup of a release without store ids has no marker, and no acceptance from before the restore.
+    let has_acceptance = |&replica_id: &u64| state.get_used_store_acceptance(replica_id).is_some();
+    let is_accepted = match state.get_backup_store_id() {
+        Some(id) => !markers[&id],
+        None => node.config.replica.peers.keys().any(has_acceptance),
+    };
     match trusted_ids.into_iter().find(|(id, _)| !markers[id]) {
         Some((id, host)) if !is_accepted => Err(RecoveryError::TrustedMarkerMissing { host, id }),
         _ => Ok(()),

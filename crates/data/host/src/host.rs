@@ -70,6 +70,9 @@ pub(crate) struct HostState {
     pub(crate) applied_index: LogIndex,
     /// The answer to a `GetTrustedStoreId`.
     pub(crate) trusted_store_id: Option<sandplane_lifecycle::StoreId>,
+    /// The trusted store ids of the other clusters in which this host has registered, the latest first.
+    pub(crate) foreign_store_ids:
+        Vec<(sandplane_lifecycle::ClusterId, sandplane_lifecycle::StoreId)>,
     pub(crate) vms: BTreeMap<(SessionId, VmId), Arc<VmSlot>>,
     pub(crate) foreign_vms: ForeignVms,
 }
@@ -119,6 +122,7 @@ impl Host {
             is_heartbeat_failing: false,
             applied_index: LogIndex::default(),
             trusted_store_id: None,
+            foreign_store_ids: Vec::new(),
             vms: BTreeMap::new(),
             foreign_vms: ForeignVms::new(),
         };

@@ -91,6 +91,8 @@ pub(super) struct Version4HostFields {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Version4ClusterFields {
     pub(super) store_id: Option<super::StoreId>,
+    /// The earlier values of `store_id`. Each move, restore and accepted store adds one.
+    pub(super) replaced_store_ids: imbl::OrdSet<super::StoreId>,
     /// The address at which each replica has reached the store of `store_id`.
     pub(super) store_addresses: imbl::OrdMap<u64, String>,
     /// The `store_id` of the backup that was restored last.

@@ -71,6 +71,11 @@ impl ClusterState {
         self.version4.backup_store_id
     }
 
+    /// Returns whether a binding in the history of this state has replaced `id`.
+    pub fn is_store_id_replaced(&self, id: StoreId) -> bool {
+        self.version4.replaced_store_ids.contains(&id)
+    }
+
     /// Returns whether the id is still that of a restored backup. The lost cluster may have replaced
     /// it, so that several stores hold its marker.
     pub fn is_store_id_from_backup(&self) -> bool {
@@ -102,7 +107,7 @@ impl ClusterState {
             if id != StoreId::replace(self.store_id(), id.nonce) {
                 return Err(Refusal::StaleObservation);
             }
-            self.version4.store_id = Some(id);
+            self.version4.replaced_store_ids.extend(self.version4.store_id.replace(id));
             self.version4.store_addresses.clear();
             self.version4.is_store_unconfirmed |= self.recovery_phase.is_some();
             // The steps of a recovery so far may have used another store.

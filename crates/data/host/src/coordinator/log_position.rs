@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sandplane_lifecycle::StoreId;
+use sandplane_lifecycle::{ClusterId, StoreId};
 use sandplane_protocol::node::{HostIdentity, LogPosition};
 use sandplane_protocol::rpc::{decode_message, encode_message};
 use sandplane_runtime::{Disk, File};
@@ -23,8 +23,23 @@ const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(250);
 /// A disk that stalls must not delay the registration.
 pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The position, and the trusted store id of its cluster.
-pub(crate) type PositionRecord = (LogPosition, Option<StoreId>);
+/// Limit on the other clusters in a record, which must fit in `FILE_BYTES`.
+const MAX_OTHER_CLUSTERS: usize = 3;
+
+/// The position, and the trusted store id of each recent cluster, the latest first. Replicas that start empty
+/// without a backup form another cluster, and the restore that follows still needs the earlier id.
+pub(crate) type PositionRecord = (LogPosition, Vec<(ClusterId, StoreId)>);
+
+/// Returns the trusted store id of `cluster` in `record`, and those of the latest other clusters.
+pub(crate) fn split_trusted_ids(
+    record: Option<PositionRecord>,
+    cluster: &ClusterId,
+) -> (Option<StoreId>, Vec<(ClusterId, StoreId)>) {
+    let mut ids = record.map(|(_, ids)| ids).unwrap_or_default();
+    let own_id = ids.iter().position(|(it, _)| it == cluster).map(|index| ids.remove(index).1);
+    ids.truncate(MAX_OTHER_CLUSTERS);
+    (own_id, ids)
+}
 
 /// Returns `None` if the file is missing, unreadable or damaged.
 pub(crate) async fn read_log_position(disk: &dyn Disk) -> Option<PositionRecord> {
@@ -51,8 +66,10 @@ pub(crate) async fn write_log_positions(host: Arc<Host>, disk: Arc<dyn Disk>) {
         host.assignment_signal.notified().await;
         let position = {
             let state = host.state.lock();
+            let own_id = state.trusted_store_id.map(|id| (identity.cluster.clone(), id));
+            let ids = own_id.into_iter().chain(state.foreign_store_ids.clone()).collect();
             let (identity, applied_index) = (HostIdentity::clone(identity), state.applied_index);
-            (LogPosition { identity, applied_index }, state.trusted_store_id)
+            (LogPosition { identity, applied_index }, ids)
         };
         let write = async {
             let open_file = match file.take() {

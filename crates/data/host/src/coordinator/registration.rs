@@ -12,7 +12,7 @@ use sandplane_testpoint::is_bug_planted;
 use sandplane_vm::{VmDriver, VmLookup};
 
 use crate::coordinator::link::register_incarnation;
-use crate::coordinator::log_position::PositionRecord;
+use crate::coordinator::log_position::{PositionRecord, split_trusted_ids};
 use crate::health::HealthMonitor;
 use crate::host::Host;
 use crate::{AgentError, HostConfig};
@@ -64,8 +64,9 @@ pub(crate) async fn register_host(
     );
     let host = Host::new(config, runtime, driver, engine, &registration, health_monitor);
     host.state.lock().foreign_vms = foreign_vms.into_iter().map(|key| (key, None)).collect();
-    host.state.lock().trusted_store_id = position_record
-        .and_then(|(position, id)| id.filter(|_| position.identity.cluster == identity.cluster));
+    let (own_store_id, foreign_store_ids) = split_trusted_ids(position_record, &identity.cluster);
+    host.state.lock().trusted_store_id = own_store_id;
+    host.state.lock().foreign_store_ids = foreign_store_ids;
     host.load_vms(own_vms, registration.update);
     drop(cache_pin);
     Ok(host)

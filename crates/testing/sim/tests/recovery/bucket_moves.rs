@@ -6,9 +6,11 @@ use bytes::Bytes;
 use sandplane_lifecycle::{ClusterState, HostHealth, SessionState, StoreId};
 use sandplane_protocol::api::CreateSession;
 use sandplane_protocol::host_stream::HostStream;
+use sandplane_protocol::node::{FindStoreMarker, GetTrustedStoreId};
+use sandplane_protocol::rpc::Rpc;
 use sandplane_protocol::stream::StreamProtocol;
 use sandplane_runtime_sim::MessageAction;
-use sandplane_sim::{ClusterConfig, Node};
+use sandplane_sim::{ClusterConfig, ClusterSimulation, Node, RunOptions};
 
 use crate::backups::{copy_store, store_snapshot_after_copy};
 use crate::support::{Script, assert_result, run_script_with_config};
@@ -179,6 +181,83 @@ fn restore_into_an_accepted_empty_store_needs_no_marker_that_the_hosts_know() {
         cluster.read_committed_state(|it| (it.recovery_phase(), it.get_unconfirmed_store_id()))
     };
     assert_result(None, get_recovery_phase, (None, None));
+}
+
+#[test]
+fn restore_of_a_backup_without_a_store_id_ends_in_an_accepted_empty_store() {
+    let simulation = ClusterSimulation::new(0, ClusterConfig::default(), &RunOptions::default());
+    let mut result = None;
+    simulation.unwrap().run_past_violations(async |cluster| {
+        let (store, client) = (cluster.store(), cluster.create_client(cluster.client_runtime()));
+        let set_blocked = |is_blocked| {
+            cluster
+                .list_replicas()
+                .for_each(|it| store.set_blocked(cluster.get_machine(it), is_blocked))
+        };
+        let has_store_id = async || {
+            cluster.world().sleep(SETTLE_TIME).await;
+            cluster.read_committed_state(ClusterState::store_id).is_some()
+        };
+        set_blocked(true);
+        assert!(!has_store_id().await);
+        let backup = client.export_backup().await.unwrap();
+        set_blocked(false);
+        assert!(has_store_id().await);
+        store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
+        cluster.restore_backup(backup);
+        assert!(!has_store_id().await);
+        cluster.restart_with_store_acceptance(Node::Replica(1), Some("true"));
+        assert!(has_store_id().await);
+        result = Some(
+            cluster.read_committed_state(|it| (it.recovery_phase(), it.get_unconfirmed_store_id())),
+        );
+    });
+    assert_eq!(result, Some((None, None)));
+}
+
+#[test]
+fn host_that_was_off_since_before_an_accepted_store_confirms_a_restore() {
+    let get_unconfirmed_id = async |script: &Script| {
+        let (cluster, store, host) = (&script.cluster, script.cluster.store(), Node::Host(1));
+        let first_id = get_settled_store_id(script).await;
+        cluster.kill_node(host);
+        store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
+        cluster.restart_with_store_acceptance(Node::Replica(1), Some("true"));
+        assert_ne!(get_settled_store_id(script).await, first_id);
+        cluster.restore_backup(script.client.export_backup().await.unwrap());
+        cluster.kill_node(Node::Host(2));
+        cluster.start_node(host);
+        get_settled_store_id(script).await;
+        // A delete repeats a confirmation that the recovery has deferred.
+        script.client.delete_session(&script.id, None).await.ok();
+        cluster.read_committed_state(ClusterState::get_unconfirmed_store_id)
+    };
+    assert_result(None, get_unconfirmed_id, None);
+}
+
+#[test]
+fn restore_waits_for_the_trusted_store_id_of_each_host_with_a_lease() {
+    let list_confirmations = async |script: &Script| {
+        let (cluster, network) = (&script.cluster, script.cluster.world().network());
+        get_settled_store_id(script).await;
+        let name = cluster.get_machine(Node::Host(1)).name().to_owned();
+        network.set_filter(move |message| {
+            let is_dropped =
+                message.path == GetTrustedStoreId::PATH || message.path == FindStoreMarker::PATH;
+            (is_dropped && message.destination.name() == name).then_some(MessageAction::Drop)
+        });
+        cluster.restore_backup(script.client.export_backup().await.unwrap());
+        let is_confirmed = async || {
+            get_settled_store_id(script).await;
+            cluster.read_committed_state(|state| state.get_unconfirmed_store_id().is_none())
+        };
+        let with_lease = is_confirmed().await;
+        cluster.kill_node(Node::Host(1));
+        [with_lease, is_confirmed().await]
+    };
+    let config = ClusterConfig { host_count: 3, ..ClusterConfig::default() };
+    let results = run_script_with_config(None, config, list_confirmations);
+    assert!(results.iter().all(|&it| it == [false, true]), "{results:?}");
 }
 
 #[test]
