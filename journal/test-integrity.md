@@ -110,7 +110,7 @@ Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fb
 | 25a51a7a | `discard_zeroes_exactly_its_sectors` expects that an eager guest's discard zeroes only its whole pages | As exact, for a weaker behavior; judged by a tester that wrote none of it. It still compares every byte, with the same ranges. The lazy variant and BLKZEROOUT are unchanged. Two of the five eager discards must now change nothing, and no document promises zeros after a discard. Until 8a62ccdd the expectation was wrong if `TMPDIR` was on overlayfs or Btrfs: it depended on `is_direct_mode_expected`, but the synchronous mode aligns too. There the test's guest script reported three ranges for a correct product, in one run on each. |
 | 5bf075b0 | The steps of `store_that_has_only_the_marker_of_a_release_is_not_adopted` moved into a function, which a new test calls with two hosts | Stricter; judged by reading, by a tester that wrote none of it. The former test keeps its stage, its host count and its assertions. The new one requires again that two hosts become ready and that the refusal holds beside them, which 65a1daa8 had dropped. Neither shows that a host registers while another host of the same cluster is refused. |
 | 668f3930 | `resumes_that_wait_for_a_drain_delay_no_other_resume` measures a second resume 8 s after the first, and returns the longer time | Stricter on the product; judged by reading, by a tester that wrote none of it. The seed, the waiter counts, the first delay and both bounds are the same, and now two resumes must take under 0.2 s. Its check of the planted bug is easier to meet, after a failed run: either resume may exceed 1 s. That check still shows that the test detects the bug, because the product's bound applies to the same maximum. The setup has one more session, so the schedule differs from the former one. The author's 30 seeds were not repeated. |
-| 8a62ccdd | Outside ext4 and XFS, the eager `discard_zeroes_exactly_its_sectors` accepts discards that are all aligned to pages, or all exact | As strict on ext4 and XFS, and for the lazy variant and BLKZEROOUT; judged by reading, by a tester that wrote none of it. Elsewhere it corrects the expectation of 25a51a7a, and one run must still match in every byte. **There it is looser than necessary:** it does not determine the write mode, so a synchronous mode without alignment passes, and the second run discards every mismatch of the first. No test in CI then covers that mode's alignment: `eager_guest_leaves_no_dirty_page_after_zeroing_part_of_one` skips those file systems, and `disk/partial_page_zeroing_is_lost` is not in `required.txt`. |
+| 8a62ccdd | Outside ext4 and XFS, the eager `discard_zeroes_exactly_its_sectors` accepts discards that are all aligned to pages, or all exact | As strict on ext4 and XFS, and for the lazy variant and BLKZEROOUT; judged by reading, by a tester that wrote none of it. Elsewhere it corrects the expectation of 25a51a7a, and one run must still match in every byte. **There it is looser than necessary:** it does not determine the write mode, so a synchronous mode without alignment passes, and the second run discards every mismatch of the first. `eager_guest_leaves_no_dirty_page_after_zeroing_part_of_one` skips those file systems, so CI now requires `disk/partial_page_zeroing_is_lost`, on Btrfs, as the tester proposed. |
 | All others | New tests and variants, or no test | No existing check changed |
 
 ### Runs of this review

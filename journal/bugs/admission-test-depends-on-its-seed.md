@@ -8,4 +8,4 @@ Found by a full run of the tests, after changes that touched no admission code.
 **Cause.** The test measured 2 s after the waiting resumes had begun. By then only some had reached their long wait, so a permit was usually free.
 
 **Fix.** The test keeps that measurement, and adds one 8 s later. Both have the former bound, and the seed is unchanged. A loop over 30 seeds
-showed no failure. No independent review of this change is recorded.
+showed no failure. [Its review](../test-integrity.md) found it stricter on the product.

@@ -286,8 +286,10 @@ impl Machine {
         // which a migration does not do.
         self.quit_if_halted().await?;
         self.drain_output().await?;
-        let (mut socket, mut stream) = (self.start_migration("migrate").await?, Vec::new());
-        tokio::try_join!(self.wait_for_save(), socket.read_to_end(&mut stream))?;
+        let (mut socket, uri) = self.create_migration_socket().await?;
+        let mut stream = Vec::new();
+        // QEMU writes the stream under its global lock, so a full socket can block the reply to `migrate`.
+        tokio::try_join!(self.run_migration(uri), socket.read_to_end(&mut stream))?;
         match has_pending_output(&stream)? {
             true => Err(io::Error::other("QEMU has saved a port with pending output")),
             false => Ok(stream.into()),
@@ -309,7 +311,8 @@ impl Machine {
         }
     }
 
-    async fn wait_for_save(&mut self) -> io::Result<()> {
+    async fn run_migration(&mut self, uri: &str) -> io::Result<()> {
+        self.execute("migrate", json!({ "uri": uri })).await?;
         loop {
             let migration = self.execute("query-migrate", json!({})).await?;
             match migration["status"].as_str() {
@@ -328,18 +331,18 @@ impl Machine {
 
     /// Loads the result of [`Self::save_state`]. QEMU exits if it is invalid.
     pub(crate) async fn load_state(&mut self, stream: &[u8]) -> io::Result<()> {
-        let mut socket = self.start_migration("migrate-incoming").await?;
+        let (mut socket, uri) = self.create_migration_socket().await?;
+        self.execute("migrate-incoming", json!({ "uri": uri })).await?;
         // QEMU closes the socket before the stream's trailing description, and reports any failure.
         let send_stream = async move { socket.write_all(stream).await.ok() };
         tokio::join!(send_stream, self.wait_for_status_other_than("inmigrate")).1
     }
 
-    /// Returns the migration's socket. From version 11, QEMU accepts no file as a descriptor.
-    async fn start_migration(&mut self, command: &str) -> io::Result<UnixStream> {
+    /// Returns a socket, and the URI of its other end. From version 11, QEMU accepts no file as a descriptor.
+    async fn create_migration_socket(&mut self) -> io::Result<(UnixStream, &'static str)> {
         let (socket, qemu_end) = create_socket_pair()?;
         let result = self.qmp.send_migration_socket(qemu_end.as_fd()).await;
-        let uri = self.add_diagnostics(result).await?;
-        self.execute(command, json!({ "uri": uri })).await.map(|_| socket)
+        Ok((socket, self.add_diagnostics(result).await?))
     }
 
     async fn wait_for_status_other_than(&mut self, status: &str) -> io::Result<()> {
