@@ -153,6 +153,28 @@ pub(crate) async fn run_recovery(node: &Node, engine: &SnapshotEngine) {
             tracing::info!("recovery finished; every recovered session requires a rollback");
         }
     }
+    confirm_store_for_adopted_vms(node).await;
+}
+
+/// Repeats a confirmation that the recovery has deferred, while the snapshot of an adopted VM waits for it.
+///
+/// No client waits, so it is not tried while a host is `Expired`: that host may be about to start, and
+/// be the only one that knows of a move.
+async fn confirm_store_for_adopted_vms(node: &Node) {
+    let is_due = |state: &ClusterState| {
+        state.hosts().any(|host| host.vm_count() > 0)
+            && state.hosts().all(|host| host.lease().state != LeaseState::Expired)
+    };
+    let mut backoff = Backoff::new(POLL_INTERVAL, MAX_RETRY_DELAY);
+    while node.read(ClusterState::get_unconfirmed_store_id).is_some() {
+        if node.read(is_due)
+            && let Err(error) = check_host_witnesses(node).await
+        {
+            tracing::warn!(%error, "the object store is unconfirmed, so adopted VMs are kept; retrying");
+            backoff.wait(&node.runtime).await;
+        }
+        node.runtime.sleep(POLL_INTERVAL).await;
+    }
 }
 
 async fn finish_phase(
@@ -173,7 +195,7 @@ async fn finish_phase(
         }
         RecoveryPhase::Reconciling { .. } => {
             match check_host_witnesses(node).await {
-                // The first create, delete or rollback repeats the check.
+                // The first create, delete, rollback or adopted VM repeats the check.
                 Err(RecoveryError::NoHostWitness) => {}
                 result => result?,
             }

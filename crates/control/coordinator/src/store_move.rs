@@ -39,16 +39,20 @@ pub(crate) fn get_announced_store_id(node: &Node, state: &ClusterState) -> Optio
 }
 
 /// Drops the reports of snapshots that may be in a former store or a copy. `sender` repeats them, and
-/// they count once its `store` has the current marker and is known to be no copy.
+/// they count once its `store` has the current marker and is known to be no copy. After a restore the
+/// hosts must also have confirmed the store, because a recorded snapshot retires an adopted VM.
 pub(crate) fn remove_foreign_snapshots(
     node: &Arc<Node>,
     sender: &HostIdentity,
     reports: &mut Vec<VmReport>,
     store: Option<ConfirmedStore>,
 ) {
-    let Some(store) = store else { return };
-    let store_id = node.read(|state| get_announced_store_id(node, state));
-    if (store_id.is_none_or(|id| id > store.id) || !check_host_store(node, sender, &store))
+    let is_foreign = |store: ConfirmedStore| {
+        let store_id = node.read(|state| get_announced_store_id(node, state));
+        store_id.is_none_or(|id| id > store.id) || !check_host_store(node, sender, &store)
+    };
+    if (store.is_some_and(is_foreign)
+        || node.read(ClusterState::get_unconfirmed_store_id).is_some())
         && !is_bug_planted("r15_former_store_snapshot_is_recorded")
     {
         reports.retain(|report| !matches!(report.event, VmEvent::SnapshotStored(_)));

@@ -88,6 +88,49 @@ fn recovery_from_the_former_bucket_without_hosts_allows_no_rollback_and_can_be_r
 }
 
 #[test]
+fn surviving_vm_outlives_a_restore_with_the_former_bucket() {
+    let read_recovered_value = async |script: &Script| {
+        let (cluster, hosts) = (&script.cluster, [Node::Host(1), Node::Host(2)]);
+        script.create_idle_session(1).await;
+        let backup = script.client.export_backup().await.unwrap();
+        move_bucket(script).await;
+        script.write_value(2).await;
+        for is_new_store in [false, true] {
+            cluster.list_servers().for_each(|node| cluster.kill_node(node));
+            cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, is_new_store));
+            cluster.restore_backup(backup.clone());
+            get_settled_store_id(script).await;
+            hosts.iter().for_each(|&host| cluster.start_node(host));
+            get_settled_store_id(script).await;
+        }
+        script.accept_rollback().await.unwrap();
+        script.read_value().await
+    };
+    assert_result(None, read_recovered_value, 2);
+}
+
+#[test]
+fn surviving_vm_is_saved_without_a_client_once_no_host_is_expired() {
+    let list_session_states = async |script: &Script| {
+        let cluster = &script.cluster;
+        script.create_idle_session(1).await;
+        let backup = script.client.export_backup().await.unwrap();
+        script.resume_on_host(1).await.unwrap();
+        script.write_value(2).await;
+        cluster.list_servers().for_each(|node| cluster.kill_node(node));
+        cluster.restore_backup(backup);
+        script.wait_for_state(|state| state.recovery_phase().is_none()).await;
+        let start_host = async |number| {
+            cluster.start_node(Node::Host(number));
+            cluster.world().sleep(Duration::from_secs(10)).await;
+            script.get_session().await.state
+        };
+        [start_host(1).await, start_host(2).await]
+    };
+    assert_result(None, list_session_states, [SessionState::Evicting, SessionState::Idle]);
+}
+
+#[test]
 fn recovery_from_the_former_bucket_allows_no_rollback_unless_most_hosts_confirm_it() {
     for is_tie in [false, true] {
         let is_rollback_required = async |script: &Script| {
