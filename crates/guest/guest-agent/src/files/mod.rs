@@ -147,12 +147,16 @@ fn make_directory(
     create_entry_response(accounts, &path)
 }
 
+/// Returns whether `text` can name only a directory. Resolving it drops that suffix.
+fn has_directory_suffix(text: &str) -> bool {
+    text.ends_with('/') || text.ends_with("/.")
+}
+
 /// Resolves the path of an entry that a call removes or replaces. A `text` that ends in `/` or `/.`
-/// selects only a directory.
+/// selects only a directory, and no link to one, because the call would change the link itself.
 fn resolve_changed_path(account: &Account, text: &str) -> Result<PathBuf, AgentError> {
     let path = account.resolve_path(text);
-    if (text.ends_with('/') || text.ends_with("/.")) && path.metadata().is_ok_and(|it| !it.is_dir())
-    {
+    if has_directory_suffix(text) && path.symlink_metadata().is_ok_and(|it| !it.is_dir()) {
         return Err(reject_argument(format_args!("{text} is not a directory")));
     }
     Ok(path)
@@ -167,7 +171,13 @@ fn move_entry(
         resolve_changed_path(account, &request.source)?,
         resolve_changed_path(account, &request.destination)?,
     );
-    source.symlink_metadata().with_path("move", &source)?;
+    let is_directory = source.symlink_metadata().with_path("move", &source)?.is_dir();
+    if !is_directory && has_directory_suffix(&request.destination) {
+        return Err(reject_argument(format_args!(
+            "the destination {} names a directory, but {} is not one",
+            request.destination, request.source
+        )));
+    }
     let source = canonicalize_parent(&source);
     let ancestor = destination.ancestors().skip(1).find_map(|it| it.canonicalize().ok());
     if ancestor.is_some_and(|it| it.starts_with(&source)) {

@@ -21,7 +21,7 @@ use super::durability::sync_directory;
 use super::entry::get_file_name;
 use super::multipart::ParserDemand;
 use super::staging::StagedFile;
-use super::{create_parent_directories, resolve_changed_path, run_blocking};
+use super::{create_parent_directories, has_directory_suffix, run_blocking};
 use crate::Agent;
 use crate::account::Account;
 use crate::error::{AgentError, Code, IoContext, reject_argument};
@@ -132,7 +132,10 @@ async fn write_file(
     chunks: impl Stream<Item = Result<Bytes, impl Display>>,
     directories: &mut BTreeSet<PathBuf>,
 ) -> Result<Value, AgentError> {
-    let path = resolve_changed_path(account, path)?;
+    if has_directory_suffix(path) {
+        return Err(reject_argument(format_args!("cannot write {path}: it names a directory")));
+    }
+    let path = account.resolve_path(path);
     let (owner, target, directory) = (account.clone(), path.clone(), agent.state_directory.clone());
     let staged = run_blocking(move || {
         create_parent_directories(&owner, &target)?;

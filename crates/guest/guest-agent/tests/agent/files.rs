@@ -164,6 +164,37 @@ async fn path_of_a_directory_does_not_select_a_regular_file() {
 }
 
 #[tokio::test]
+async fn path_of_a_directory_selects_no_link_and_creates_no_file() {
+    let agent = TestAgent::new();
+    std::fs::write(agent.home.join("file"), "file").unwrap();
+    std::fs::create_dir(agent.home.join("directory")).unwrap();
+    for (link, target) in [("link", "directory"), ("dangling", "missing")] {
+        std::os::unix::fs::symlink(target, agent.home.join(link)).unwrap();
+    }
+    let move_entry = async |source: &str, destination: &str| {
+        let request = json!({ "source": source, "destination": destination });
+        agent.call_method("filesystem.Filesystem/Move", request).await
+    };
+    for path in ["link/", "link/.", "dangling/", "missing/", "missing/.", "missing/child/"] {
+        for source in ["file", "link"] {
+            assert_eq!(move_entry(source, path).await["code"], "invalid_argument", "{path}");
+        }
+        let upload = Request::post(format!("/files?path={path}"));
+        assert_eq!(agent.send_request(upload, "").await.0, 400, "{path}");
+    }
+    for path in ["link/", "link/.", "dangling/"] {
+        assert_eq!(call_with_path(&agent, "Remove", path).await["code"], "invalid_argument");
+        assert_eq!(move_entry(path, "missing").await["code"], "invalid_argument", "{path}");
+    }
+    assert!(agent.home.join("link").is_symlink() && !agent.home.join("missing").exists());
+    assert_eq!(move_entry("directory/", "moved/").await["entry"]["name"], "moved");
+    for path in ["moved/", "missing/"] {
+        assert_eq!(call_with_path(&agent, "Remove", path).await, json!({}));
+    }
+    assert!(!agent.home.join("moved").exists());
+}
+
+#[tokio::test]
 async fn move_through_its_source_reports_what_it_applied() {
     let agent = TestAgent::new();
     std::fs::create_dir(agent.home.join("a")).unwrap();
