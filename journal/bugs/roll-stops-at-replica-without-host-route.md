@@ -14,9 +14,10 @@ reported a transport error as the host's problem. That is a 200, so the client k
 fix, answered the replica with a gateway's 502, which stopped 2 of 12 rolls. A connection that was held open also gave a false problem.
 
 **The second fix went too far.** It asked the others after every error. A third such model rotated the node token on two replicas, and the third's
-success with the old token overrode the host's refusal of the new one (`operator/verification_ignores_refused_token`). A refusal of the host is now final.
-A fourth showed the same through a relay, after one broken connection (`operator/broken_connection_hides_refused_token`). A relayed refusal is final too, and a
-relayed success waits up to 1 s for one. A refusal that takes longer is missed, as is one that no replica with the new token can receive.
+success with the old token overrode the host's refusal of the new one (`operator/verification_ignores_refused_token`). The third fix made a refusal of the host final.
+A fourth showed the same through a relay, after one broken connection (`operator/broken_connection_hides_refused_token`). A relayed refusal became final too, and a
+relayed success waited up to 1 s for one. That missed a refusal that took longer, and one that no replica with the new token could receive.
+[All replicas now send the same token](relayed-success-hides-local-refusal.md), which replaces both rules.
 
 **Cost.** One new request between replicas. If the host is unreachable and a replica is silent, the answer takes up to
 28 s, and a host on a slow store writes its test object three times. A roll no longer stops at a host that only some replicas can reach.
