@@ -11,8 +11,9 @@ upload to `missing/` created a regular file, and the removal of `link/.` removed
 before it creates any parent directory.
 
 **Rejected.** Following the link in the call: a removal of `link/` would delete the target's contents. Moving the file into the directory,
-as `mv` does: the call has the semantics of rename(2), which refuses this.
+as `mv` does: the call has the semantics of rename(2), which refuses this. A first version also refused the removal of `link/`, which
+`multipart_upload_is_listed_to_the_requested_depth_without_following_links` requires to remove the link. It still does.
 
-**Cost.** A client that removes or moves a link must name it without the final `/`.
+**Cost.** A client that moves a link must name it without the final `/`.
 
 **Tests.** `path_of_a_directory_selects_no_link_and_creates_no_file` and `e2b/rename_replaces_directory_link`.

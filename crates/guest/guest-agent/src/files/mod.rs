@@ -215,7 +215,11 @@ fn remove_entry(
     if request.path.is_empty() {
         return Err(reject_argument("the path to remove is empty"));
     }
-    let path = resolve_changed_path(account, &request.path)?;
+    let path = match account.resolve_path(&request.path) {
+        // The removal of `link/` removes a link to a directory, but `link/.` names its target.
+        path if path.is_dir() && !request.path.trim_end_matches('/').ends_with("/.") => path,
+        _ => resolve_changed_path(account, &request.path)?,
+    };
     // Removing the entries of such a directory would also remove a component of its path.
     if path.ends_with("..") {
         return Err(reject_argument(format_args!(

@@ -182,7 +182,8 @@ async fn path_of_a_directory_selects_no_link_and_creates_no_file() {
         let upload = Request::post(format!("/files?path={path}"));
         assert_eq!(agent.send_request(upload, "").await.0, 400, "{path}");
     }
-    for path in ["link/", "link/.", "dangling/"] {
+    assert_eq!(move_entry("link/", "missing").await["code"], "invalid_argument");
+    for path in ["link/.", "link/./", "dangling/"] {
         assert_eq!(call_with_path(&agent, "Remove", path).await["code"], "invalid_argument");
         assert_eq!(move_entry(path, "missing").await["code"], "invalid_argument", "{path}");
     }
