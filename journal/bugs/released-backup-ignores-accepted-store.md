@@ -11,7 +11,7 @@ empty bucket stayed in `Reconciling` despite the flag, because the hosts knew an
 
 **Rejected.** Skipping the check for every such backup: the cluster can have moved after the upgrade.
 
-**Cost.** With such a backup the flag skips the check even if the store was bound without it, and must stay set until the confirmation.
+**Cost.** The flag skipped the check even if the store was bound without it. `used-acceptance-confirms-former-bucket.md` replaces this fix.
 
 **Tests.** `restore_of_a_backup_without_a_store_id_ends_in_an_accepted_empty_store`; the case
 `operator/released_backup_ignores_accepted_store`, which needs the released binary.

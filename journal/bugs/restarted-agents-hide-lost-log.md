@@ -7,7 +7,7 @@ its older snapshot. Its new VM got the id of the lost one, so even a restore cou
 
 **Cause.** The only evidence of lost commands was the applied index in each agent's memory.
 
-**Fix.** An agent writes its identity and applied index to `log-position` in its cache directory, and its successor
+**Fix.** An agent writes its identity and applied index to `log-position` in its data directory, and its successor
 registers with them. The replica compares them with a linearizable state before it commits the new incarnation. The
 leader also lists the store after such a restart; see `lost-log-serves-stale-snapshot.md`.
 

@@ -61,7 +61,7 @@ pub(crate) enum RecoveryError {
     TrustedMarkerMissing { host: HostId, id: StoreId },
     #[error(
         "host {host} holds a lease, but has not reported which store id it knows; make it reachable \
-         from the replicas, or stop it"
+         from the replicas, repair its disk, or stop it"
     )]
     TrustedIdUnknown { host: HostId },
     #[error("the object store has not answered within {STORE_TIMEOUT:?}")]

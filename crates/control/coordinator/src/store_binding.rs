@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use sandplane_lifecycle::{ClusterState, Command, SnapshotOrigin, StoreId};
+use sandplane_lifecycle::{BindingBasis, ClusterState, Command, SnapshotOrigin, StoreId};
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::StoreError;
 use sandplane_snapshot::{SnapshotEngine, StallError};
@@ -156,6 +156,7 @@ async fn ensure_store_binding(
     }
     let has_marker = has_marker(state.store_id()).await?;
     *has_had_marker |= has_marker;
+    let mut basis = BindingBasis::Marker;
     if !has_marker {
         end_move_check();
         if let Some(id) = state.store_id().filter(|_| is_bug_planted("r15_replica_marks_its_store"))
@@ -163,16 +164,21 @@ async fn ensure_store_binding(
             return Ok(engine.write_cluster_marker(id).await?);
         }
         let is_used = *has_had_marker || is_acceptance_recorded(&state);
-        match (check_store_contents(&state, engine).await, config.accept_empty_store.clone()) {
-            (Err(BindingError::Missing(_) | BindingError::FormerStore), Some(_)) if !is_used => {}
-            (Err(BindingError::Missing(missing)), Some(label)) => {
-                return Err(BindingError::AcceptanceUsed { missing, label });
-            }
-            (result, _) => result?,
-        }
+        basis =
+            match (check_store_contents(&state, engine).await, config.accept_empty_store.clone()) {
+                (Err(BindingError::Missing(_) | BindingError::FormerStore), Some(_))
+                    if !is_used =>
+                {
+                    BindingBasis::Acceptance
+                }
+                (Err(BindingError::Missing(missing)), Some(label)) => {
+                    return Err(BindingError::AcceptanceUsed { missing, label });
+                }
+                (result, _) => result.map(|()| BindingBasis::Contents)?,
+            };
     }
     if !has_marker || !is_bound(&state) {
-        bind_store(node, engine, &state, has_marker).await?;
+        bind_store(node, engine, &state, basis).await?;
         *has_had_marker = true;
     }
     end_move_check();
@@ -183,18 +189,18 @@ async fn ensure_store_binding(
 }
 
 /// Commits that this replica's store is the cluster's. It keeps the id of `state` only if the store
-/// `has_marker` of that, and no other store can have it.
+/// has the marker of that, and no other store can have it.
 async fn bind_store(
     node: &Node,
     engine: &SnapshotEngine,
     state: &ClusterState,
-    has_marker: bool,
+    basis: BindingBasis,
 ) -> Result<(), BindingError> {
     // One replica with a wrong setting must not move the cluster, even with `accept_empty_store`.
     let addresses = find_replica_witnesses(node, engine).await?;
     let is_move = addresses.iter().any(|(&id, address)| is_address_changed(state, id, address))
         && !is_bug_planted("r15_move_keeps_store_id");
-    let is_unique = has_marker && !is_move && !state.is_store_id_from_backup();
+    let is_unique = basis == BindingBasis::Marker && !is_move && !state.is_store_id_from_backup();
     let id = match state.store_id().filter(|_| is_unique) {
         Some(id) => id,
         None => {
@@ -204,7 +210,7 @@ async fn bind_store(
             id
         }
     };
-    node.propose(Command::BindStore(id, addresses)).await?.map_err(|_| {
+    node.propose(Command::BindStore(id, addresses, basis)).await?.map_err(|_| {
         ErrorCode::Unavailable.with_message("another replica has replaced the store id first")
     })?;
     if !is_unique {

@@ -160,7 +160,9 @@ async fn collect_trusted_ids(
         let request = GetTrustedStoreId { recipient: get_identity(state, host)? };
         let client = node.create_host_client(host.id());
         match client.call_and_close(host.url(), &request, STORE_TIMEOUT).await {
-            Ok(id) => Ok(id.map(|id| (id, host.id().clone()))),
+            Ok(reply) => Ok(reply
+                .filter(|&(id, incarnation)| !state.is_store_id_replaced(id, incarnation))
+                .map(|(id, _)| (id, host.id().clone()))),
             Err(_) => Err(RecoveryError::TrustedIdUnknown { host: host.id().clone() }),
         }
     };
@@ -168,7 +170,7 @@ async fn collect_trusted_ids(
     let mut trusted_ids = BTreeMap::new();
     let mut replies = futures::stream::iter(calls).buffer_unordered(MAX_CONCURRENT_HOST_CALLS);
     while let Some(reply) = replies.next().await {
-        trusted_ids.extend(reply?.filter(|(id, _)| !state.is_store_id_replaced(*id)));
+        trusted_ids.extend(reply?);
     }
     Ok(trusted_ids)
 }
@@ -182,24 +184,14 @@ async fn check_trusted_markers(
     trusted_ids: BTreeMap<StoreId, HostId>,
 ) -> Result<(), RecoveryError> {
     let engine = wait_for_engine(node).await;
-    let ids: BTreeSet<_> = trusted_ids
-        .keys()
-        .copied()
-        .chain([current_id])
-        .chain(state.get_backup_store_id())
-        .collect();
+    let ids: BTreeSet<_> = trusted_ids.keys().copied().chain([current_id]).collect();
     let lookups: Vec<_> = ids.iter().map(|&id| engine.find_marker(id)).collect();
     let markers: BTreeMap<_, _> = ids.into_iter().zip(try_join_all(lookups).await?).collect();
     if !markers[&current_id] {
         return Err(RecoveryError::MarkerMissing);
     }
-    // Only `accept_empty_store` binds a store without the backup's marker, and gives up what that lacks.
-    // A backup of a release without store ids has no marker, and no acceptance from before the restore.
-    let has_acceptance = |&replica_id: &u64| state.get_used_store_acceptance(replica_id).is_some();
-    let is_accepted = match state.get_backup_store_id() {
-        Some(id) => !markers[&id],
-        None => node.config.replica.peers.keys().any(has_acceptance),
-    };
+    // An acceptance gives up the objects that only another bucket has.
+    let is_accepted = state.is_store_accepted();
     match trusted_ids.into_iter().find(|(id, _)| !markers[id]) {
         Some((id, host)) if !is_accepted => Err(RecoveryError::TrustedMarkerMissing { host, id }),
         _ => Ok(()),

@@ -25,11 +25,11 @@ mod vm;
 
 pub use assignment::{Assignment, AssignmentUpdate, Intent};
 pub use cluster::{
-    Accepted, CallId, ClusterState, Command, Effect, FoundManifest, FoundSnapshot, Host, Integrity,
-    Lease, LeaseId, LeaseState, NewSession, Outcome, RecordHint, RecoveryPhase, RecoveryStep,
-    Refusal, Registration, ResumeFence, ResumeOptions, ResumeStage, Retention, RulesVersion,
-    SavedSnapshot, SearchResult, Session, SessionEvent, SessionSpec, StartFailure, StoreId,
-    Template, TemplateDamage, VmInventory,
+    Accepted, BindingBasis, CallId, ClusterState, Command, Effect, FoundManifest, FoundSnapshot,
+    Host, Integrity, Lease, LeaseId, LeaseState, NewSession, Outcome, RecordHint, RecoveryPhase,
+    RecoveryStep, Refusal, Registration, ResumeFence, ResumeOptions, ResumeStage, Retention,
+    RulesVersion, SavedSnapshot, SearchResult, Session, SessionEvent, SessionSpec, StartFailure,
+    StoreId, Template, TemplateDamage, VmInventory,
 };
 pub use counters::{Attempt, Epoch, Generation, Incarnation, LeasePeriod, LogIndex, Term, VmId};
 pub use event::{

@@ -149,7 +149,8 @@ pub struct GetTrustedStoreId {
 
 impl Rpc for GetTrustedStoreId {
     const PATH: &'static str = "/node/v4/trusted-store-id";
-    type Reply = Option<StoreId>;
+    /// The id, and the latest incarnation of the host that has learned it.
+    type Reply = Option<(StoreId, Incarnation)>;
 }
 
 /// Coordinator to host: asks whether the host's object store has a challenge.

@@ -22,6 +22,7 @@ use tokio::sync::Notify;
 use crate::HostConfig;
 use crate::coordinator::foreign_vms::ForeignVms;
 use crate::coordinator::link::{CoordinatorLink, Registration};
+use crate::coordinator::log_position::TrustedId;
 use crate::coordinator::report_schedule::ChangedVms;
 use crate::coordinator::start_hint::LatestStarts;
 use crate::health::HealthMonitor;
@@ -69,10 +70,11 @@ pub(crate) struct HostState {
     /// Index of the latest applied assignment update.
     pub(crate) applied_index: LogIndex,
     /// The answer to a `GetTrustedStoreId`.
-    pub(crate) trusted_store_id: Option<sandplane_lifecycle::StoreId>,
+    pub(crate) trusted_store_id: Option<TrustedId>,
+    /// Whether no read of the previous agent's `log-position` has completed yet.
+    pub(crate) is_position_unread: bool,
     /// The trusted store ids of the other clusters in which this host has registered, the latest first.
-    pub(crate) foreign_store_ids:
-        Vec<(sandplane_lifecycle::ClusterId, sandplane_lifecycle::StoreId)>,
+    pub(crate) foreign_store_ids: Vec<(sandplane_lifecycle::ClusterId, TrustedId)>,
     pub(crate) vms: BTreeMap<(SessionId, VmId), Arc<VmSlot>>,
     pub(crate) foreign_vms: ForeignVms,
 }
@@ -122,6 +124,7 @@ impl Host {
             is_heartbeat_failing: false,
             applied_index: LogIndex::default(),
             trusted_store_id: None,
+            is_position_unread: true,
             foreign_store_ids: Vec::new(),
             vms: BTreeMap::new(),
             foreign_vms: ForeignVms::new(),

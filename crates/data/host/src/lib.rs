@@ -118,12 +118,14 @@ pub struct Agent {
 
 impl Agent {
     /// Starts the agent. It registers in the background, and retries until a coordinator answers.
+    /// `data_disk` holds the files that must survive a deletion of those in `cache_disk`.
     pub fn start(
         config: HostConfig,
         runtime: Runtime,
         driver: Arc<dyn VmDriver>,
         store: Arc<dyn ObjectStore>,
         cache_disk: Arc<dyn Disk>,
+        data_disk: Arc<dyn Disk>,
     ) -> Self {
         let registered = Arc::new(OnceLock::new());
         let router = server::create_router(&config, &runtime, registered.clone());
@@ -133,6 +135,7 @@ impl Agent {
             driver.clone(),
             store,
             cache_disk,
+            data_disk,
             registered.clone(),
         ));
         Self { router, task: task.shared(), runtime, driver, registered }
@@ -161,14 +164,16 @@ async fn run_agent(
     driver: Arc<dyn VmDriver>,
     store: Arc<dyn ObjectStore>,
     cache_disk: Arc<dyn Disk>,
+    data_disk: Arc<dyn Disk>,
     registered: Arc<OnceLock<Arc<Host>>>,
 ) -> AgentError {
     let store = Arc::new(write_access::WriteAccess::new(store, runtime.clone()));
     let health_monitor = health::HealthMonitor::new(cache_disk.clone(), store.clone());
     let cache = ObjectCache::open_pinned(runtime.clone(), cache_disk.clone(), config.cache_bytes);
     let (cache, cache_pin) = cache.await;
-    let read_position = log_position::read_log_position(&*cache_disk);
-    let position = runtime.timeout(log_position::READ_TIMEOUT, read_position).await.ok().flatten();
+    let read_position = log_position::read_log_position(&*data_disk);
+    let position = runtime.timeout(log_position::READ_TIMEOUT, read_position).await;
+    let position = position.unwrap_or_else(|_| Err(std::io::ErrorKind::TimedOut.into()));
     let registration = registration::register_host(
         config,
         runtime,
@@ -191,7 +196,7 @@ async fn run_agent(
         .runtime
         .spawn(metrics::unsaved_age::record_clean_times(host.clone(), cache_disk.clone()));
     let _position_task =
-        host.runtime.spawn(log_position::write_log_positions(host.clone(), cache_disk));
+        host.runtime.spawn(log_position::write_log_positions(host.clone(), data_disk));
     let _hint_task = host.runtime.spawn(start_hint::write_start_hints(host.clone()));
     let _access_task = host.runtime.spawn(write_access::watch_write_access(host.clone()));
     let _purge_task = host.runtime.spawn(cache_purge::run_cache_purges(host.clone(), cache));

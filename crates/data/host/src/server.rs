@@ -6,7 +6,7 @@ use axum::Router;
 use axum::extract::State;
 use axum::middleware::from_fn_with_state;
 use axum::routing::{any, get, post};
-use sandplane_lifecycle::{HostHealth, StoreId, VmKey};
+use sandplane_lifecycle::{HostHealth, VmKey};
 use sandplane_protocol::node::{
     ConfirmChallengeMiss, FindStoreChallenge, FindStoreMarker, GUEST_PATH_PREFIX,
     GetTrustedStoreId, HostIdentity, ListUploads, ListVms, ProbeHost, UploadProgress, VerifyHost,
@@ -17,6 +17,7 @@ use sandplane_protocol::server::{encode_metrics, finish_router};
 use sandplane_protocol::{ApiError, ErrorCode, require_any_token, require_token};
 use sandplane_runtime::{Request, Response, Runtime};
 
+use crate::coordinator::log_position::TrustedId;
 use crate::host::Host;
 use crate::{HostConfig, metrics, proxy};
 
@@ -100,8 +101,13 @@ async fn find_store_marker(
 async fn get_trusted_store_id(
     State(registered): State<Registered>,
     Message(request): Message<GetTrustedStoreId>,
-) -> Result<Message<Option<StoreId>>, ApiError> {
-    Ok(Message(get_recipient(&registered, &request.recipient)?.state.lock().trusted_store_id))
+) -> Result<Message<Option<TrustedId>>, ApiError> {
+    let host = get_recipient(&registered, &request.recipient)?;
+    let state = host.state.lock();
+    if state.is_position_unread && state.trusted_store_id.is_none() {
+        return Err(ErrorCode::Unavailable.with_message("the file log-position has not been read"));
+    }
+    Ok(Message(state.trusted_store_id))
 }
 
 async fn find_store_challenge(

@@ -127,7 +127,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         spare_connections: arguments.store_spare_connections,
         ..s3_config
     })?);
-    let data_disk = DirectoryDisk::open(&arguments.data_dir)?;
+    let data_disk = Arc::new(DirectoryDisk::open(&arguments.data_dir)?);
     sandplane_vm_process::require_adoptable_vms(&arguments.data_dir).await?;
     // A cache write past the file size limit must fail without ending the agent.
     let _file_size_signal = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
@@ -177,7 +177,8 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         metrics_tokens.replace(&new_metrics_tokens);
         Ok(())
     });
-    let agent = Agent::start(config, process.get_runtime(), driver, store, cache_disk);
+    let agent =
+        Agent::start(config, process.get_runtime(), driver, store, cache_disk, data_disk.clone());
     let is_shutting_down = Cell::new(std::env::var_os(SHUTDOWN_VARIABLE).is_some());
     let run_until_saved = async {
         if !is_shutting_down.get() {

@@ -316,8 +316,8 @@ impl Cluster {
         };
         let driver = self.get_vms(number).create_driver(process.runtime());
         let store = self.select_store(Node::Host(number)).connect(process.machine());
-        let cache_disk = Arc::new(process.machine().disk());
-        let agent = Agent::start(config, process.runtime(), driver, store, cache_disk);
+        let disk = Arc::new(process.machine().disk());
+        let agent = Agent::start(config, process.runtime(), driver, store, disk.clone(), disk);
         process.serve(&url, agent.router());
         let error = agent.wait_for_failure().await;
         let is_expected = match error {

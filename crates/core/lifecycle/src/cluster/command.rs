@@ -139,7 +139,7 @@ pub enum Command {
     },
     /// Binds the cluster to the store that holds this id's marker, if the id is or replaces the current
     /// one. The map has the address of each replica that has proved that it uses that store.
-    BindStore(crate::StoreId, std::collections::BTreeMap<u64, String>),
+    BindStore(crate::StoreId, std::collections::BTreeMap<u64, String>, crate::BindingBasis),
     /// Makes a session active.
     FencedResume(SessionId, ResumeOptions, ResumeFence),
     /// Records what a host has said about its VMs that have no assignment.

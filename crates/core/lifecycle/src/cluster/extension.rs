@@ -99,6 +99,10 @@ pub(super) struct Version4ClusterFields {
     pub(super) backup_store_id: Option<super::StoreId>,
     /// Whether a recovery has bound the store, and the hosts have not confirmed it since.
     pub(super) is_store_unconfirmed: bool,
+    /// Whether the store, or one that it is a copy of, needed an acceptance since the latest restore.
+    pub(super) is_store_accepted: bool,
+    /// The `counter_floor` of the latest restored backup in this state's history that had `is_store_accepted`.
+    pub(super) acceptance_counter_floor: u64,
     /// The label of the acceptance of an empty store that each replica has used.
     pub(super) used_store_acceptances: imbl::OrdMap<u64, String>,
     /// The log index at which a loss of committed commands was recorded, until the next restore.

@@ -60,7 +60,7 @@ pub use self::rules::RulesVersion;
 pub use self::search::{FoundManifest, SearchResult};
 pub use self::session::{SavedSnapshot, Session, SessionSpec, StartFailure, Template};
 use self::shared_specs::SharedSpecs;
-pub use self::store_binding::StoreId;
+pub use self::store_binding::{BindingBasis, StoreId};
 pub use self::template_damage::TemplateDamage;
 use self::tombstones::Removals;
 use self::transaction::Transaction;
@@ -126,7 +126,9 @@ impl ClusterState {
                 transaction.state.id.get_or_insert(id);
                 Ok(())
             }
-            Command::BindStore(id, addresses) => transaction.state.bind_store(id, addresses),
+            Command::BindStore(id, addresses, basis) => {
+                transaction.state.bind_store(id, addresses, basis)
+            }
             Command::ConfirmStore(id) => transaction.state.confirm_store(id),
             Command::RecordStoreAcceptance(replica_id, label) => {
                 transaction.state.record_store_acceptance(replica_id, label);

@@ -95,6 +95,9 @@ impl ClusterState {
     pub fn mark_restored(&mut self) {
         self.recovery_phase = Some(RecoveryPhase::Restored);
         self.version4.backup_store_id = self.store_id();
+        if std::mem::take(&mut self.version4.is_store_accepted) {
+            self.version4.acceptance_counter_floor = self.counter_floor;
+        }
         for id in self.hosts.clone().keys() {
             let host = self.hosts.get_mut(id).expect("the key is from this map");
             let previous_availability = host.get_availability();

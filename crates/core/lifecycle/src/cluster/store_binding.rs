@@ -9,7 +9,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterState, RecoveryPhase, Refusal};
-use crate::Generation;
+use crate::{Generation, Incarnation};
 
 /// Identifies the object store to which a cluster is bound. A later binding compares greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -40,6 +40,17 @@ impl fmt::Display for StoreId {
     }
 }
 
+/// The reason for which a replica may bind the cluster to its store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BindingBasis {
+    /// The store has the marker of the current id.
+    Marker,
+    /// The store lacks that marker, but holds what the state records.
+    Contents,
+    /// The store has neither, and the operator has given up the objects that it lacks.
+    Acceptance,
+}
+
 impl ClusterState {
     /// Returns the id of the cluster's store. A new cluster has none yet, and neither has a state of
     /// format version 2 or 3.
@@ -66,14 +77,18 @@ impl ClusterState {
         }
     }
 
-    /// Returns the id of the latest restored backup, also after its recovery.
-    pub fn get_backup_store_id(&self) -> Option<StoreId> {
-        self.version4.backup_store_id
+    /// Returns whether a binding in the history of this state has replaced `id`, which a host last learned in
+    /// `incarnation`. The history lacks the ids between a backup and its restore, but their incarnations
+    /// do not exceed that restore's counter floor.
+    pub fn is_store_id_replaced(&self, id: StoreId, incarnation: Incarnation) -> bool {
+        self.version4.replaced_store_ids.contains(&id)
+            || incarnation.0 <= self.version4.acceptance_counter_floor
     }
 
-    /// Returns whether a binding in the history of this state has replaced `id`.
-    pub fn is_store_id_replaced(&self, id: StoreId) -> bool {
-        self.version4.replaced_store_ids.contains(&id)
+    /// Returns whether the store, or one that it is a copy of, was bound by [`BindingBasis::Acceptance`] since
+    /// the latest restore.
+    pub fn is_store_accepted(&self) -> bool {
+        self.version4.is_store_accepted
     }
 
     /// Returns whether the id is still that of a restored backup. The lost cluster may have replaced
@@ -102,6 +117,7 @@ impl ClusterState {
         &mut self,
         id: StoreId,
         addresses: BTreeMap<u64, String>,
+        basis: BindingBasis,
     ) -> Result<(), Refusal> {
         if self.store_id() != Some(id) {
             if id != StoreId::replace(self.store_id(), id.nonce) {
@@ -109,6 +125,9 @@ impl ClusterState {
             }
             self.version4.replaced_store_ids.extend(self.version4.store_id.replace(id));
             self.version4.store_addresses.clear();
+            if basis != BindingBasis::Marker {
+                self.version4.is_store_accepted = basis == BindingBasis::Acceptance;
+            }
             self.version4.is_store_unconfirmed |= self.recovery_phase.is_some();
             // The steps of a recovery so far may have used another store.
             self.recovery_phase = self.recovery_phase.map(|_| RecoveryPhase::Restored);

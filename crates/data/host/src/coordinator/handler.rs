@@ -44,7 +44,9 @@ impl LinkHandler for Host {
         self.engine.set_store_id(id);
         // Replies can arrive out of order.
         let is_latest = self.engine.get_store_id() == Some(id);
-        if is_trusted && is_latest && state.trusted_store_id.replace(id) != Some(id) {
+        let trusted_id = (id, self.identity.incarnation);
+        if is_trusted && is_latest && state.trusted_store_id.replace(trusted_id) != Some(trusted_id)
+        {
             self.assignment_signal.notify_one();
         }
     }

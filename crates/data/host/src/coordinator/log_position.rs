@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sandplane_lifecycle::{ClusterId, StoreId};
+use sandplane_lifecycle::{ClusterId, Incarnation, StoreId};
 use sandplane_protocol::node::{HostIdentity, LogPosition};
 use sandplane_protocol::rpc::{decode_message, encode_message};
 use sandplane_runtime::{Disk, File};
@@ -22,28 +22,59 @@ const FILE_BYTES: usize = 512;
 const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(250);
 /// A disk that stalls must not delay the registration.
 pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(2);
+const READ_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// Limit on the other clusters in a record, which must fit in `FILE_BYTES`.
 const MAX_OTHER_CLUSTERS: usize = 3;
 
+/// A trusted store id, and the latest incarnation that has learned it from the coordinators.
+pub(crate) type TrustedId = (StoreId, Incarnation);
+
 /// The position, and the trusted store id of each recent cluster, the latest first. Replicas that start empty
 /// without a backup form another cluster, and the restore that follows still needs the earlier id.
-pub(crate) type PositionRecord = (LogPosition, Vec<(ClusterId, StoreId)>);
+pub(crate) type PositionRecord = (LogPosition, Vec<(ClusterId, TrustedId)>);
 
-/// Returns the trusted store id of `cluster` in `record`, and those of the latest other clusters.
-pub(crate) fn split_trusted_ids(
-    record: Option<PositionRecord>,
-    cluster: &ClusterId,
-) -> (Option<StoreId>, Vec<(ClusterId, StoreId)>) {
+/// Gives `host` the trusted store ids in `record`. An id that it has learned since its start is kept.
+pub(crate) fn load_trusted_ids(host: &Host, record: Option<PositionRecord>) {
     let mut ids = record.map(|(_, ids)| ids).unwrap_or_default();
+    let cluster = &host.identity.cluster;
     let own_id = ids.iter().position(|(it, _)| it == cluster).map(|index| ids.remove(index).1);
     ids.truncate(MAX_OTHER_CLUSTERS);
-    (own_id, ids)
+    let mut state = host.state.lock();
+    state.trusted_store_id = state.trusted_store_id.or(own_id);
+    state.foreign_store_ids = ids;
+    state.is_position_unread = false;
 }
 
-/// Returns `None` if the file is missing, unreadable or damaged.
-pub(crate) async fn read_log_position(disk: &dyn Disk) -> Option<PositionRecord> {
-    let data = disk.read_file_at(FILE_NAME, 0, FILE_BYTES).await.ok()?;
+/// Returns `None` if the file is missing or damaged.
+pub(crate) async fn read_log_position(disk: &dyn Disk) -> io::Result<Option<PositionRecord>> {
+    match disk.read_file_at(FILE_NAME, 0, FILE_BYTES).await {
+        Ok(data) => Ok(decode_log_position(&data)),
+        Err(error) => match error.kind() {
+            io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => Ok(None),
+            _ => Err(error),
+        },
+    }
+}
+
+/// Repeats a read that failed or timed out at the agent's start, without a timeout. After an error it gives
+/// up only if `host` has learned the current id, which must then replace the unreadable record.
+async fn retry_position_read(host: &Host, disk: &dyn Disk) {
+    while host.state.lock().is_position_unread {
+        match read_log_position(disk).await {
+            Ok(record) => load_trusted_ids(host, record),
+            Err(error) => {
+                tracing::warn!(%error, "cannot read {FILE_NAME}");
+                if host.state.lock().trusted_store_id.is_some() {
+                    return;
+                }
+                host.runtime.sleep(READ_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+fn decode_log_position(data: &[u8]) -> Option<PositionRecord> {
     let (checksum, record) = data.split_first_chunk::<CHECKSUM_BYTES>()?;
     let (&length, record) = record.split_first_chunk()?;
     let record = record.get(..u16::from_le_bytes(length).into())?;
@@ -62,6 +93,7 @@ fn encode_log_position(position: &PositionRecord) -> Bytes {
 /// next change.
 pub(crate) async fn write_log_positions(host: Arc<Host>, disk: Arc<dyn Disk>) {
     let (mut file, identity) = (None::<Arc<dyn File>>, &host.identity);
+    retry_position_read(&host, &*disk).await;
     loop {
         host.assignment_signal.notified().await;
         let position = {

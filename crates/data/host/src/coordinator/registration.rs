@@ -12,7 +12,7 @@ use sandplane_testpoint::is_bug_planted;
 use sandplane_vm::{VmDriver, VmLookup};
 
 use crate::coordinator::link::register_incarnation;
-use crate::coordinator::log_position::{PositionRecord, split_trusted_ids};
+use crate::coordinator::log_position::{PositionRecord, load_trusted_ids};
 use crate::health::HealthMonitor;
 use crate::host::Host;
 use crate::{AgentError, HostConfig};
@@ -29,10 +29,11 @@ pub(crate) async fn register_host(
     store: Arc<dyn ObjectStore>,
     (cache, cache_pin): (Arc<ObjectCache>, CachePin),
     health_monitor: HealthMonitor,
-    position_record: Option<PositionRecord>,
+    position_record: std::io::Result<Option<PositionRecord>>,
 ) -> Result<Arc<Host>, AgentError> {
     let listed_vms = driver.list_vms().await.map_err(AgentError::ListVms)?;
-    let log_position = position_record.as_ref().map(|(position, _)| position.clone());
+    let log_position =
+        position_record.iter().flatten().next().map(|(position, _)| position.clone());
     let counted_vms =
         omit_ended_foreign_vms(&runtime, &*driver, &listed_vms, log_position.as_ref()).await;
     let request = Register {
@@ -64,9 +65,9 @@ pub(crate) async fn register_host(
     );
     let host = Host::new(config, runtime, driver, engine, &registration, health_monitor);
     host.state.lock().foreign_vms = foreign_vms.into_iter().map(|key| (key, None)).collect();
-    let (own_store_id, foreign_store_ids) = split_trusted_ids(position_record, &identity.cluster);
-    host.state.lock().trusted_store_id = own_store_id;
-    host.state.lock().foreign_store_ids = foreign_store_ids;
+    if let Ok(record) = position_record {
+        load_trusted_ids(&host, record);
+    }
     host.load_vms(own_vms, registration.update);
     drop(cache_pin);
     Ok(host)

@@ -12,10 +12,10 @@ use futures::executor::block_on;
 use futures::future::try_join_all;
 use sandplane_consensus::{Backup, Replica, ReplicaConfig, StateMachine};
 use sandplane_lifecycle::{
-    ClusterId, ClusterState, Command, Effect, Epoch, HostId, Incarnation, LogIndex, ManifestDigest,
-    NewSession, Outcome, Registration, ResumeOptions, SessionId, SnapshotBasis, SnapshotId,
-    SnapshotOrigin, SnapshotPurpose, SnapshotRef, StoreId, StoredSnapshot, Template, Term, VmEvent,
-    VmId, VmReport,
+    BindingBasis, ClusterId, ClusterState, Command, Effect, Epoch, HostId, Incarnation, LogIndex,
+    ManifestDigest, NewSession, Outcome, Registration, ResumeOptions, SessionId, SnapshotBasis,
+    SnapshotId, SnapshotOrigin, SnapshotPurpose, SnapshotRef, StoreId, StoredSnapshot, Template,
+    Term, VmEvent, VmId, VmReport,
 };
 use sandplane_protocol::guest::ByteRange;
 use sandplane_runtime::Runtime;
@@ -106,7 +106,11 @@ impl Preloader {
             host: host.clone(),
         };
         preloader.apply(Command::Initialize(id))?;
-        preloader.apply(Command::BindStore(StoreId::FIRST, Default::default()))?;
+        preloader.apply(Command::BindStore(
+            StoreId::FIRST,
+            Default::default(),
+            BindingBasis::Contents,
+        ))?;
         preloader.apply(Command::RegisterHost(Registration {
             host,
             previous_incarnation: Incarnation::default(),

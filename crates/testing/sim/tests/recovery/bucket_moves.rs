@@ -10,7 +10,7 @@ use sandplane_protocol::node::{FindStoreMarker, GetTrustedStoreId};
 use sandplane_protocol::rpc::Rpc;
 use sandplane_protocol::stream::StreamProtocol;
 use sandplane_runtime_sim::MessageAction;
-use sandplane_sim::{ClusterConfig, ClusterSimulation, Node, RunOptions};
+use sandplane_sim::{Cluster, ClusterConfig, ClusterSimulation, Node, RunOptions};
 
 use crate::backups::{copy_store, store_snapshot_after_copy};
 use crate::support::{Script, assert_result, run_script_with_config};
@@ -256,6 +256,126 @@ fn restore_of_a_backup_without_a_store_id_ends_in_an_accepted_empty_store() {
         );
     });
     assert_eq!(result, Some((None, None)));
+}
+
+/// Calls `restore` with a backup from before the first binding. Returns whether the hosts then confirm the store.
+fn is_confirmed_without_backup_id(restore: impl AsyncFnOnce(&Cluster, Bytes)) -> bool {
+    let simulation = ClusterSimulation::new(0, ClusterConfig::default(), &RunOptions::default());
+    let mut result = None;
+    simulation.unwrap().run_past_violations(async |cluster| {
+        let (store, client) = (cluster.store(), cluster.create_client(cluster.client_runtime()));
+        cluster.list_replicas().for_each(|it| store.set_blocked(cluster.get_machine(it), true));
+        cluster.world().sleep(SETTLE_TIME).await;
+        let backup = client.export_backup().await.unwrap();
+        cluster.list_replicas().for_each(|it| store.set_blocked(cluster.get_machine(it), false));
+        cluster.world().sleep(SETTLE_TIME).await;
+        restore(cluster, backup).await;
+        cluster.world().sleep(SETTLE_TIME).await;
+        // A delete repeats a confirmation that the recovery has deferred.
+        client.delete_session(&"absent".parse().unwrap(), None).await.ok();
+        result = cluster.read_committed_state(|state| {
+            state.store_id().map(|_| state.get_unconfirmed_store_id().is_none())
+        });
+    });
+    result.expect("the restore binds the store")
+}
+
+#[test]
+fn acceptance_that_the_binding_did_not_need_skips_no_check() {
+    assert!(!is_confirmed_without_backup_id(async |cluster, backup| {
+        // Like a former bucket, the store has a marker, but not the one that the hosts know.
+        let store = cluster.store();
+        for key in store.list_keys().iter().filter(|it| it.contains("/stores/0-")) {
+            store.remove_object(key);
+            store.insert_object(&key.replace("/stores/0-", "/stores/9-"), "marker".into());
+        }
+        cluster.restart_with_store_acceptance(Node::Replica(1), Some("true"));
+        cluster.restore_backup(backup);
+    }));
+}
+
+#[test]
+fn accepted_store_is_confirmed_after_the_removal_of_the_flag() {
+    assert!(is_confirmed_without_backup_id(async |cluster, backup| {
+        let (store, hosts) = (cluster.store(), [1, 2, 3].map(Node::Host));
+        hosts.into_iter().for_each(|host| cluster.kill_node(host));
+        store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
+        cluster.restore_backup(backup);
+        for label in [Some("true"), None] {
+            cluster.world().sleep(SETTLE_TIME).await;
+            cluster.restart_with_store_acceptance(Node::Replica(1), label);
+        }
+        cluster.world().sleep(SETTLE_TIME).await;
+        hosts.into_iter().for_each(|host| cluster.start_node(host));
+    }));
+}
+
+#[test]
+fn store_id_that_an_accepted_restore_has_discarded_blocks_no_later_restore() {
+    let get_unconfirmed_id = async |script: &Script| {
+        let (cluster, store) = (&script.cluster, script.cluster.get_wrong_store());
+        get_settled_store_id(script).await;
+        let backup = script.client.export_backup().await.unwrap();
+        move_bucket(script).await;
+        cluster.kill_node(Node::Host(2));
+        store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
+        cluster.restart_with_store_acceptance(Node::Replica(1), Some("true"));
+        cluster.restore_backup(backup);
+        get_settled_store_id(script).await;
+        cluster.restore_backup(script.client.export_backup().await.unwrap());
+        cluster.start_node(Node::Host(2));
+        get_settled_store_id(script).await;
+        cluster.read_committed_state(ClusterState::get_unconfirmed_store_id)
+    };
+    assert_result(None, get_unconfirmed_id, None);
+}
+
+#[test]
+fn move_after_an_accepted_restore_refuses_the_former_bucket() {
+    let is_refused = async |script: &Script| {
+        let (cluster, store) = (&script.cluster, script.cluster.store());
+        get_settled_store_id(script).await;
+        let backup = script.client.export_backup().await.unwrap();
+        store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
+        cluster.restart_with_store_acceptance(Node::Replica(1), Some("true"));
+        cluster.restore_backup(backup);
+        get_settled_store_id(script).await;
+        let backup = script.client.export_backup().await.unwrap();
+        move_bucket(script).await;
+        cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, false));
+        cluster.restore_backup(backup);
+        get_settled_store_id(script).await;
+        cluster.read_committed_state(ClusterState::get_unconfirmed_store_id).is_some()
+    };
+    assert_result(None, is_refused, true);
+}
+
+#[test]
+fn failed_read_of_the_trusted_store_id_does_not_confirm_the_former_bucket() {
+    let list_confirmations = async |script: &Script| {
+        let cluster = &script.cluster;
+        let set_unreadable_offset = |offset| {
+            for host in [Node::Host(1), Node::Host(2)] {
+                cluster.get_machine(host).disk().set_unreadable_offset(offset);
+            }
+        };
+        let is_confirmed = async || {
+            get_settled_store_id(script).await;
+            cluster.read_committed_state(|state| state.get_unconfirmed_store_id().is_none())
+        };
+        get_settled_store_id(script).await;
+        let backup = script.client.export_backup().await.unwrap();
+        move_bucket(script).await;
+        set_unreadable_offset(Some(0));
+        cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, false));
+        cluster.restore_backup(backup);
+        let while_unreadable = is_confirmed().await;
+        set_unreadable_offset(None);
+        let while_readable = is_confirmed().await;
+        cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, true));
+        [while_unreadable, while_readable, is_confirmed().await]
+    };
+    assert_result(None, list_confirmations, [false, false, true]);
 }
 
 #[test]
