@@ -15,7 +15,7 @@ next rollback without a `host` starts there, if that host is healthy and has cap
 **Cost.** The first attempt still gets 503. A session record with version 4 fields grows by one optional host id.
 
 **Rejected.** Excluding the hosts that failed: with several faulty hosts, the list would have to grow across attempts, and needs
-a fallback when no other host is left.
+a fallback when no other host is left. It [proved necessary](four-faulty-hosts-block-rollback.md).
 
 **Tests.** `retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore`, and the case
 `data/faulty_host_blocks_rollback`.

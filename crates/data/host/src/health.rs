@@ -28,6 +28,8 @@ const DISK_PROBE_FILE: &str = "write-probe";
 const DRIVER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a probe waits for the assignment of the VM that it names.
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a probe waits for the verdict on the agent's first PUT.
+const WRITE_VERDICT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a missed challenge counts. A DNS name or a proxy can be corrected without a new challenge.
 const MISSED_CHALLENGE_TIMEOUT: Duration = Duration::from_secs(600);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -134,7 +136,7 @@ impl Host {
         if probe.awaits_disk {
             self.health_monitor.wait_for_disk_probe(&self.runtime).await;
         }
-        let Some(key) = probe.restoring_vm else { return self.check_health(true).await };
+        let Some(key) = probe.restoring_vm else { return self.check_placement_health().await };
         let find_slot = async {
             loop {
                 if let Some(slot) = self.state.lock().vms.get(&key) {
@@ -151,6 +153,24 @@ impl Host {
         let health = self.check_health(downloaded_bytes == previous_bytes).await;
         let is_hung = slot.driver_progress.get_stall_time() > DRIVER_TIMEOUT;
         if is_hung && health == HostHealth::Healthy { HostHealth::DriverStalled } else { health }
+    }
+
+    /// Checks whether the host can take new VMs, which it cannot before one of its PUTs has succeeded.
+    async fn check_placement_health(&self) -> HostHealth {
+        let access = &self.health_monitor.write_access;
+        let health = self.check_health(true).await;
+        if health != HostHealth::Healthy || access.has_verdict() {
+            return health;
+        }
+        let verdict = async {
+            while !access.has_verdict() {
+                self.runtime.sleep(POLL_INTERVAL).await;
+            }
+        };
+        match self.runtime.timeout(WRITE_VERDICT_TIMEOUT, verdict).await {
+            Ok(()) => self.check_health(false).await,
+            Err(_) => HostHealth::StoreUnreachable,
+        }
     }
 
     /// Measures the free space, and reads from the store if `is_store_in_doubt`.

@@ -132,6 +132,11 @@ impl WriteAccess {
                 && self.failures.lock().is_some_and(|it| !it.are_retried(self.runtime.now())))
     }
 
+    /// Returns whether a PUT has succeeded or was denied since the agent started.
+    pub(crate) fn has_verdict(&self) -> bool {
+        self.verdict.lock().is_some()
+    }
+
     /// Returns the store's answer if the latest verdict is a denial.
     pub(crate) fn get_denial(&self) -> Option<StoreError> {
         self.verdict.lock().clone()?.err()

@@ -72,7 +72,12 @@ async fn run_round(node: &Node, pass_counts: &BTreeMap<HostId, u32>) -> BTreeMap
     }
     let timeout = measure_timeout(node).await;
     let examine_host = |host: Host| async move {
-        if probe_host(node, &host, ProbeScope::default(), timeout).await != HostHealth::Healthy {
+        // A new agent must show that the fault has ended, but need not be as prompt as other hosts.
+        let is_inherited = host.is_health_inherited();
+        let awaits_disk = is_inherited && host.health() == HostHealth::DiskStalled;
+        let scope = ProbeScope { restoring_vm: None, awaits_disk };
+        let timeout = if is_inherited { timeout.max(PROBE_TIMEOUT) } else { timeout };
+        if probe_host(node, &host, scope, timeout).await != HostHealth::Healthy {
             return (host.id().clone(), 0);
         }
         let pass_count = pass_counts.get(host.id()).map_or(1, |count| count + 1);

@@ -290,8 +290,19 @@ impl Mover<'_> {
         {
             return;
         }
+        let mut targets = search.list_targets();
+        // Such a host can complete the restore, whereas another damaged read would abandon a rollback.
+        if matches!(health, HostHealth::DiskFull | HostHealth::WriteDenied) {
+            node.read(|state| {
+                if let Some(session) = find_movable(state, session, *vm) {
+                    targets.retain(|target| !session.has_rollback_failed_on(target));
+                }
+            });
+            if targets.is_empty() {
+                return;
+            }
+        }
         tracing::warn!(%session, host = %host.id(), %health, "moving a restore to another host");
-        let targets = search.list_targets();
         let command = Command::MoveRestore { session: session.clone(), vm: *vm, targets };
         // A move that fails is repeated by the next check.
         let (outcome, (), ()) = futures::join!(

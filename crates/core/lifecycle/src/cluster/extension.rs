@@ -64,6 +64,8 @@ pub(super) struct Version4SessionFields {
     /// The host that completed the restore of an abandoned rollback after others had failed it, until
     /// the next VM starts.
     pub(super) rollback_retry_host: Option<HostId>,
+    /// The hosts that have failed an unpinned restore since a VM of the session last ran, the latest first.
+    pub(super) failed_hosts: Vec<HostId>,
 }
 
 /// The fields of a host that format version 4 adds.
@@ -85,6 +87,10 @@ pub(super) struct Version4HostFields {
     pub(super) silences: BTreeMap<Incarnation, (Generation, Duration)>,
     /// The sessions that count against its limit on added records, until the next restore.
     pub(super) reported_sessions: imbl::OrdSet<crate::SessionId>,
+    /// The store or disk fault that another unhealthy `health`, such as `unresponsive`, has replaced.
+    pub(super) masked_fault: Option<crate::HostHealth>,
+    /// Whether `health` was observed under an earlier incarnation.
+    pub(super) is_health_inherited: bool,
 }
 
 /// The fields of the cluster that format version 4 adds.

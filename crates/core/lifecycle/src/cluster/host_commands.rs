@@ -83,6 +83,9 @@ impl Transaction<'_> {
         };
         host.leases.extend(&previous.leases);
         host.restore_count = previous.restore_count;
+        if let Some(fault) = previous.get_persistent_fault().filter(|_| self.has_version4_rules()) {
+            host.inherit_fault(fault);
+        }
         host.version4.upgraded_incarnation = previous.version4.upgraded_incarnation;
         host.version4.drain_claim = previous.version4.drain_claim;
         host.version4.silences = previous.version4.silences.clone();

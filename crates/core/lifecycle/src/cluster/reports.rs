@@ -212,6 +212,7 @@ impl Transaction<'_> {
         session.set_activated_vm(starting.placement, self.index(), starting.rollback_epoch);
         session.set_template_suspect(self.state.has_damaged_template(session));
         session.clear_moves();
+        session.clear_failed_hosts();
         session.was_activated = true;
         session.has_lost_vm = false;
         if session.extension().version4.unrecorded_capture.is_some() {
@@ -231,6 +232,9 @@ impl Transaction<'_> {
                 self.abandon_starting_vm(session, &failure.message);
                 return session.mark_corrupt(self.index());
             }
+        }
+        if self.has_version4_rules() {
+            session.record_failed_host();
         }
         if let Some(vm) = &mut session.starting {
             vm.refusing_hosts.push(vm.placement.host.clone());
@@ -267,6 +271,7 @@ impl Transaction<'_> {
                 session.attempt = session.attempt.next();
             }
             session.clear_unsavable_vm();
+            session.clear_failed_hosts();
         }
     }
 

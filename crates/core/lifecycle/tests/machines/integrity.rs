@@ -127,10 +127,13 @@ fn rollback_gives_up_a_vm_only_if_the_snapshot_is_intact_at_the_activation() {
 
 #[test]
 fn retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore() {
-    use HostHealth::{Healthy, RestoreFailed};
-    for (health, pinned_host, expected_host) in
-        [(Healthy, None, "c"), (RestoreFailed, None, "b"), (Healthy, Some("b"), "b")]
-    {
+    use HostHealth::{DiskFull, Healthy, WriteDenied};
+    for (health, pinned_host, expected_host) in [
+        (Healthy, None, "c"),
+        (DiskFull, None, "c"),
+        (WriteDenied, None, "c"),
+        (Healthy, Some("b"), "b"),
+    ] {
         let mut fixture = create_unreachable_session();
         fixture.commit(create_rollback(2));
         fixture.register_host("c");

@@ -109,10 +109,59 @@ fn unhealthy_last_host_is_avoided_until_it_recovers_or_restarts() {
     ];
     for (recover, expected_host) in recoveries {
         let mut fixture = create_idle_session_of_host_b();
-        set_health(&mut fixture, "b", HostHealth::StoreUnreachable);
+        set_health(&mut fixture, "b", HostHealth::DriverStalled);
         recover(&mut fixture);
         fixture.resume().unwrap();
         assert_eq!(get_host_name(&fixture, "s"), expected_host);
+    }
+}
+
+#[test]
+fn registration_keeps_a_store_or_disk_fault_until_the_host_is_healthy() {
+    use HostHealth::{DiskStalled, Healthy, StoreUnreachable, Unresponsive, WriteDenied};
+    for fault in [WriteDenied, StoreUnreachable, DiskStalled] {
+        for (version, observations, expected) in [
+            (RulesVersion::Version3, &[fault][..], Healthy),
+            (RulesVersion::Version4, &[fault], fault),
+            (RulesVersion::Version4, &[fault, Unresponsive], fault),
+            (RulesVersion::Version4, &[fault, Healthy, Unresponsive], Healthy),
+        ] {
+            let mut fixture = Fixture::with_rules(version);
+            observations.iter().for_each(|&health| set_health(&mut fixture, "a", health));
+            for _ in 0..2 {
+                fixture.register_host("a");
+                assert_eq!(fixture.get_host("a").health(), expected, "{observations:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn retries_of_a_resume_cycle_through_the_hosts_that_can_save() {
+    use HostHealth::{DiskFull, Healthy, WriteDenied};
+    for (health, is_tried) in [(Healthy, true), (DiskFull, true), (WriteDenied, false)] {
+        let mut fixture = create_idle_session_of_host_b();
+        ["c", "d", "e"].into_iter().for_each(|host| fixture.register_host(host));
+        let mut tried_hosts = Vec::new();
+        for _ in 0..4 {
+            for host in ["a", "b", "c", "d"] {
+                set_health(&mut fixture, host, Healthy);
+            }
+            set_health(&mut fixture, "e", health);
+            fixture.resume().unwrap();
+            for _ in 0..4 {
+                let host = get_host_name(&fixture, "s");
+                let destruction =
+                    fixture.create_report(&host, VmEvent::Destroyed { was_found: true });
+                fixture.report(&host, create_restore_failure(RestoreFailureKind::Other));
+                fixture.commit(destruction);
+                tried_hosts.push(host);
+            }
+        }
+        for hosts in tried_hosts.chunks(8) {
+            let host_count = hosts.iter().collect::<BTreeSet<_>>().len();
+            assert_eq!(host_count, 4 + usize::from(is_tried), "{health}: {tried_hosts:?}");
+        }
     }
 }
 

@@ -345,6 +345,30 @@ fn a_host_that_may_not_write_is_avoided_until_it_may() {
 }
 
 #[test]
+fn a_restarted_agent_is_not_healthy_before_a_put_succeeds() {
+    run_script(&create_uncached_config(2), &[], async |script| {
+        let (cluster, machine) = (&script.cluster, script.cluster.get_machine(FIRST_HOST));
+        let has_health = |expected| get_first_host_status(script).1 == expected;
+        evict_session(script).await;
+        cluster.kill_node(FIRST_HOST);
+        cluster.store().set_writes_denied(machine, true);
+        cluster.start_node(FIRST_HOST);
+        script.wait_until("the denial", || has_health(HostHealth::WriteDenied)).await;
+        cluster.kill_node(FIRST_HOST);
+        script.wait_until("the closed stream", || has_health(HostHealth::Unresponsive)).await;
+        cluster.store().set_writes_denied(machine, false);
+        cluster.store().set_puts_failing(Some(0));
+        cluster.start_node(FIRST_HOST);
+        for _ in 0..200 {
+            script.sleep(Duration::from_millis(100)).await;
+            assert!(!has_health(HostHealth::Healthy));
+        }
+        cluster.store().set_puts_failing(None);
+        script.wait_until("a healthy first host", || has_health(HostHealth::Healthy)).await;
+    });
+}
+
+#[test]
 fn an_undrain_returns_a_waiting_guest_request_to_its_vm() {
     run_script(&create_config(), &[], async |script| {
         let (client, host) = (&script.client, script.cluster.get_host_id(1));

@@ -20,6 +20,8 @@ use crate::{
 const MAX_RETIRED_VM_COUNT: usize = 16;
 /// Number of hosts that a restore remembers having left.
 const MAX_LEFT_HOST_COUNT: usize = 64;
+/// Maximum length of a session's `failed_hosts`.
+const MAX_FAILED_HOST_COUNT: usize = 64;
 
 /// What the indexes of available hosts hold of one host.
 #[derive(Clone, Copy)]
@@ -31,6 +33,27 @@ pub(in crate::cluster) struct Availability {
 impl Host {
     pub(in crate::cluster) fn get_availability(&self) -> Availability {
         Availability { is_healthy: self.health == HostHealth::Healthy, load: self.compute_load() }
+    }
+
+    /// Returns whether its health was observed under an earlier incarnation.
+    pub fn is_health_inherited(&self) -> bool {
+        self.version4.is_health_inherited
+    }
+
+    /// Returns the latest fault, since the host was last healthy, that can outlast its agent and that
+    /// a registration does not measure.
+    pub(in crate::cluster) fn get_persistent_fault(&self) -> Option<HostHealth> {
+        let is_persistent = self.health.is_store_fault() || self.health == HostHealth::DiskStalled;
+        is_persistent.then_some(self.health).or(self.version4.masked_fault)
+    }
+
+    /// Applies the previous incarnation's `fault` to a newly registered host.
+    pub(in crate::cluster) fn inherit_fault(&mut self, fault: HostHealth) {
+        if self.health == HostHealth::Healthy {
+            (self.health, self.version4.is_health_inherited) = (fault, true);
+        } else {
+            self.version4.masked_fault = Some(fault);
+        }
     }
 }
 
@@ -58,6 +81,28 @@ impl Session {
             let fields = &mut self.extension_mut().version4;
             (fields.move_count, fields.left_hosts) = Default::default();
         }
+    }
+
+    /// Adds the host of the starting VM to `failed_hosts`, unless a request named that host.
+    pub(in crate::cluster) fn record_failed_host(&mut self) {
+        let Some(vm) = self.starting.as_ref().filter(|vm| vm.pinned_host.is_none()) else { return };
+        let host = vm.placement.host.clone();
+        let failed_hosts = &mut self.extension_mut().version4.failed_hosts;
+        failed_hosts.retain(|id| *id != host);
+        failed_hosts.insert(0, host);
+        failed_hosts.truncate(MAX_FAILED_HOST_COUNT);
+    }
+
+    pub(in crate::cluster) fn clear_failed_hosts(&mut self) {
+        if !self.extension().version4.failed_hosts.is_empty() {
+            self.extension_mut().version4.failed_hosts = Vec::new();
+        }
+    }
+
+    /// Returns whether its open restore is a rollback, and `host` has failed an attempt of it.
+    pub fn has_rollback_failed_on(&self, host: &HostId) -> bool {
+        self.starting.as_ref().is_some_and(|vm| vm.rollback_epoch.is_some())
+            && self.extension().version4.failed_hosts.contains(host)
     }
 
     /// Returns the hosts to which its restore must not move.
@@ -129,7 +174,12 @@ impl Transaction<'_> {
 
     pub(in crate::cluster) fn record_health(&mut self, id: &HostId, health: HostHealth) {
         if self.state.rules_version >= RulesVersion::Version3 {
-            self.update_host(id, |host| host.health = health);
+            let keeps_fault = self.has_version4_rules() && health != HostHealth::Healthy;
+            self.update_host(id, |host| {
+                host.version4.masked_fault = host.get_persistent_fault().filter(|_| keeps_fault);
+                host.version4.is_health_inherited = false;
+                host.health = health;
+            });
         }
     }
 

@@ -32,10 +32,11 @@ impl Transaction<'_> {
         if let Some(host) = &pinned_host {
             self.state.require_host(host)?;
         }
+        let is_rollback = rollback_epoch.is_some();
         let host = self
             .take_rollback_retry_host(session)
-            .filter(|_| pinned_host.is_none() && rollback_epoch.is_some())
-            .or_else(|| self.choose_host(session, pinned_host.as_ref(), &[]))
+            .filter(|_| pinned_host.is_none() && is_rollback)
+            .or_else(|| self.choose_next_host(session, pinned_host.as_ref(), &[], is_rollback))
             .ok_or_else(|| self.explain_missing_host(session))?;
         session.epoch = session.epoch.next();
         session.clear_moves();
@@ -56,9 +57,10 @@ impl Transaction<'_> {
     /// state before the create or resume. Either way the epoch rises.
     pub(super) fn replace_starting_vm(&self, session: &mut Session, cause: &str) {
         let Some(mut vm) = self.abandon_starting_vm(session, cause) else { return };
+        let (pinned, is_rollback) = (vm.pinned_host.as_ref(), vm.rollback_epoch.is_some());
         if vm.placement_count < MAX_PLACEMENT_COUNT
             && let Some(host) =
-                self.choose_host(session, vm.pinned_host.as_ref(), &vm.refusing_hosts)
+                self.choose_next_host(session, pinned, &vm.refusing_hosts, is_rollback)
         {
             vm.placement = create_placement(session, host);
             vm.placement_count += 1;
@@ -97,6 +99,29 @@ impl Transaction<'_> {
             return Refusal::NoCapacity;
         }
         Refusal::NoCompatibleHost(session.get_platform().cloned())
+    }
+
+    /// Chooses a host outside `excluded`, and if possible outside the session's `failed_hosts`. If there
+    /// is none, the failures of earlier requests are discarded, so that retries cycle through all hosts.
+    fn choose_next_host(
+        &self,
+        session: &mut Session,
+        pinned: Option<&HostId>,
+        excluded: &[HostId],
+        is_rollback: bool,
+    ) -> Option<&Host> {
+        let failed_hosts = &session.extension().version4.failed_hosts;
+        if pinned.is_none() && failed_hosts.iter().any(|id| !excluded.contains(id)) {
+            // A host that cannot save is preferred only for a rollback, which one damaged read abandons.
+            let host = self
+                .choose_host(session, None, &[failed_hosts, excluded].concat())
+                .filter(|host| is_rollback || !host.health.is_store_fault());
+            if host.is_some() {
+                return host;
+            }
+            session.extension_mut().version4.failed_hosts.retain(|id| excluded.contains(id));
+        }
+        self.choose_host(session, pinned, excluded)
     }
 
     fn choose_host(

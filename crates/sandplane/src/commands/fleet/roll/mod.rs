@@ -183,7 +183,7 @@ impl Roll<'_> {
     }
 
     /// Waits until the host has shown that it can be reached and can save sessions, because the same
-    /// command would break each further host. Its health is no evidence: a registration resets that.
+    /// command would break each further host. `healthy` is no evidence: a new agent starts with it.
     async fn wait_for_verification(&self, id: &HostId, drain: Drain) -> anyhow::Result<()> {
         let mut last_problem = None;
         let polling = async {
