@@ -10,15 +10,16 @@ the restore with the right bucket, one session lacked an acknowledged write, and
 
 **Fix.** `remove_foreign_snapshots` drops every report of a snapshot while the store is unconfirmed, so an adopted VM stays
 frozen. While a host has a VM, each replica repeats the confirmation, because otherwise only a client's request would end
-those evictions. It does not while a host is `expired`, or the first host to start would decide alone.
+those evictions. An `expired` host delays that by `--suspect-timeout`, or the first host to start would decide alone.
+An unbounded wait caused [a regression](expired-host-blocks-save-after-restore.md).
 
 **Rejected.** Refusing the adoption as well: a session that only its VM shows would give 404 meanwhile, and a create of its id
 would confirm the store and precede the host's next report, with the right bucket too.
 
-**Cost.** After a recovery without hosts, sessions with a VM stay `evicting` until every host holds a lease or is `lost`, or
-until the first create, delete or rollback. The hosts still upload, so the former bucket gets unrecorded snapshots. If every
-host that knows of the move is `lost` or joined after the backup, and none of them runs, the
+**Cost.** After a recovery without hosts, sessions with a VM stay `evicting` until every host holds a lease or is `lost`, that timeout ends, or
+until the first create, delete or rollback. The hosts still upload, so the former bucket gets unrecorded snapshots. If no
+host that knows of the move holds a lease by then, the
 [open variant](uninformed-hosts-confirm-former-bucket.md) now needs no client's request, only a surviving VM.
 
 **Test.** `operator/unconfirmed_store_takes_surviving_vms`,
-`surviving_vm_outlives_a_restore_with_the_former_bucket` and `surviving_vm_is_saved_without_a_client_once_no_host_is_expired`.
+`surviving_vm_outlives_a_restore_with_the_former_bucket` and `expired_host_delays_the_save_of_a_surviving_vm_by_the_suspect_timeout`.

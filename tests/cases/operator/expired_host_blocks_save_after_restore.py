@@ -6,6 +6,7 @@ keeps its VM. Restore a backup, and start that agent after the recovery. 15 s af
 lose host-1 for good, and start host-2. The bucket never changes.
 Expected: the rollback has the write, which has reached both a surviving VM and the store (O4).
 With --control host-2 starts with host-1. --shutdown sends SIGUSR1 30 s before the loss, as the service unit does.
+--early loses host-1 right after the upload, before the confirmation. That variant is a known issue, and fails.
 """
 
 import signal
@@ -34,7 +35,7 @@ def check_restore():
         node.start_process()
     is_uploaded = wait_until(lambda: set(cluster.list_objects(".manifest")) - earlier_manifests, 20)
     assert is_uploaded, "host-1 has stored no manifest of the surviving VM"
-    time.sleep(15)
+    time.sleep(0 if "--early" in sys.argv else 15)
     print(cluster.get_session("work")["state"], {it: cluster.get_host(it)["state"] for it in cluster.hosts})
     if "--shutdown" in sys.argv:
         host.process.send_signal(signal.SIGUSR1)

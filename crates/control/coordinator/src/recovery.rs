@@ -106,6 +106,7 @@ pub(crate) async fn read_recovered_state(node: &Node) -> Result<ClusterState, Ap
 /// that several replicas perform is harmless: it is checked against the phase when applied.
 pub(crate) async fn run_recovery(node: &Node, engine: &SnapshotEngine) {
     let timeouts = &node.config.timeouts;
+    let adoption_period = timeouts.silence_before(LeaseState::Suspect).max(MIN_ADOPTION_PERIOD);
     let get_phase = || node.read(ClusterState::recovery_phase);
     while let Some(phase) = get_phase() {
         let delay = match phase {
@@ -118,9 +119,7 @@ pub(crate) async fn run_recovery(node: &Node, engine: &SnapshotEngine) {
             RecoveryPhase::Reconciling { lease_duration } => {
                 timeouts.with_lease_duration(lease_duration).silence_before(LeaseState::Expired)
             }
-            RecoveryPhase::Adopting => {
-                timeouts.silence_before(LeaseState::Suspect).max(MIN_ADOPTION_PERIOD)
-            }
+            RecoveryPhase::Adopting => adoption_period,
         };
         tracing::info!(?phase, ?delay, "recovering from a backup");
         let due_at = node.runtime.now() + delay;
@@ -153,21 +152,24 @@ pub(crate) async fn run_recovery(node: &Node, engine: &SnapshotEngine) {
             tracing::info!("recovery finished; every recovered session requires a rollback");
         }
     }
-    confirm_store_for_adopted_vms(node).await;
+    confirm_store_for_adopted_vms(node, adoption_period).await;
 }
 
 /// Repeats a confirmation that the recovery has deferred, while the snapshot of an adopted VM waits for it.
 ///
-/// No client waits, so it is not tried while a host is `Expired`: that host may be about to start, and
-/// be the only one that knows of a move.
-async fn confirm_store_for_adopted_vms(node: &Node) {
-    let is_due = |state: &ClusterState| {
+/// An `Expired` host delays it by at most `host_timeout` from the first VM. That host may be about to start,
+/// and be the only one that knows of a move, but an unrecorded snapshot is lost with its host.
+async fn confirm_store_for_adopted_vms(node: &Node, host_timeout: Duration) {
+    let mut deadline = None;
+    let mut is_due = |state: &ClusterState| {
+        let now = node.runtime.now();
         state.hosts().any(|host| host.vm_count() > 0)
-            && state.hosts().all(|host| host.lease().state != LeaseState::Expired)
+            && (now >= *deadline.get_or_insert(now + host_timeout)
+                || state.hosts().all(|host| host.lease().state != LeaseState::Expired))
     };
     let mut backoff = Backoff::new(POLL_INTERVAL, MAX_RETRY_DELAY);
     while node.read(ClusterState::get_unconfirmed_store_id).is_some() {
-        if node.read(is_due)
+        if node.read(&mut is_due)
             && let Err(error) = check_host_witnesses(node).await
         {
             tracing::warn!(%error, "the object store is unconfirmed, so adopted VMs are kept; retrying");

@@ -110,7 +110,7 @@ fn surviving_vm_outlives_a_restore_with_the_former_bucket() {
 }
 
 #[test]
-fn surviving_vm_is_saved_without_a_client_once_no_host_is_expired() {
+fn expired_host_delays_the_save_of_a_surviving_vm_by_the_suspect_timeout() {
     let list_session_states = async |script: &Script| {
         let cluster = &script.cluster;
         script.create_idle_session(1).await;
@@ -120,12 +120,14 @@ fn surviving_vm_is_saved_without_a_client_once_no_host_is_expired() {
         cluster.list_servers().for_each(|node| cluster.kill_node(node));
         cluster.restore_backup(backup);
         script.wait_for_state(|state| state.recovery_phase().is_none()).await;
-        let start_host = async |number| {
-            cluster.start_node(Node::Host(number));
-            cluster.world().sleep(Duration::from_secs(10)).await;
+        cluster.start_node(Node::Host(1));
+        script.wait_for_state(|state| state.hosts().any(|host| host.vm_count() > 0)).await;
+        let timeout = cluster.config().timeouts.suspect_timeout.max(Duration::from_secs(2));
+        let get_later_state = async || {
+            cluster.world().sleep(timeout * 3 / 4).await;
             script.get_session().await.state
         };
-        [start_host(1).await, start_host(2).await]
+        [get_later_state().await, get_later_state().await]
     };
     assert_result(None, list_session_states, [SessionState::Evicting, SessionState::Idle]);
 }
