@@ -24,6 +24,8 @@ pub(super) struct Position {
 /// A successful guest request.
 pub(super) struct Answer {
     pub(super) request_id: u64,
+    /// Number of the session's requests that were invoked earlier.
+    pub(super) request_index: u64,
     pub(super) position: Position,
     pub(super) epoch: Option<Epoch>,
     pub(super) request: GuestRequest,
@@ -48,6 +50,32 @@ pub(super) struct UnknownWrite {
     /// The epoch of its token, which a VM no longer accepts once it has served a newer one.
     pub(super) epoch: Option<Epoch>,
     pub(super) extent: Extent,
+    pub(super) acknowledgement: Option<Acknowledgement>,
+}
+
+/// The answer to a write whose `rollback_count` a concurrent request for a rollback left open.
+#[derive(Clone, Copy)]
+pub(super) struct Acknowledgement {
+    pub(super) write_sequence: u64,
+    /// Index of the first request that was invoked after the answer.
+    pub(super) next_request_index: u64,
+}
+
+impl UnknownWrite {
+    /// Returns whether this can be the next write after `position`.
+    fn can_follow(&self, position: Position) -> bool {
+        self.after <= position
+            && (self.acknowledgement)
+                .is_none_or(|it| it.write_sequence == position.write_sequence + 1)
+    }
+
+    /// Returns whether this is the next write after `position`, given that the request with
+    /// `request_index` found the `rollback_count` of `position`.
+    fn must_follow(&self, position: Position, request_index: u64) -> bool {
+        self.can_follow(position)
+            && self.after.rollback_count == position.rollback_count
+            && self.acknowledgement.is_some_and(|it| it.next_request_index <= request_index)
+    }
 }
 
 /// The model of one session's guest.
@@ -141,7 +169,7 @@ impl ContentModel {
             self.rewind_candidates(saved_sequence, preceding_sequence);
         }
         self.position = answer.position;
-        self.fill_gap(preceding_sequence)?;
+        self.fill_gap(preceding_sequence, answer.request_index)?;
         if self.candidates.is_empty() {
             self.unverified_count += 1;
             self.unknown_writes.clear();
@@ -195,7 +223,8 @@ impl ContentModel {
     }
 
     /// Advances every candidate to `target_sequence` with each possible order of unknown writes.
-    fn fill_gap(&mut self, target_sequence: u64) -> Result<(), Finding> {
+    /// `request_index` is that of the answer which shows the gap.
+    fn fill_gap(&mut self, target_sequence: u64, request_index: u64) -> Result<(), Finding> {
         if self.candidates.iter().all(|candidate| candidate.write_sequence == target_sequence) {
             return Ok(());
         }
@@ -205,18 +234,22 @@ impl ContentModel {
             let level: Vec<_> =
                 self.candidates.extract_if(.., |it| it.write_sequence == sequence).collect();
             let position = Position { write_sequence: sequence, ..self.position };
+            let certain_id = (self.unknown_writes.iter())
+                .find(|write| write.must_follow(position, request_index))
+                .map(|write| write.request_id);
+            let is_possible = |write: &UnknownWrite| {
+                write.can_follow(position) && certain_id.is_none_or(|id| id == write.request_id)
+            };
             let writes = level.iter().flat_map(|candidate| {
                 let unapplied = (self.unknown_writes.iter())
                     .filter(|write| !candidate.applied_unknown.contains(&write.request_id));
                 let can_fill_gap = unapplied.clone().count() as u64 >= target_sequence - sequence;
-                unapplied.filter(move |write| can_fill_gap && write.after <= position).map(
-                    |write| {
-                        let mut successor = candidate.clone();
-                        successor.applied_unknown.push(write.request_id);
-                        successor.applied_unknown.sort_unstable();
-                        (successor, write.extent)
-                    },
-                )
+                unapplied.filter(move |write| can_fill_gap && is_possible(write)).map(|write| {
+                    let mut successor = candidate.clone();
+                    successor.applied_unknown.push(write.request_id);
+                    successor.applied_unknown.sort_unstable();
+                    (successor, write.extent)
+                })
             });
             self.candidates.extend(self.undo_graph.apply_writes(writes));
             if self.candidates.len() > MAX_CANDIDATES {

@@ -3,7 +3,7 @@
 use sandplane_lifecycle::{SessionId, SessionState};
 use sandplane_protocol::guest::ByteRange;
 
-use super::contents::{Answer, ContentModel, Position, UnknownWrite};
+use super::contents::{Acknowledgement, Answer, ContentModel, Position, UnknownWrite};
 use super::lifecycle::{Knowledge, LifecycleModel};
 use super::violation::{Finding, Violation, require};
 use super::{CheckReport, InvalidStep};
@@ -12,6 +12,8 @@ use crate::history::{GuestRequest, Operation, Outcome, Step};
 /// A request in flight, and what was known when it was sent.
 struct PendingRequest {
     id: u64,
+    /// Number of the session's requests that were invoked earlier.
+    index: u64,
     operation: Operation,
     knowledge: Knowledge,
     position: Position,
@@ -81,11 +83,12 @@ impl SessionChecker {
                 if matches!(operation, Operation::Delete { .. }) {
                     self.run_check(Self::check_audit);
                 }
+                let index = self.request_count;
                 self.request_count += 1;
                 self.lifecycle.invoke(&operation);
                 let (knowledge, position) = (self.lifecycle.knowledge, self.position);
                 self.pending.reserve_exact(1);
-                self.pending.push(PendingRequest { id, operation, knowledge, position });
+                self.pending.push(PendingRequest { id, index, operation, knowledge, position });
             }
             Step::Complete { request: id, outcome } => {
                 let index = self.pending.iter().position(|pending| pending.id == id);
@@ -164,11 +167,18 @@ impl SessionChecker {
         pending: PendingRequest,
         outcome: Outcome,
     ) -> Result<(), Finding> {
-        let PendingRequest { id: request_id, operation, knowledge, position: before } = pending;
+        let PendingRequest {
+            id: request_id,
+            index: request_index,
+            operation,
+            knowledge,
+            position: before,
+        } = pending;
         if let Outcome::Refused(code) = outcome {
             return self.lifecycle.check_refusal(&operation, code, &knowledge);
         }
         let Operation::Guest { epoch, request } = operation else { return Ok(()) };
+        let mut acknowledgement = None;
         if let Outcome::Answer { write_sequence, sha256 } = outcome {
             require!(
                 !knowledge.is_destroyed,
@@ -188,13 +198,15 @@ impl SessionChecker {
             }
             if let Some(rollback_count) = self.lifecycle.find_rollback_count(epoch, &knowledge) {
                 let position = Position { rollback_count, write_sequence };
-                return self
-                    .check_answer(Answer { request_id, position, epoch, request, sha256 }, before);
+                let answer = Answer { request_id, request_index, position, epoch, request, sha256 };
+                return self.check_answer(answer, before);
             }
+            acknowledgement =
+                Some(Acknowledgement { write_sequence, next_request_index: self.request_count });
             self.contents.unverified_count += 1;
         }
         if let GuestRequest::Write(extent) = request {
-            let write = UnknownWrite { request_id, after: before, epoch, extent };
+            let write = UnknownWrite { request_id, after: before, epoch, extent, acknowledgement };
             self.contents.add_unknown_write(write);
         }
         Ok(())

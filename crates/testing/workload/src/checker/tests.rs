@@ -218,6 +218,38 @@ fn too_many_unknown_writes_are_reported_as_unverified() {
     assert_eq!((report.unverified_answer_count, report.violations), (1, vec![]));
 }
 
+/// Guest requests have no token, and a request for a rollback has an unknown outcome.
+fn create_ambiguous_history() -> History {
+    let mut history = History { epoch: None, ..History::new() };
+    let rollback = Operation::Resume { allow_rollback: true, epoch: Some(Epoch(1)), host: None };
+    history.exchange(rollback, create_timeout());
+    history
+}
+
+#[test]
+fn writes_that_overlap_a_rollback_keep_their_sequences() {
+    let mut history = create_ambiguous_history();
+    let mut keys: Vec<_> = (1..=12).collect();
+    keys.iter().for_each(|&key| _ = history.write(key, create_answer(key)));
+    history.epoch = Some(Epoch(1));
+    for history in [history.clone().roll_back(), &mut history] {
+        let report = history.clone().digest(&keys).check();
+        assert_eq!((report.verified_answer_count, report.violations), (1, vec![]));
+        keys.swap(0, 1);
+        history.digest(&keys).assert_violates(Rule::ContentMismatch);
+        keys.swap(0, 1);
+    }
+}
+
+#[test]
+fn only_a_rollback_lets_an_unknown_write_replace_an_acknowledged_one() {
+    let mut history = create_ambiguous_history();
+    history.write(1, create_timeout()).write(2, create_answer(1)).epoch = Some(Epoch(1));
+    history.clone().digest(&[2]).assert_valid();
+    history.clone().digest(&[1]).assert_violates(Rule::ContentMismatch);
+    history.roll_back().digest(&[1]).assert_valid();
+}
+
 #[test]
 fn refused_write_is_never_applied() {
     let refusal = Outcome::Refused(ErrorCode::NotServing);
