@@ -1,0 +1,14 @@
+# A rotation of the node token failed a healthy host's verification
+
+Found by a model that wrote none of the code, testing the [token of host verifications](relayed-success-hides-local-refusal.md).
+
+**How it showed.** Without a fault, for up to about 2 s after step 3 of the documented rotation, `POST /v1/hosts/{id}/verify` reported
+`the host's object store cannot be identified: the host's stream is closed or full`. `fleet roll` repeats the request, so it only waits.
+
+**Cause.** A host's streams keep the token that opened them, also after step 2. Step 3 revokes it, but a stream closes only at the host's
+next message. Since e0069f3d, `challenge_host` sends the challenge on any registered stream of that agent, even a revoked or closed one,
+and uses the host's URL only if there is none.
+
+**Open.** The untried fix is to send the challenge to the URL if the stream refuses it or closes before the result.
+
+**Test.** `operator/token_rotation_fails_host_verification`.
