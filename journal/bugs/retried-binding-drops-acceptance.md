@@ -10,7 +10,13 @@ The recovery stayed in `Reconciling` despite the flag, and asked for the marker 
 acceptance has just written. Another replica, or the next restore, then binds with `BindingBasis::Contents`, so the hosts' ids
 are checked. The flag has no effect on a store that is bound.
 
-**Open.** Untried: record the acceptance in its marker, and bind with `BindingBasis::Acceptance` if such a marker is the only
-evidence of the contents.
+**Fix.** An acceptance in the restore of such a backup first writes `stores/accepted/cluster-marker`. No such restore binds a store
+with that object by its contents, so only a replica with the flag binds it, as for a backup with a store id.
 
-**Test.** The case `operator/retried_binding_drops_acceptance`, which needs the released binary.
+**Rejected.** Binding such a store as accepted without the flag: after a later move, that would confirm the former bucket.
+
+**Cost.** Each later restore of a backup without a store id into that bucket, or a copy of it, needs the flag again. The flag then
+skips the check of the hosts' ids, as it does for a backup with a store id.
+
+**Tests.** `repeated_restore_into_an_accepted_store_is_confirmed`; the case `operator/retried_binding_drops_acceptance`, which needs
+the released binary.
