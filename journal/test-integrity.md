@@ -85,7 +85,7 @@ These are the listed commits and all from f29e379 to d696891. Other changes betw
 
 These are 2515e64 again, and all commits from d696891 to af0627a.
 Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fbb071d, 4b927dc, 65a1daa, 553c5725, 4cf9ad4f, 850ed90c, fa1c0af6,
-8adc92e, 25a51a7, 5bf075b, 668f3930 and 8a62ccdd were read.
+8adc92e, 25a51a7, 5bf075b, 668f3930, 8a62ccdd and those after bfd9cb08 up to c97bc77b were read.
 
 | Commit | Change | Verdict |
 |---|---|---|
@@ -111,6 +111,9 @@ Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fb
 | 5bf075b0 | The steps of `store_that_has_only_the_marker_of_a_release_is_not_adopted` moved into a function, which a new test calls with two hosts | Stricter; judged by reading, by a tester that wrote none of it. The former test keeps its stage, its host count and its assertions. The new one requires again that two hosts become ready and that the refusal holds beside them, which 65a1daa8 had dropped. Neither shows that a host registers while another host of the same cluster is refused. |
 | 668f3930 | `resumes_that_wait_for_a_drain_delay_no_other_resume` measures a second resume 8 s after the first, and returns the longer time | Stricter on the product; judged by reading, by a tester that wrote none of it. The seed, the waiter counts, the first delay and both bounds are the same, and now two resumes must take under 0.2 s. Its check of the planted bug is easier to meet, after a failed run: either resume may exceed 1 s. That check still shows that the test detects the bug, because the product's bound applies to the same maximum. The setup has one more session, so the schedule differs from the former one. The author's 30 seeds were not repeated. |
 | 8a62ccdd | Outside ext4 and XFS, the eager `discard_zeroes_exactly_its_sectors` accepts discards that are all aligned to pages, or all exact | As strict on ext4 and XFS, and for the lazy variant and BLKZEROOUT; judged by reading, by a tester that wrote none of it. Elsewhere it corrects the expectation of 25a51a7a, and one run must still match in every byte. **There it is looser than necessary:** it does not determine the write mode, so a synchronous mode without alignment passes, and the second run discards every mismatch of the first. `eager_guest_leaves_no_dirty_page_after_zeroing_part_of_one` skips those file systems, so CI now requires `disk/partial_page_zeroing_is_lost`, on Btrfs, as the tester proposed. |
+| c97bc77b | `unhealthy_last_host_is_avoided_until_it_recovers_or_restarts` uses `driver_stalled` in place of `store_unreachable` | As strict; judged by reading, by a tester that wrote none of it. Its three rows and expected hosts are the same, and this placement treats every unhealthy value alike. The former row for a restart required the bug. `registration_keeps_a_store_or_disk_fault_until_the_host_is_healthy` now requires the opposite, and the reset under version 3. |
+| c97bc77b | `retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore` drops the row in which a `restore_failed` host loses to the healthy one that failed, and adds two in which a `disk_full` or `write_denied` host wins | **Not as strict**; judged by reading, by a tester that wrote none of it. The new rows are exact, but the dropped one checked that a retry prefers a healthy host, and nothing replaces it. It was wrong only if the failed host's fault lasts, which the fixture does not state. If that fault has ended, the new rows require [a regression](bugs/rollback-retry-prefers-unhealthy-host.md), shown on real processes. Also, `failed_hosts` alone now selects `c` in every unpinned row, so the test no longer depends on `rollback_retry_host` or its health filter. Both need rows with an untried healthy host. |
+| 630ddbfb to d4a0445c | New tests and required cases; the simulator's preload and agent start follow changed signatures | No existing check changed, and no case became an expected failure |
 | All others | New tests and variants, or no test | No existing check changed |
 
 ### Runs of this review
