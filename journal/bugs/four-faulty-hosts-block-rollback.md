@@ -16,8 +16,8 @@ a listed one, which would abandon each rollback whose restore takes over 150 ms.
 **Rejected.** Longer marks: any duration can be shorter than a verification or a client's delay. Preferring a host with a store fault for
 an ordinary resume: it cannot save the session, and the listed failures may be old.
 
-**Cost.** Up to 64 host ids in the record of a session whose restore failed. Each four faulty hosts still cost one 503. A retry can land
-on an unhealthy host although the failed ones have recovered.
+**Cost.** Up to 64 host ids in the record of a session whose restore failed. Each four faulty hosts still cost one 503. A retry could land
+on an unhealthy host although the failed ones had recovered, until [a later fix](rollback-retry-prefers-unhealthy-host.md).
 
 **Tests.** `retries_of_a_resume_cycle_through_the_hosts_that_can_save`; the cases `data/four_faulty_hosts_block_rollback` and
 `data/rollback_moves_back_to_faulty_host`. One row of `retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore` expected

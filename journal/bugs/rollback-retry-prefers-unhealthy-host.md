@@ -6,10 +6,21 @@ Found by a model that wrote none of the code, testing the fix of [four faulty ho
 the fault ran on the only `write_denied` host, beside four healthy and empty ones. The session accepted writes, and stayed `evicting`.
 On a `disk_full` host instead, a read had no answer in 20 s, because its pages could not be installed. bfd9cb08 chooses a healthy host.
 
-**Cause.** `failed_hosts` records a failure even if no host did better, and never expires. For a rollback, `choose_next_host` prefers
-every unlisted host, whatever its health, and the leader's `move_restore` does not move it to a listed one.
+**Cause.** `failed_hosts` records a failure even if no host did better, and never expires. For a rollback, `choose_next_host` preferred
+every unlisted host, whatever its health, and the leader's `move_restore` did not move it to a listed one. An ordinary resume preferred
+a `disk_full` host likewise.
 
-**Open.** Untried: prefer an unhealthy host only if the healthy ones have failed in two requests, or if it has completed a restore that
-they failed. A retry after the end of a fault that spanned two requests would still be misplaced, unless the order alternates.
+**Fix.** A healthy host comes first even if it is listed. The exception is a `disk_full` or `write_denied` `rollback_retry_host`, which has
+completed the restore, if every healthy host is listed. Only that host is exempt from a move to a listed one, so the field now remains
+until its host fails a restore or a VM runs.
 
-**Test.** The case `data/rollback_retry_prefers_unhealthy_host`, also with `--full-disk` and `--outage`.
+**Rejected.** Preferring an unhealthy host after two failed requests: a store fault can span both.
+
+**Cost, and open.** A request tries four hosts. If at least four are healthy and all of those have a lasting fault, no retry reaches an
+unhealthy host unless it names that `host`. The recorded failures are the same as after a store fault that has ended, so no fix was tried.
+The case `data/faulty_hosts_precede_low_space_host` shows it, also on release 9804ebf.
+
+**Tests.** `retry_of_a_rollback_that_no_host_completed_prefers_a_healthy_host`; the case `data/rollback_retry_prefers_unhealthy_host`, also
+with `--full-disk` and `--outage`. `retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore` has its `restore_failed` row
+again, and rows with an untried healthy host. One row of `retries_of_a_resume_cycle_through_the_hosts_that_can_save` required this bug for
+a `disk_full` host. It now requires the opposite, and two new rows check the cycle when no host is healthy.

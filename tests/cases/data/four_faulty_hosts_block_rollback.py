@@ -8,6 +8,7 @@ Expected: one of the attempts succeeds.
 With --control three hosts have corrupt reads. With --idle s1 is evicted before the crash, so its resume is no rollback.
 With --low-space one host has corrupt reads, and host-2 is `disk_full` with 60 MiB available, which suffices for s1.
 Its control leaves the disk empty. With --slow-reads each GET takes 200 ms, so the leader probes the restoring host.
+With --four-hosts four hosts have corrupt reads in any variant.
 """
 
 import os
@@ -23,7 +24,7 @@ LEASE_FLAGS = "--suspect-timeout 3s --lease-duration 6s"
 MAX_ATTEMPT_COUNT = 4
 HAS_LOW_SPACE = "--low-space" in sys.argv
 HAS_SLOW_READS = "--slow-reads" in sys.argv
-FAULTY_HOST_COUNT = 1 if HAS_LOW_SPACE else 3 if IS_CONTROL else 4
+FAULTY_HOST_COUNT = 4 if "--four-hosts" in sys.argv else 1 if HAS_LOW_SPACE else 3 if IS_CONTROL else 4
 
 
 def send_rollback(cluster, **fields):

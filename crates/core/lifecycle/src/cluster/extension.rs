@@ -62,7 +62,7 @@ pub(super) struct Version4SessionFields {
     /// Concerns the activated VM.
     pub(super) deferred_drain: Option<super::drain::DeferredDrain>,
     /// The host that completed the restore of an abandoned rollback after others had failed it, until
-    /// the next VM starts.
+    /// it fails one or a VM of the session runs.
     pub(super) rollback_retry_host: Option<HostId>,
     /// The hosts that have failed an unpinned restore since a VM of the session last ran, the latest first.
     pub(super) failed_hosts: Vec<HostId>,

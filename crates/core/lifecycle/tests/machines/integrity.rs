@@ -127,12 +127,19 @@ fn rollback_gives_up_a_vm_only_if_the_snapshot_is_intact_at_the_activation() {
 
 #[test]
 fn retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore() {
-    use HostHealth::{DiskFull, Healthy, WriteDenied};
-    for (health, pinned_host, expected_host) in [
-        (Healthy, None, "c"),
-        (DiskFull, None, "c"),
-        (WriteDenied, None, "c"),
-        (Healthy, Some("b"), "b"),
+    use HostHealth::{DiskFull, Healthy, RestoreFailed, StoreUnreachable, WriteDenied};
+    // Among hosts of equal cost, `b2` precedes `c`, and `d` follows it.
+    for (health, untried_host, pinned_host, expected_host) in [
+        (Healthy, None, None, "c"),
+        (Healthy, Some("b2"), None, "c"),
+        (DiskFull, None, None, "c"),
+        (DiskFull, Some("d"), None, "d"),
+        (WriteDenied, None, None, "c"),
+        (WriteDenied, Some("d"), None, "d"),
+        (RestoreFailed, None, None, "b"),
+        (RestoreFailed, Some("d"), None, "d"),
+        (StoreUnreachable, None, None, "b"),
+        (Healthy, None, Some("b"), "b"),
     ] {
         let mut fixture = create_unreachable_session();
         fixture.commit(create_rollback(2));
@@ -146,11 +153,30 @@ fn retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore() 
             fixture.commit(Command::SetHostHealth { host: parse_name(host), incarnation, health });
         }
         fixture.commit(fixture.create_verdict(Intact));
+        untried_host.into_iter().for_each(|host| fixture.register_host(host));
         let (epoch, host) = (Some(fixture.get_session().epoch()), pinned_host.map(parse_name));
         let options = ResumeOptions { allow_rollback: true, epoch, host };
         fixture.commit(Command::Resume(get_session_id(), options));
+        let session = fixture.get_session();
+        assert_eq!(session.host(), Some(&parse_name(expected_host)), "{health}, {untried_host:?}");
+        assert_eq!(session.has_rollback_failed_on(&parse_name("b")), expected_host == "c");
         fixture.report(expected_host, VmEvent::Restored);
         assert_eq!(fixture.get_session().rollback_count(), 1);
+    }
+}
+
+#[test]
+fn retry_of_a_rollback_that_no_host_completed_prefers_a_healthy_host() {
+    for health in [HostHealth::DiskFull, HostHealth::WriteDenied, HostHealth::Unresponsive] {
+        let mut fixture = create_unreachable_session();
+        fixture.commit(create_rollback(2));
+        fixture.report("b", create_restore_failure(RestoreFailureKind::Other));
+        fixture.report("b", VmEvent::Destroyed { was_found: true });
+        fixture.register_host("c");
+        let incarnation = fixture.get_host("c").incarnation();
+        fixture.commit(Command::SetHostHealth { host: parse_name("c"), incarnation, health });
+        fixture.commit(create_rollback(fixture.get_session().epoch().0));
+        assert_eq!(fixture.get_session().host(), Some(&parse_name("b")), "{health}");
     }
 }
 

@@ -139,13 +139,19 @@ fn registration_keeps_a_store_or_disk_fault_until_the_host_is_healthy() {
 #[test]
 fn retries_of_a_resume_cycle_through_the_hosts_that_can_save() {
     use HostHealth::{DiskFull, Healthy, WriteDenied};
-    for (health, is_tried) in [(Healthy, true), (DiskFull, true), (WriteDenied, false)] {
+    for (other_health, health, is_tried) in [
+        (Healthy, Healthy, true),
+        (Healthy, DiskFull, false),
+        (Healthy, WriteDenied, false),
+        (DiskFull, DiskFull, true),
+        (DiskFull, WriteDenied, false),
+    ] {
         let mut fixture = create_idle_session_of_host_b();
         ["c", "d", "e"].into_iter().for_each(|host| fixture.register_host(host));
         let mut tried_hosts = Vec::new();
         for _ in 0..4 {
             for host in ["a", "b", "c", "d"] {
-                set_health(&mut fixture, host, Healthy);
+                set_health(&mut fixture, host, other_health);
             }
             set_health(&mut fixture, "e", health);
             fixture.resume().unwrap();

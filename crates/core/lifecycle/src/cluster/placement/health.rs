@@ -87,22 +87,29 @@ impl Session {
     pub(in crate::cluster) fn record_failed_host(&mut self) {
         let Some(vm) = self.starting.as_ref().filter(|vm| vm.pinned_host.is_none()) else { return };
         let host = vm.placement.host.clone();
+        self.extension_mut().version4.rollback_retry_host.take_if(|id| *id == host);
         let failed_hosts = &mut self.extension_mut().version4.failed_hosts;
         failed_hosts.retain(|id| *id != host);
         failed_hosts.insert(0, host);
         failed_hosts.truncate(MAX_FAILED_HOST_COUNT);
     }
 
+    /// Clears `failed_hosts` and `rollback_retry_host`.
     pub(in crate::cluster) fn clear_failed_hosts(&mut self) {
-        if !self.extension().version4.failed_hosts.is_empty() {
-            self.extension_mut().version4.failed_hosts = Vec::new();
+        let fields = &self.extension().version4;
+        if !fields.failed_hosts.is_empty() || fields.rollback_retry_host.is_some() {
+            let fields = &mut self.extension_mut().version4;
+            (fields.failed_hosts, fields.rollback_retry_host) = Default::default();
         }
     }
 
-    /// Returns whether its open restore is a rollback, and `host` has failed an attempt of it.
+    /// Returns whether its open restore is a rollback on `rollback_retry_host`, and `host` has failed
+    /// an attempt of it.
     pub fn has_rollback_failed_on(&self, host: &HostId) -> bool {
-        self.starting.as_ref().is_some_and(|vm| vm.rollback_epoch.is_some())
-            && self.extension().version4.failed_hosts.contains(host)
+        let fields = &self.extension().version4;
+        let vm = self.starting.as_ref().filter(|vm| vm.rollback_epoch.is_some());
+        vm.is_some_and(|vm| fields.rollback_retry_host.as_ref() == Some(&vm.placement.host))
+            && fields.failed_hosts.contains(host)
     }
 
     /// Returns the hosts to which its restore must not move.

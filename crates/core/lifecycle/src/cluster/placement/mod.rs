@@ -34,7 +34,7 @@ impl Transaction<'_> {
         }
         let is_rollback = rollback_epoch.is_some();
         let host = self
-            .take_rollback_retry_host(session)
+            .find_rollback_retry_host(session)
             .filter(|_| pinned_host.is_none() && is_rollback)
             .or_else(|| self.choose_next_host(session, pinned_host.as_ref(), &[], is_rollback))
             .ok_or_else(|| self.explain_missing_host(session))?;
@@ -85,11 +85,22 @@ impl Transaction<'_> {
         Some(vm)
     }
 
-    /// Clears `rollback_retry_host`, and returns that host if it is healthy and can take the VM.
-    fn take_rollback_retry_host(&self, session: &mut Session) -> Option<&Host> {
-        let id = session.extension().version4.rollback_retry_host.clone()?;
-        session.extension_mut().version4.rollback_retry_host = None;
-        self.choose_host(session, Some(&id), &[]).filter(|host| host.health == HostHealth::Healthy)
+    /// Returns the session's `rollback_retry_host` if it can take the VM and is healthy. If it is
+    /// `disk_full` or `write_denied`, it precedes only the healthy hosts in `failed_hosts`.
+    fn find_rollback_retry_host(&self, session: &Session) -> Option<&Host> {
+        let fields = &session.extension().version4;
+        let id = fields.rollback_retry_host.as_ref()?;
+        self.choose_host(session, Some(id), &[]).filter(|host| match host.health {
+            HostHealth::DiskFull | HostHealth::WriteDenied => {
+                !self.has_healthy_host(session, &fields.failed_hosts)
+            }
+            health => health == HostHealth::Healthy,
+        })
+    }
+
+    /// Returns whether a healthy host outside `excluded` can take a VM of `session`.
+    fn has_healthy_host(&self, session: &Session, excluded: &[HostId]) -> bool {
+        !HostSearch { state: self.state, session, excluded, seed: 0 }.list_alternatives().is_empty()
     }
 
     fn explain_missing_host(&self, session: &Session) -> Refusal {
@@ -102,7 +113,8 @@ impl Transaction<'_> {
     }
 
     /// Chooses a host outside `excluded`, and if possible outside the session's `failed_hosts`. If there
-    /// is none, the failures of earlier requests are discarded, so that retries cycle through all hosts.
+    /// is none, the failures of earlier requests are discarded, so that retries cycle through the hosts.
+    /// A healthy host precedes an unhealthy one even if it has failed, because the cause may have ended.
     fn choose_next_host(
         &self,
         session: &mut Session,
@@ -115,7 +127,10 @@ impl Transaction<'_> {
             // A host that cannot save is preferred only for a rollback, which one damaged read abandons.
             let host = self
                 .choose_host(session, None, &[failed_hosts, excluded].concat())
-                .filter(|host| is_rollback || !host.health.is_store_fault());
+                .filter(|host| is_rollback || !host.health.is_store_fault())
+                .filter(|host| {
+                    host.health == HostHealth::Healthy || !self.has_healthy_host(session, excluded)
+                });
             if host.is_some() {
                 return host;
             }
