@@ -85,7 +85,7 @@ These are the listed commits and all from f29e379 to d696891. Other changes betw
 
 These are 2515e64 again, and all commits from d696891 to af0627a.
 Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fbb071d, 4b927dc, 65a1daa, 553c5725, 4cf9ad4f, 850ed90c, fa1c0af6,
-8adc92e, 25a51a7, 5bf075b, 668f3930, 8a62ccdd and those after bfd9cb08 up to c97bc77b were read.
+8adc92e, 25a51a7, 5bf075b, 668f3930, 8a62ccdd, those after bfd9cb08 up to c97bc77b, e2117a1a and 0d4decd0 were read.
 
 | Commit | Change | Verdict |
 |---|---|---|
@@ -114,6 +114,9 @@ Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fb
 | c97bc77b | `unhealthy_last_host_is_avoided_until_it_recovers_or_restarts` uses `driver_stalled` in place of `store_unreachable` | As strict; judged by reading, by a tester that wrote none of it. Its three rows and expected hosts are the same, and this placement treats every unhealthy value alike. The former row for a restart required the bug. `registration_keeps_a_store_or_disk_fault_until_the_host_is_healthy` now requires the opposite, and the reset under version 3. |
 | c97bc77b | `retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore` drops the row in which a `restore_failed` host loses to the healthy one that failed, and adds two in which a `disk_full` or `write_denied` host wins | **Not as strict**; judged by reading, by a tester that wrote none of it. The new rows are exact, but the dropped one checked that a retry prefers a healthy host, and nothing replaces it. It was wrong only if the failed host's fault lasts, which the fixture does not state. If that fault has ended, the new rows require [a regression](bugs/rollback-retry-prefers-unhealthy-host.md), shown on real processes. Also, `failed_hosts` alone now selects `c` in every unpinned row, so the test no longer depends on `rollback_retry_host` or its health filter. Both need rows with an untried healthy host. |
 | 630ddbfb to d4a0445c | New tests and required cases; the simulator's preload and agent start follow changed signatures | No existing check changed, and no case became an expected failure |
+| e2117a1a | The checker gives an acknowledged write that overlaps a rollback only its reported `write_sequence` | Stricter; judged by a tester that wrote none of it, by reading and with `sandplane check` of both versions. It only removes candidate states, and changes no limit, load or existing test. Of 2,000 generated correct histories it rejects none for its contents; 347 exceed the limit on states, against 509 before. Of 2,000 with a random mutation, not all observable, it reports the same 566 wrong answers and 35 more, and accepts 142 on which the former version exceeded the limit. **An older gap remains:** such a write is checked only if a later answer leaves a gap at its sequence. Both versions accept its loss without a rollback, and a second write with its sequence. |
+| 0d4decd0 | `retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore` has six more rows and two more assertions | Stricter; judged by reading, by a tester that wrote none of it. The four former rows are unchanged. The `restore_failed` row and those with an untried host answer both objections to c97bc77b. The `disk_full` and `write_denied` rows of c97bc77b still require [a wrong placement](bugs/rollback-retry-avoids-recovered-host.md) if the failed host has recovered. |
+| 0d4decd0 | `retries_of_a_resume_cycle_through_the_hosts_that_can_save` requires that a `disk_full` host is never tried beside four healthy ones that fail, and has two rows without a healthy host | **Not as strict**; judged by a tester that wrote none of it, by reading and on real processes. The former row was not wrong: the fixture's healthy hosts fail in all four requests, and it required only that any retry within a pair reach the fifth host. The reversed row requires an open bug, and the new rows do not cover mixed health. The former check survives, for a rollback, as the expected failure `data/faulty_hosts_precede_low_space_host`, which passes on c97bc77b. The journal records that cost, but [three healthy hosts suffice](bugs/retries-repeat-failed-unhealthy-host.md). |
 | All others | New tests and variants, or no test | No existing check changed |
 
 ### Runs of this review
