@@ -206,9 +206,6 @@ async fn bind_store(
         None => {
             // 53 bits are exact in every JSON parser.
             let id = StoreId::replace(state.store_id(), node.runtime.random_u64() >> 11);
-            if basis == BindingBasis::Acceptance && is_recovery_without_store_id(state) {
-                engine.write_acceptance_marker().await?;
-            }
             engine.write_cluster_marker(id).await?;
             id
         }
@@ -224,11 +221,9 @@ async fn bind_store(
     Ok(())
 }
 
-fn is_recovery_without_store_id(state: &ClusterState) -> bool {
-    state.recovery_phase().is_some() && state.get_source_store_id().is_none()
-}
-
 /// Fails unless a store that lacks the marker of the id of `state` holds what `state` records.
+///
+/// The marker of a release without store ids is not enough, because any replica may have written it.
 async fn check_store_contents(
     state: &ClusterState,
     engine: &SnapshotEngine,
@@ -243,22 +238,6 @@ async fn check_store_contents(
     if !state.may_have_stored_data() {
         return Ok(());
     }
-    check_recorded_objects(state, engine).await?;
-    // The objects just found may result from an acceptance, which a repeated binding must not drop.
-    // Its marker is written before them, so it is read after them.
-    if is_recovery_without_store_id(state) && engine.has_acceptance_marker().await? {
-        return Err(BindingError::Missing("data from before an earlier --accept-empty-store"));
-    }
-    Ok(())
-}
-
-/// Fails unless the store has a marker and the objects of `state`, which has no source store id.
-///
-/// The marker of a release without store ids is not enough, because any replica may have written it.
-async fn check_recorded_objects(
-    state: &ClusterState,
-    engine: &SnapshotEngine,
-) -> Result<(), BindingError> {
     if !engine.has_any_marker().await? {
         return Err(BindingError::Missing("marker"));
     }
@@ -365,8 +344,6 @@ mod tests {
             insert_manifest("early");
             assert!(is_accepted(false).await, "the recorded session");
             assert!(!is_accepted(true).await, "the recorded template is missing");
-            engine.write_acceptance_marker().await.unwrap();
-            assert!(!is_accepted(false).await, "an earlier restore needed an acceptance");
         });
     }
 }

@@ -313,20 +313,6 @@ fn accepted_store_is_confirmed_after_the_removal_of_the_flag() {
 }
 
 #[test]
-fn repeated_restore_into_an_accepted_store_is_confirmed() {
-    assert!(is_confirmed_without_backup_id(async |cluster, backup| {
-        let (store, hosts) = (cluster.store(), [1, 2, 3].map(Node::Host));
-        hosts.into_iter().for_each(|host| cluster.kill_node(host));
-        store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
-        cluster.restart_with_store_acceptance(Node::Replica(1), Some("true"));
-        cluster.restore_backup(backup.clone());
-        cluster.world().sleep(SETTLE_TIME).await;
-        cluster.restore_backup(backup);
-        hosts.into_iter().for_each(|host| cluster.start_node(host));
-    }));
-}
-
-#[test]
 fn store_id_that_an_accepted_restore_has_discarded_blocks_no_later_restore() {
     let get_unconfirmed_id = async |script: &Script| {
         let (cluster, store) = (&script.cluster, script.cluster.get_wrong_store());
