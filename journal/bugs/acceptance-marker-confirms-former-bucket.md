@@ -10,7 +10,6 @@ ran and knew of the move, and the rollback lacked a saved write (P1). c97bc77b r
 the flag was used, so the replica binds with `BindingBasis::Acceptance`, and `check_trusted_markers` ignores every id of the
 hosts, including those issued after the first acceptance.
 
-**Open.** Untried: store the first acceptance's counter floor in its marker, and let a repeated acceptance ignore only the ids
-that hosts learned in earlier incarnations, as `acceptance_counter_floor` does.
+**Fix.** That fix was undone, so [its bug](retried-binding-drops-acceptance.md) is open again.
 
 **Test.** The case `operator/acceptance_marker_confirms_former_bucket`, which needs the released binary.

@@ -10,13 +10,11 @@ The recovery stayed in `Reconciling` despite the flag, and asked for the marker 
 acceptance has just written. Another replica, or the next restore, then binds with `BindingBasis::Contents`, so the hosts' ids
 are checked. The flag has no effect on a store that is bound.
 
-**Fix.** An acceptance in the restore of such a backup first writes `stores/accepted/cluster-marker`. No such restore binds a store
-with that object by its contents, so only a replica with the flag binds it, as for a backup with a store id.
+**Open, after a failed attempt.** In 09f9a340 an acceptance first wrote `stores/accepted/cluster-marker`, and no restore of such a backup
+bound a store with that object by its contents. The case passed, but [a leftover flag then confirmed a former bucket](acceptance-marker-confirms-former-bucket.md).
+A stale read is worse than a recovery that waits, so the attempt was undone. Binding such a store as accepted without the flag has the same fault.
 
-**Rejected.** Binding such a store as accepted without the flag: after a later move, that would confirm the former bucket.
+**Untried.** Store the first acceptance's counter floor in that marker, and let a repeated acceptance ignore only the ids that
+hosts learned in earlier incarnations, as `acceptance_counter_floor` does.
 
-**Cost.** Each later restore of a backup without a store id into that bucket, or a copy of it, needs the flag again. The flag then
-skips the check of the hosts' ids, as it does for a backup with a store id.
-
-**Tests.** `repeated_restore_into_an_accepted_store_is_confirmed`; the case `operator/retried_binding_drops_acceptance`, which needs
-the released binary.
+**Test.** The case `operator/retried_binding_drops_acceptance`, an expected failure that needs the released binary.

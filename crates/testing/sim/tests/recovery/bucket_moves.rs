@@ -111,6 +111,16 @@ fn surviving_vm_outlives_a_restore_with_the_former_bucket() {
 
 #[test]
 fn expired_host_delays_the_save_of_a_surviving_vm_by_the_suspect_timeout() {
+    check_surviving_vm_states(&[Node::Host(1)], [SessionState::Evicting, SessionState::Idle]);
+}
+
+#[test]
+fn surviving_vm_is_saved_without_a_client_once_no_host_is_expired() {
+    check_surviving_vm_states(&[Node::Host(1), Node::Host(2)], [SessionState::Idle; 2]);
+}
+
+/// Starts `hosts` after a recovery, and reads the session before and after the suspect timeout.
+fn check_surviving_vm_states(hosts: &[Node], expected_states: [SessionState; 2]) {
     let list_session_states = async |script: &Script| {
         let cluster = &script.cluster;
         script.create_idle_session(1).await;
@@ -120,7 +130,7 @@ fn expired_host_delays_the_save_of_a_surviving_vm_by_the_suspect_timeout() {
         cluster.list_servers().for_each(|node| cluster.kill_node(node));
         cluster.restore_backup(backup);
         script.wait_for_state(|state| state.recovery_phase().is_none()).await;
-        cluster.start_node(Node::Host(1));
+        hosts.iter().for_each(|&host| cluster.start_node(host));
         script.wait_for_state(|state| state.hosts().any(|host| host.vm_count() > 0)).await;
         let timeout = cluster.config().timeouts.suspect_timeout.max(Duration::from_secs(2));
         let get_later_state = async || {
@@ -129,7 +139,7 @@ fn expired_host_delays_the_save_of_a_surviving_vm_by_the_suspect_timeout() {
         };
         [get_later_state().await, get_later_state().await]
     };
-    assert_result(None, list_session_states, [SessionState::Evicting, SessionState::Idle]);
+    assert_result(None, list_session_states, expected_states);
 }
 
 #[test]
