@@ -27,7 +27,8 @@ def check_memory_pressure():
     sandbox = Sandbox.create()
     agent_pid = sandbox.commands.run("echo $PPID").stdout
     sandbox.files.write("allocate.py", PROGRAM)
-    result = get_stdout(sandbox, f"exec python3 allocate.py {'64M' if IS_CONTROL else '1G'}", timeout=40)
+    # The emulated guest's speed depends on the machine's load, so only the case's timeout limits the command.
+    result = get_stdout(sandbox, f"exec python3 allocate.py {'64M' if IS_CONTROL else '1G'}", timeout=0)
     assert wait_until(lambda: get_stdout(sandbox, "true", timeout=5) == "", 30, 1), "the sandbox does not answer"
     kernel_log = sandbox.commands.run("dmesg", user="root").stdout
     killed_names = re.findall(r"Killed process \d+ \((.*?)\)", kernel_log)
