@@ -1,15 +1,15 @@
-# The case of memory pressure depended on the emulated guest's speed
+# The case of memory pressure depended on the speed of page faults
 
 Found by a full run of the tests.
 
 **How it showed.** `e2b/memory_pressure_kills_agent` ended with a setup error. Its command timed out after 40 s, before the guest's
 kernel had killed any process. The sandbox answered afterwards.
 
-**Probable cause.** Filling an emulated guest's memory is bound by the CPU. It took 18 to 28 s in 24 concurrent runs, which all passed,
-and CI runs the case beside eleven others. This is not confirmed: seven runs that shared one core with busy loops also passed, so a
-stall of the guest's reclaim is not ruled out.
+**Failed attempt.** The command took 18 to 28 s in 24 concurrent runs, so load was blamed and its timeout removed. The next full run
+exceeded the case's 180 s. A model that wrote none of it had judged that change as strict on the agent, but blind to a long stall that ends.
 
-**Fix.** Only the case's timeout of 180 s limits the command. The workload and all checks are unchanged.
+**Probable cause.** Nine concurrent runs on an otherwise idle machine all timed out before the guest had reclaimed a page. In two more,
+it filled about 21 MB/s. With the cluster on one core it was several times faster, probably because a page fault then wakes no idle core.
+The run that exceeded 180 s was not inspected.
 
-**Review.** A model that wrote none of it judged, by reading, that the 40 s limited only the setup, and that the case is as strict on the
-agent. It no longer detects a stall of more than 40 s that ends by itself. It now fails if the command's stream never ends.
+**Fix.** The case runs on one core. Its workload and checks are unchanged. No independent review of this step is recorded.

@@ -6,6 +6,7 @@ agent's, as that of each process of a parallel build can be.
 Expected: the guest agent keeps running. --control writes 64 MiB.
 """
 
+import os
 import re
 import sys
 from pathlib import Path
@@ -23,6 +24,8 @@ os.execvp("head", ["head", "-c", sys.argv[1], "/dev/zero"])
 
 
 def check_memory_pressure():
+    # The guest fills its memory several times faster if QEMU and its page fault handler share a core.
+    os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
     QemuCluster(1)
     sandbox = Sandbox.create()
     agent_pid = sandbox.commands.run("echo $PPID").stdout
