@@ -8,8 +8,8 @@ uploaded its surviving VM, and the other stayed off. The session stayed `evictin
 After a reboot that kept the host's disk, the rollback had the write.
 
 **Cause.** `confirm_store_for_adopted_vms` waited while any host was `expired`, which lasts for `--host-lost-timeout`, and
-`remove_foreign_snapshots` drops the report meanwhile. The rollback's `search_recovered_session` ignores manifests of
-incarnations after the restore, because it expects their hosts to report them.
+`remove_foreign_snapshots` drops the report meanwhile. The rollback's `search_recovered_session` ignored manifests of
+incarnations after the restore, because it expected their hosts to report them.
 
 **Fix.** An `expired` host delays the confirmation by at most `--suspect-timeout` (2 s at least) from the first VM. That is the
 time that the recovery gives hosts to report.
@@ -19,8 +19,16 @@ time that the recovery gives hosts to report.
 **Cost.** With the former bucket, a host that knows of the move must start within that timeout of an uninformed one that has a VM.
 Otherwise the [open variant](uninformed-hosts-confirm-former-bucket.md) occurs, as it already did after any client's create.
 
-**Open.** A host that is lost for good between its upload and the confirmation still leaves a manifest that the rollback ignores.
-Untried: let that search accept the manifests of the adopted VM once its host has no lease or no longer has the VM.
+**Second fix.** A host that was lost for good between its upload and the confirmation still left a manifest that the rollback
+ignored. The search and `record_late_search` now accept the captures of adopted VMs while the session has no leased VM
+(`is_capture_recoverable`). The search confirms the store before it records anything, or a refused rollback would record a
+snapshot that only a former bucket has.
 
-**Test.** The case `operator/expired_host_blocks_save_after_restore`, `operator/host_loss_before_store_confirmation` for the open part, and
-`expired_host_delays_the_save_of_a_surviving_vm_by_the_suspect_timeout`.
+**Cost of the second fix.** As with any newest manifest after a restore, an unreadable or incomplete one blocks the rollback until
+it reads intact or its VM returns. The older snapshot is not used.
+
+**Tests.** The cases `operator/expired_host_blocks_save_after_restore` and `operator/host_loss_before_store_confirmation`,
+`expired_host_delays_the_save_of_a_surviving_vm_by_the_suspect_timeout`,
+`late_search_records_the_upload_of_an_adopted_vm_once_that_vm_is_not_leased`,
+`rollback_uses_the_upload_of_a_host_that_was_lost_before_the_store_confirmation` and
+`rollback_does_not_record_an_upload_to_an_unconfirmed_former_bucket`.

@@ -6,7 +6,7 @@ keeps its VM. Restore a backup, and start that agent after the recovery. 15 s af
 lose host-1 for good, and start host-2. The bucket never changes.
 Expected: the rollback has the write, which has reached both a surviving VM and the store (O4).
 With --control host-2 starts with host-1. --shutdown sends SIGUSR1 30 s before the loss, as the service unit does.
---early loses host-1 right after the upload, before the confirmation. That variant is a known issue, and fails.
+--early loses host-1 right after the upload, before the confirmation.
 """
 
 import signal

@@ -355,13 +355,14 @@ async fn search_recovered_session(node: &Node, session: &Session) -> Result<(), 
             node.runtime.timeout(STORE_TIMEOUT, engine.add_unlisted_manifests(&mut listed));
         lookup.await.map_err(|_| RecoveryError::Timeout)??;
     }
-    // This cluster's own uploads are recorded by their hosts.
     listed.retain_manifests(|id| match session.is_unverified() {
-        true => session.is_newer_capture(id) && state.is_incarnation_before_restore(id.incarnation),
+        true => state.is_capture_recoverable(session, id),
         false => Some(id) == session.get_unrecorded_capture(),
     });
     let result = engine.find_newest_manifest(&listed).await?;
     if result != SearchResult::NoManifest {
+        // As with a host's report, the manifest may be in a former bucket, and its record can retire a VM.
+        check_host_witnesses(node).await?;
         let (session, unix_millis) = (listed.id, node.runtime.wall_time().as_millisecond());
         node.propose(Command::RecordLateSearch { session, unix_millis, result }).await??;
     }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::session::Contact;
 use super::session_commands::validate_size;
 use super::transaction::Transaction;
-use super::{FoundSnapshot, Integrity, Refusal, SavedSnapshot, Session};
+use super::{ClusterState, FoundSnapshot, Integrity, Refusal, SavedSnapshot, Session};
 use crate::{Epoch, LogIndex, SessionId, SessionLineage, SnapshotId, SnapshotRef, VmSize};
 
 /// What the object store has of one session id.
@@ -71,6 +71,17 @@ impl Session {
     }
 }
 
+impl ClusterState {
+    /// Returns whether a late search may record the capture `id` of the unverified `session`. A capture
+    /// after the restore is an adopted VM's, which its host reports for as long as that VM is leased.
+    pub fn is_capture_recoverable(&self, session: &Session, id: SnapshotId) -> bool {
+        let is_unreported_upload = Some(id.vm) <= session.extension().version4.adopted_vm
+            && session.activated.as_ref().is_none_or(|vm| vm.contact != Contact::Leased);
+        session.is_newer_capture(id)
+            && (self.is_incarnation_before_restore(id.incarnation) || is_unreported_upload)
+    }
+}
+
 impl Transaction<'_> {
     pub(super) fn record_search(&mut self, id: &SessionId, result: SearchResult, unix_millis: i64) {
         let mut session = self.get_recovered_session(id, VmSize::DEFAULT);
@@ -125,8 +136,8 @@ impl Transaction<'_> {
         self.store_session(session);
     }
 
-    /// Replaces the saved snapshot of an unverified session with a newer one of the lost cluster, or that
-    /// of another session with its unrecorded capture.
+    /// Replaces the saved snapshot of an unverified session with a newer one of the lost cluster or of an
+    /// adopted VM, or that of another session with its unrecorded capture.
     pub(super) fn record_late_search(
         &mut self,
         id: &SessionId,
@@ -150,8 +161,7 @@ impl Transaction<'_> {
         let found_id = found_id.filter(|found| {
             session.is_unverified
                 && session.starting.is_none()
-                && session.is_newer_capture(*found)
-                && self.state.is_incarnation_before_restore(found.incarnation)
+                && self.state.is_capture_recoverable(&session, *found)
         });
         let Some(found_id) = found_id else { return Ok(()) };
         let first_epoch = result.get_lineage().map(|it| it.first_epoch).unwrap_or_default();

@@ -143,6 +143,57 @@ fn check_surviving_vm_states(hosts: &[Node], expected_states: [SessionState; 2])
 }
 
 #[test]
+fn rollback_uses_the_upload_of_a_host_that_was_lost_before_the_store_confirmation() {
+    let read_recovered_value = async |script: &Script| {
+        let cluster = &script.cluster;
+        script.create_idle_session(1).await;
+        let backup = script.client.export_backup().await.unwrap();
+        script.resume_on_host(1).await.unwrap();
+        script.write_value(2).await;
+        cluster.list_servers().for_each(|node| cluster.kill_node(node));
+        kill_host_before_store_confirmation(script, backup).await;
+        script.accept_rollback().await.unwrap();
+        script.read_value().await
+    };
+    assert_result(None, read_recovered_value, 2);
+}
+
+#[test]
+fn rollback_does_not_record_an_upload_to_an_unconfirmed_former_bucket() {
+    let is_saved_id_unchanged = async |script: &Script| {
+        let cluster = &script.cluster;
+        let get_saved_id =
+            || cluster.read_committed_state(|it| it.get_session(&script.id).unwrap().saved_id());
+        script.create_idle_session(1).await;
+        let (backup, saved_id) = (script.client.export_backup().await.unwrap(), get_saved_id());
+        move_bucket(script).await;
+        script.resume_on_host(1).await.unwrap();
+        script.write_value(2).await;
+        cluster.list_servers().for_each(|node| cluster.kill_node(node));
+        cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, false));
+        kill_host_before_store_confirmation(script, backup).await;
+        script.accept_rollback().await.unwrap_err();
+        get_saved_id() == saved_id
+    };
+    assert_result(None, is_saved_id_unchanged, true);
+}
+
+/// Restores `backup`, runs host 1 for less than the suspect timeout, and then starts host 2.
+async fn kill_host_before_store_confirmation(script: &Script, backup: Bytes) {
+    let cluster = &script.cluster;
+    cluster.restore_backup(backup);
+    get_settled_store_id(script).await;
+    cluster.start_node(Node::Host(1));
+    script.wait_for_state(|state| state.hosts().any(|host| host.vm_count() > 0)).await;
+    let timeout = cluster.config().timeouts.suspect_timeout.max(Duration::from_secs(2));
+    cluster.world().sleep(timeout * 3 / 4).await;
+    cluster.kill_node(Node::Host(1));
+    assert!(cluster.read_committed_state(ClusterState::get_unconfirmed_store_id).is_some());
+    cluster.start_node(Node::Host(2));
+    get_settled_store_id(script).await;
+}
+
+#[test]
 fn recovery_from_the_former_bucket_allows_no_rollback_unless_most_hosts_confirm_it() {
     for is_tie in [false, true] {
         let is_rollback_required = async |script: &Script| {

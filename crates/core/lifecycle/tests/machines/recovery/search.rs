@@ -240,6 +240,33 @@ fn late_search_waits_for_an_older_adopted_vm_and_ends_with_the_acceptance() {
 }
 
 #[test]
+fn late_search_records_the_upload_of_an_adopted_vm_once_that_vm_is_not_leased() {
+    for has_exited in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.recover(Some(3));
+        fixture.report_unassigned("a", 5, WRITTEN);
+        let incarnation = fixture.get_host("a").incarnation();
+        let create_id = |vm| SnapshotId { incarnation, ..create_snapshot_id(vm) };
+        let create_command = |vm| {
+            let (session, mut manifest) = (get_session_id(), create_manifest(vm));
+            manifest.found.snapshot.origin =
+                SnapshotOrigin::Session { session: session.clone(), id: create_id(vm) };
+            let result = SearchResult::Manifest(manifest.into());
+            Command::RecordLateSearch { session, unix_millis: 0, result }
+        };
+        fixture.assert_no_effect(create_command(5)).unwrap();
+        match has_exited {
+            true => fixture.report("a", VmEvent::Exited),
+            false => fixture.degrade_lease("a", LeaseState::Expired),
+        }
+        fixture.assert_no_effect(create_command(6)).unwrap();
+        fixture.commit(create_command(5));
+        assert_eq!(fixture.get_session().saved_id(), Some(create_id(5)));
+        assert!(fixture.get_session().is_rollback_required());
+    }
+}
+
+#[test]
 fn unrecorded_capture_revives_a_session_of_a_lost_host_but_not_of_an_exited_vm() {
     for (has_exited, expected) in [(false, None), (true, Some(DeadReason::VmExited))] {
         let mut fixture = Fixture::with_active_session();
