@@ -33,9 +33,15 @@ impl Transaction<'_> {
             || session.extension().version4.adopted_vm >= Some(reporter.vm);
         let may_hold_writes = is_other_session || (session.is_unverified && !is_superseded);
         if !may_hold_writes || *contents == VmContents::Disposable {
+            session.stop_awaiting_vm(&reporter);
+            // A former bucket can lack the hint of a rollback that has continued on this VM.
+            if self.state.get_unconfirmed_store_id().is_some()
+                && *contents != VmContents::Disposable
+            {
+                return;
+            }
             // Except in a restore, a VM leaves the record only after its retirement.
             record_coverage("forgotten_vm_retired");
-            session.stop_awaiting_vm(&reporter);
             if !self.has_version4_rules() || self.state.hosts[&reporter.host].can_add_retirement() {
                 session.retire(reporter, false);
             }
@@ -62,6 +68,10 @@ impl Transaction<'_> {
         size: VmSize,
         origin: Option<&VmOrigin>,
     ) {
+        // Only the hints of a confirmed store show whether it supersedes the activated VM.
+        if session.activated.is_some() && self.state.get_unconfirmed_store_id().is_some() {
+            return session.await_vm(placement);
+        }
         let lineage = origin.and_then(|origin| origin.lineage.as_ref());
         let first_epoch = lineage.map(|lineage| lineage.first_epoch).unwrap_or_default();
         // The VM of an earlier session with this id is not superseded, so it is saved first.

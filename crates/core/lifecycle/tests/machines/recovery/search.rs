@@ -267,6 +267,31 @@ fn late_search_records_the_upload_of_an_adopted_vm_once_that_vm_is_not_leased() 
 }
 
 #[test]
+fn search_of_an_unconfirmed_store_supersedes_no_vm() {
+    let mut fixture = Fixture::new();
+    fixture.state.mark_restored();
+    fixture.commit(Command::BindStore(StoreId::FIRST, Default::default(), BindingBasis::Marker));
+    fixture.recover(Some(3));
+    assert_eq!(fixture.report_unassigned("a", 1, VmContents::Disposable), Some(Intent::Retire));
+    assert_eq!(fixture.report_unassigned("a", 2, WRITTEN), None);
+    fixture.report_unassigned("a", 5, WRITTEN);
+    assert_eq!(fixture.report_unassigned("b", 4, WRITTEN), None);
+    assert_eq!(fixture.report_unassigned("b", 6, WRITTEN), None);
+    assert!(matches!(fixture.get_intent("a", 5), Some(Intent::Evict { .. })));
+
+    let inventory =
+        VmInventory { sequence: 2, unassigned_count: 2, is_reported: true, ..Default::default() };
+    fixture.report_inventory("b", inventory);
+    fixture.commit(Command::ConfirmStore(StoreId::FIRST));
+    let rollback = create_rollback(fixture.get_session().epoch().0);
+    assert_eq!(fixture.assert_no_effect(rollback), Err(Refusal::AwaitingVm(parse_name("b"))));
+    assert!(matches!(fixture.report_unassigned("b", 6, WRITTEN), Some(Intent::Evict { .. })));
+    for (host, vm) in [("a", 2), ("b", 4), ("a", 5)] {
+        assert_eq!(fixture.report_unassigned(host, vm, WRITTEN), Some(Intent::Retire));
+    }
+}
+
+#[test]
 fn unrecorded_capture_revives_a_session_of_a_lost_host_but_not_of_an_exited_vm() {
     for (has_exited, expected) in [(false, None), (true, Some(DeadReason::VmExited))] {
         let mut fixture = Fixture::with_active_session();
