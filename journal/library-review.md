@@ -1,6 +1,6 @@
 # Review of S3, `object_store` and `openraft`, and fuzzing of the decoders
 
-The reviewer wrote none of the reviewed code. Versions: `object_store` 0.14.3, `openraft` 0.10.2.
+A model that wrote none of the reviewed code made this review. Versions: `object_store` 0.14.3, `openraft` 0.10.2.
 
 ## Panics in the replicated state machine
 

@@ -34,8 +34,8 @@ Not done:
 
 - **Pipelined appends.** `openraft` sends one append at a time to a follower unless the network
   overrides `stream_append`. Separate HTTP requests can be reordered, so it needs an ordered stream.
-- **Fewer commits in a resume.** Each of the three guards a rule, and there was no time to show a
-  shorter path safe. At 800 hosts the three take 37 ms together, with round trips of 2 ms.
+- **Fewer commits in a resume.** Each of the three guards a rule, and no
+  shorter path has been shown to be safe. At 800 hosts the three take 37 ms together, with round trips of 2 ms.
 - **Merging resumes of one session.** 1,000 clients finish with a p99 of 115 ms without it.
 - **Partitioning the group**, although it has less than three times the capacity for the wave.
 

@@ -50,7 +50,7 @@ So each session now also has a clock, which stops only while its upload has a PU
 or waits for that turn, and only up to two PUTs for each object of those uploads. Its limit is fixed at the start: the bound without the store's uploads.
 
 `session_that_is_stuck_beside_a_saturated_store_fails_before_the_saturation_ends` covers a host without the store and a leaked upload slot.
-The first version counted only stored objects, so slow PUTs that all failed stopped the clock for 93% of the time. A reviewer found
+The first version counted only stored objects, so slow PUTs that all failed stopped the clock for 93% of the time. A model's review found
 that; `upload_whose_slow_puts_all_fail_stalls` covers it.
 The 17 reduced scenarios and `fleet-roll` at full size pass on seed 0. A single PUT that never ends would still stop the clock; the engine's request timeout ends it.
 

@@ -17,7 +17,7 @@ Probes before the design, with one heartbeat per host and second and 50 sleeping
 | commonware-runtime | 234 to 277 | 31 to 34 | No pause or clock skew; 436 packages |
 | turmoil | 0.8 | did not finish | Scans every link on every tick |
 
-None models shared bandwidth, which the brief's first failure is about.
+None models shared bandwidth, which determines how long a wave of evictions lasts.
 
 - **Panics.** `catch_unwind` around the loop misses some: a task handle catches its task's panic and
   rethrows it only if awaited. A panic hook with a thread-local flag sees all.

@@ -1,7 +1,7 @@
 # Profiles unlike the reference
 
 The resume path was tuned on one profile. The five files in `workloads/profiles` were written, each with a
-roofline, before their author read that path. Two things changed after their first run: three files now save the initial
+roofline, before the model that wrote them read that path. Two things changed after their first run: three files now save the initial
 data during the setup, and two have smaller empty disks, whose comparison took a minute. The rooflines did not change.
 
 All figures are from stand-in processes on virtual machines with 8 AMD EPYC cores, with the files on one disk.

@@ -5,7 +5,7 @@ Found by a model that wrote none of the code, testing the fix of restores into t
 **How it showed.** After a move, the cache directory of each host was emptied. A restore with the former bucket was then
 confirmed, and the rollback lacked a saved write.
 
-**Cause.** `log-position` was in that directory. The tester also saw in the code that a read of it that failed, or took over 2 s,
+**Cause.** `log-position` was in that directory. The code also showed that a read of it that failed, or took over 2 s,
 counted as a missing file, which the agent then overwrote.
 
 **Fix.** The file is in the data directory. No release has written it, so nothing is migrated. After a failed or slow read the

@@ -4,7 +4,7 @@
 loaded machine.
 
 **Symptom:** A delete timed out, and so did the host's retry of the destroy. One thread of the killed supervisor stayed in
-uninterruptible sleep until its FUSE connection was aborted by hand.
+uninterruptible sleep until its FUSE connection was aborted explicitly.
 
 **Cause:** By its kernel stack, that thread was reading QEMU's `pagemap` when both processes were killed. It held the last
 reference to QEMU's memory, and waited for the writeback of the FUSE memory file. The FUSE thread had ended, and the

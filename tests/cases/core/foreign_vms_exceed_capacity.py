@@ -4,7 +4,7 @@
 Steps: fill a host with --max-vms 3, and kill its agent. Restart all replicas with empty directories, so that they
 initialize another cluster. Start the agent while clients retry the creation of three sessions. Its requests to the
 replicas take 50 ms.
-Expected: the host never has more than 3 VM processes, and its vm_count stays at most 3 (L23).
+Expected: the host never has more than 3 VM processes, and its vm_count stays at most 3.
 With --control the clients begin 3 s after the agent is ready.
 """
 

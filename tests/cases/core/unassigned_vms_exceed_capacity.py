@@ -3,7 +3,7 @@
 
 Steps: fill a host with --max-vms 3, and stop its agent until it is lost. Delete the sessions, and wait until
 --deleted-retention 2s has removed their records. Restart the agent while clients retry the creation of three sessions.
-Expected: the host never has more than 3 VM processes, and its vm_count stays at most 3 (L23).
+Expected: the host never has more than 3 VM processes, and its vm_count stays at most 3.
 A repeated delete gets no 409.
 Options: --control keeps the records (--deleted-retention 12h). --store-latency delays each GET by 1 s.
 """

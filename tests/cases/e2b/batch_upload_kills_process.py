@@ -3,7 +3,7 @@
 
 Steps: in a sandbox with 512 MiB of memory, start a process that holds 280 MiB. Write 4,000 files of 50 kB with one
 `files.write_files` call.
-Expected (E13, E14; e2b.md, "Contents of regular files, streamed"): the call succeeds, the process is alive, and the
+Expected (e2b.md, "Contents of regular files, streamed"): the call succeeds, the process is alive, and the
 guest agent's peak memory does not grow with the size of the batch.
 Options: --control writes the same 200 MB as a batch of two files.
 """

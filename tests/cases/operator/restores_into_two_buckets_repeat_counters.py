@@ -3,7 +3,7 @@
 
 Steps: restore a backup, move the bucket, and save "new". Restore the backup with the former bucket on the replicas,
 which the hosts refuse to confirm. Restore it again with the right bucket.
-Expected: the hosts' incarnations rise, and the rollback has the saved write (O4).
+Expected: the hosts' incarnations rise, and the rollback has the saved write.
 --control omits the restore before the move.
 """
 

@@ -4,7 +4,7 @@
 Steps: take a backup with RELEASED_PROGRAM, upgrade, and write to a running session. Lose the bucket and the replicas.
 Restore the backup into an empty bucket with --accept-empty-store on one replica. The store's reply to that replica's
 PUT of the marker is 3 s late.
-Expected: the recovery ends, and the session continues from its VM (O4).
+Expected: the recovery ends, and the session continues from its VM.
 --control omits the delay. --repeat omits it too, and starts the restore again once the store is bound.
 """
 

@@ -5,7 +5,7 @@ Steps: take a backup, and move the bucket with all hosts. Write "new" to a sessi
 one. Kill the replicas and the agents, which keeps the VMs. Restore the backup with the configuration of its time, so
 every node has the former bucket. Start the agents after the recovery. They know of the move, and a rollback gets 503.
 Restore the backup again with the right bucket, as operations.md says.
-Expected: both sessions continue with their writes (O4).
+Expected: both sessions continue with their writes.
 With --control the agents start before the first restore. --pause pauses them instead of killing them.
 With --replicas-only the hosts keep the right bucket. --checkpoint saves both sessions in the new bucket first.
 """

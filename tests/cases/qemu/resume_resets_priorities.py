@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A pause and a resume must not change the scheduling of a guest that is only busy (A8).
+"""A pause and a resume must not change the scheduling of a guest that is only busy.
 
 Steps: start two sleeping processes, one with SCHED_FIFO and one with nice -5. As `user`, start LOOP_COUNT busy loops
 with the default policy. The guest still answers. Pause and connect, up to three times.
