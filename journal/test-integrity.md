@@ -5,7 +5,7 @@
 A model that wrote none of the code compared each former test with the code of d696891, and ran those under [Runs of this review](#runs-of-this-review).
 Another model that wrote none of the code judged B3, B14 and the [later changes](#changes-after-d696891) by reading, and ran nothing.
 A third judged B14 again after 4b927dc, and the changes from e23ed76 on, also by reading.
-A tester that wrote none of the code judged the start of B14 after 4cf9ad4f, by reading and with one run of `chaos`.
+A model that wrote none of the code judged the start of B14 after 4cf9ad4f, by reading and with one run of `chaos`.
 A cap is a `known_max`, above which the run fails. Each expected failure is in the README's [known issues](../README.md#unmet-bounds).
 This section supersedes the older ones below where they differ.
 
@@ -95,29 +95,29 @@ Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fb
 | e89b093, eb8e283 | `e2b/port_proxy_leaks_chunk_framing` lost its body that is chunked twice, and got it back with a fix | Weakened, and restored |
 | de39f3c | The allowance of B3 | Stricter. Its sweep found the two violations of the next rows. |
 | bfe0381 | A late packet in flight on a host's stream explains one more heartbeat interval for each replica, and at most two more | Looser after a failed seed, but the former check was wrong: it ended the fault before its packets arrived. Alone and at equal clock rates this explains no expiry, which a test shows. Beside another fault it also lengthens the renewal after that fault, as a replica's fault already did. |
-| af0627a | The check of a rewrite omits a capture that a late search records | As strict on what is lost. Such a capture is no rewrite, and it is omitted only while it keeps its parent's mark, so the next snapshot is checked. The product's bug was fixed too. By its author's run, the seed fails the new check without that fix. |
+| af0627a | The check of a rewrite omits a capture that a late search records | As strict on what is lost. Such a capture is no rewrite, and it is omitted only while it keeps its parent's mark, so the next snapshot is checked. The product's bug was fixed too. In a run by the model that changed it, the seed fails the new check without that fix. |
 | f10abcb, 80016cf | Synthetic hosts answer a new request; a test's steps moved into a function | As strict |
 | e23ed76 | `starting_vm_that_has_run_is_not_replaced` has another variant; `recovery/upgrade_skips_restore_check` is a new expected failure | Stricter: the former variants keep their steps, and no existing case became an expected failure |
 | 7da6199 | `template_is_registered_on_a_slow_store` sets its latency with a shared function | As strict |
 | 4587de4 | The test of the unsaved age has two more restarts, with steps of the wall clock; `does_replaced_vm_answer` has two more variants | Stricter: the first three restarts, the bound and the former variants are unchanged |
 | 2253564 | `operator/roll_stops_at_replica_without_host_route` also verifies behind a 502 and a held connection | Stricter: the closed connection is still verified, and the rolls still run with it |
 | 4b927dc | `load/starved_cluster_stays_safe` fails for `needless_loss`, and retries a failed start | Stricter on losses, which restores that rule of B14. **Looser on the start, after a failed run**, so not as strict as a whole. A missed deadline of the start joins the expected failure of readiness, although `load/starved_cluster_misses_time_bounds` reports it as `could not start`. Its other errors were retried too, until 4cf9ad4f. |
-| 65a1daa8 | `store_that_has_only_the_marker_of_a_release_is_not_adopted` starts no host instead of two | As strict on adoption, and looser on hosts; judged by a tester that wrote none of it. Its store, its wait for each replica's refusal and its assertions are the same. Its start no longer requires that two hosts become ready beside a refused store. For host-1, which has the starting VM, that was the exemption which the fix removes. For host-2 the fix did not require the omission, and the test no longer shows that it registers, or that the refusal holds beside a running agent. Both held in 2 runs of a script on real processes, which CI does not run. |
+| 65a1daa8 | `store_that_has_only_the_marker_of_a_release_is_not_adopted` starts no host instead of two | As strict on adoption, and looser on hosts; judged by a model that wrote none of it. Its store, its wait for each replica's refusal and its assertions are the same. Its start no longer requires that two hosts become ready beside a refused store. For host-1, which has the starting VM, that was the exemption which the fix removes. For host-2 the fix did not require the omission, and the test no longer shows that it registers, or that the refusal holds beside a running agent. Both held in 2 runs of a script on real processes, which CI does not run. |
 | 553c5725 | `mutated_messages_are_decoded_in_bounded_memory` sets the new field of `QueryFloor` | As strict: the same messages and bound, with one more field to mutate |
 | 4cf9ad4f | `load/starved_cluster_stays_safe` retries a start only after `is not ready after` | Stricter: see the start of B14. The workload, the seed and the other checks are unchanged. |
 | 850ed90c, fa1c0af6 | New tests; `recovery/second_restore_prefers_abandoned_vm_without_hint` is a new expected failure, with a known issue | No existing test changed, and no existing case became an expected failure |
-| 8adc92ed | `retry_shell` also repeats a request whose response's body is cut | Looser on one point, where the former check was wrong; judged by reading, by a tester that wrote none of it. `docs/qemu.md` says that a suspension cuts open requests, and the helper already repeated a cut before the header. A cut body with another cause now passes too, in this one test. The timeout, the delays, the check of the status, the exact count of suspensions and the expected output are the same. |
-| 25a51a7a | `discard_zeroes_exactly_its_sectors` expects that an eager guest's discard zeroes only its whole pages | As exact, for a weaker behavior; judged by a tester that wrote none of it. It still compares every byte, with the same ranges. The lazy variant and BLKZEROOUT are unchanged. Two of the five eager discards must now change nothing, and no document promises zeros after a discard. Until 8a62ccdd the expectation was wrong if `TMPDIR` was on overlayfs or Btrfs: it depended on `is_direct_mode_expected`, but the synchronous mode aligns too. There the test's guest script reported three ranges for a correct product, in one run on each. |
-| 5bf075b0 | The steps of `store_that_has_only_the_marker_of_a_release_is_not_adopted` moved into a function, which a new test calls with two hosts | Stricter; judged by reading, by a tester that wrote none of it. The former test keeps its stage, its host count and its assertions. The new one requires again that two hosts become ready and that the refusal holds beside them, which 65a1daa8 had dropped. Neither shows that a host registers while another host of the same cluster is refused. |
-| 668f3930 | `resumes_that_wait_for_a_drain_delay_no_other_resume` measures a second resume 8 s after the first, and returns the longer time | Stricter on the product; judged by reading, by a tester that wrote none of it. The seed, the waiter counts, the first delay and both bounds are the same, and now two resumes must take under 0.2 s. Its check of the planted bug is easier to meet, after a failed run: either resume may exceed 1 s. That check still shows that the test detects the bug, because the product's bound applies to the same maximum. The setup has one more session, so the schedule differs from the former one. The author's 30 seeds were not repeated. |
-| 8a62ccdd | Outside ext4 and XFS, the eager `discard_zeroes_exactly_its_sectors` accepts discards that are all aligned to pages, or all exact | As strict on ext4 and XFS, and for the lazy variant and BLKZEROOUT; judged by reading, by a tester that wrote none of it. Elsewhere it corrects the expectation of 25a51a7a, and one run must still match in every byte. **There it is looser than necessary:** it does not determine the write mode, so a synchronous mode without alignment passes, and the second run discards every mismatch of the first. `eager_guest_leaves_no_dirty_page_after_zeroing_part_of_one` skips those file systems, so CI now requires `disk/partial_page_zeroing_is_lost`, on Btrfs, as the tester proposed. |
-| c97bc77b | `unhealthy_last_host_is_avoided_until_it_recovers_or_restarts` uses `driver_stalled` in place of `store_unreachable` | As strict; judged by reading, by a tester that wrote none of it. Its three rows and expected hosts are the same, and this placement treats every unhealthy value alike. The former row for a restart required the bug. `registration_keeps_a_store_or_disk_fault_until_the_host_is_healthy` now requires the opposite, and the reset under version 3. |
-| c97bc77b | `retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore` drops the row in which a `restore_failed` host loses to the healthy one that failed, and adds two in which a `disk_full` or `write_denied` host wins | **Not as strict**; judged by reading, by a tester that wrote none of it. The new rows are exact, but the dropped one checked that a retry prefers a healthy host, and nothing replaces it. It was wrong only if the failed host's fault lasts, which the fixture does not state. If that fault has ended, the new rows require [a regression](bugs/rollback-retry-prefers-unhealthy-host.md), shown on real processes. Also, `failed_hosts` alone now selects `c` in every unpinned row, so the test no longer depends on `rollback_retry_host` or its health filter. Both need rows with an untried healthy host. |
+| 8adc92ed | `retry_shell` also repeats a request whose response's body is cut | Looser on one point, where the former check was wrong; judged by reading, by a model that wrote none of it. `docs/qemu.md` says that a suspension cuts open requests, and the helper already repeated a cut before the header. A cut body with another cause now passes too, in this one test. The timeout, the delays, the check of the status, the exact count of suspensions and the expected output are the same. |
+| 25a51a7a | `discard_zeroes_exactly_its_sectors` expects that an eager guest's discard zeroes only its whole pages | As exact, for a weaker behavior; judged by a model that wrote none of it. It still compares every byte, with the same ranges. The lazy variant and BLKZEROOUT are unchanged. Two of the five eager discards must now change nothing, and no document promises zeros after a discard. Until 8a62ccdd the expectation was wrong if `TMPDIR` was on overlayfs or Btrfs: it depended on `is_direct_mode_expected`, but the synchronous mode aligns too. There the test's guest script reported three ranges for a correct product, in one run on each. |
+| 5bf075b0 | The steps of `store_that_has_only_the_marker_of_a_release_is_not_adopted` moved into a function, which a new test calls with two hosts | Stricter; judged by reading, by a model that wrote none of it. The former test keeps its stage, its host count and its assertions. The new one requires again that two hosts become ready and that the refusal holds beside them, which 65a1daa8 had dropped. Neither shows that a host registers while another host of the same cluster is refused. |
+| 668f3930 | `resumes_that_wait_for_a_drain_delay_no_other_resume` measures a second resume 8 s after the first, and returns the longer time | Stricter on the product; judged by reading, by a model that wrote none of it. The seed, the waiter counts, the first delay and both bounds are the same, and now two resumes must take under 0.2 s. Its check of the planted bug is easier to meet, after a failed run: either resume may exceed 1 s. That check still shows that the test detects the bug, because the product's bound applies to the same maximum. The setup has one more session, so the schedule differs from the former one. The 30 seeds that were run with the change were not repeated. |
+| 8a62ccdd | Outside ext4 and XFS, the eager `discard_zeroes_exactly_its_sectors` accepts discards that are all aligned to pages, or all exact | As strict on ext4 and XFS, and for the lazy variant and BLKZEROOUT; judged by reading, by a model that wrote none of it. Elsewhere it corrects the expectation of 25a51a7a, and one run must still match in every byte. **There it is looser than necessary:** it does not determine the write mode, so a synchronous mode without alignment passes, and the second run discards every mismatch of the first. `eager_guest_leaves_no_dirty_page_after_zeroing_part_of_one` skips those file systems, so CI now requires `disk/partial_page_zeroing_is_lost`, on Btrfs, as that model proposed. |
+| c97bc77b | `unhealthy_last_host_is_avoided_until_it_recovers_or_restarts` uses `driver_stalled` in place of `store_unreachable` | As strict; judged by reading, by a model that wrote none of it. Its three rows and expected hosts are the same, and this placement treats every unhealthy value alike. The former row for a restart required the bug. `registration_keeps_a_store_or_disk_fault_until_the_host_is_healthy` now requires the opposite, and the reset under version 3. |
+| c97bc77b | `retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore` drops the row in which a `restore_failed` host loses to the healthy one that failed, and adds two in which a `disk_full` or `write_denied` host wins | **Not as strict**; judged by reading, by a model that wrote none of it. The new rows are exact, but the dropped one checked that a retry prefers a healthy host, and nothing replaces it. It was wrong only if the failed host's fault lasts, which the fixture does not state. If that fault has ended, the new rows require [a regression](bugs/rollback-retry-prefers-unhealthy-host.md), shown on real processes. Also, `failed_hosts` alone now selects `c` in every unpinned row, so the test no longer depends on `rollback_retry_host` or its health filter. Both need rows with an untried healthy host. |
 | 630ddbfb to d4a0445c | New tests and required cases; the simulator's preload and agent start follow changed signatures | No existing check changed, and no case became an expected failure |
-| e2117a1a | The checker gives an acknowledged write that overlaps a rollback only its reported `write_sequence` | Stricter; judged by a tester that wrote none of it, by reading and with `sandplane check` of both versions. It only removes candidate states, and changes no limit, load or existing test. Of 2,000 generated correct histories it rejects none for its contents; 347 exceed the limit on states, against 509 before. Of 2,000 with a random mutation, not all observable, it reports the same 566 wrong answers and 35 more, and accepts 142 on which the former version exceeded the limit. **An older gap remains:** such a write is checked only if a later answer leaves a gap at its sequence. Both versions accept its loss without a rollback, and a second write with its sequence. |
-| 0d4decd0 | `retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore` has six more rows and two more assertions | Stricter; judged by reading, by a tester that wrote none of it. The four former rows are unchanged. The `restore_failed` row and those with an untried host answer both objections to c97bc77b. The `disk_full` and `write_denied` rows of c97bc77b still require [a wrong placement](bugs/rollback-retry-avoids-recovered-host.md) if the failed host has recovered. |
-| 0d4decd0 | `retries_of_a_resume_cycle_through_the_hosts_that_can_save` requires that a `disk_full` host is never tried beside four healthy ones that fail, and has two rows without a healthy host | **Not as strict**; judged by a tester that wrote none of it, by reading and on real processes. The former row was not wrong: the fixture's healthy hosts fail in all four requests, and it required only that any retry within a pair reach the fifth host. The reversed row requires an open bug, and the new rows do not cover mixed health. The former check survives, for a rollback, as the expected failure `data/faulty_hosts_precede_low_space_host`, which passes on c97bc77b. The journal records that cost, but [three healthy hosts suffice](bugs/retries-repeat-failed-unhealthy-host.md). |
-| 270b1e8a | `expired_host_delays_the_save_of_a_surviving_vm_by_the_suspect_timeout` replaces `surviving_vm_is_saved_without_a_client_once_no_host_is_expired` | As strict on the changed wait, but it dropped the check that the wait ends once no host is expired; judged by reading, by a tester that wrote none of it. That check is back under its former name, as the tester proposed. |
+| e2117a1a | The checker gives an acknowledged write that overlaps a rollback only its reported `write_sequence` | Stricter; judged by a model that wrote none of it, by reading and with `sandplane check` of both versions. It only removes candidate states, and changes no limit, load or existing test. Of 2,000 generated correct histories it rejects none for its contents; 347 exceed the limit on states, against 509 before. Of 2,000 with a random mutation, not all observable, it reports the same 566 wrong answers and 35 more, and accepts 142 on which the former version exceeded the limit. **An older gap remains:** such a write is checked only if a later answer leaves a gap at its sequence. Both versions accept its loss without a rollback, and a second write with its sequence. |
+| 0d4decd0 | `retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore` has six more rows and two more assertions | Stricter; judged by reading, by a model that wrote none of it. The four former rows are unchanged. The `restore_failed` row and those with an untried host answer both objections to c97bc77b. The `disk_full` and `write_denied` rows of c97bc77b still require [a wrong placement](bugs/rollback-retry-avoids-recovered-host.md) if the failed host has recovered. |
+| 0d4decd0 | `retries_of_a_resume_cycle_through_the_hosts_that_can_save` requires that a `disk_full` host is never tried beside four healthy ones that fail, and has two rows without a healthy host | **Not as strict**; judged by a model that wrote none of it, by reading and on real processes. The former row was not wrong: the fixture's healthy hosts fail in all four requests, and it required only that any retry within a pair reach the fifth host. The reversed row requires an open bug, and the new rows do not cover mixed health. The former check survives, for a rollback, as the expected failure `data/faulty_hosts_precede_low_space_host`, which passes on c97bc77b. The journal records that cost, but [three healthy hosts suffice](bugs/retries-repeat-failed-unhealthy-host.md). |
+| 270b1e8a | `expired_host_delays_the_save_of_a_surviving_vm_by_the_suspect_timeout` replaces `surviving_vm_is_saved_without_a_client_once_no_host_is_expired` | As strict on the changed wait, but it dropped the check that the wait ends once no host is expired; judged by reading, by a model that wrote none of it. That check is back under its former name, as that model proposed. |
 | All others | New tests and variants, or no test | No existing check changed |
 
 ### Runs of this review

@@ -20,8 +20,8 @@ so each retry needed the handshake again, and a chunk began in slow start, in wh
 The round trip to each peer is tracked by the loop that already tracked the fastest. Above 70 ms the timeouts of calls to that peer
 grow in proportion. Slowing the whole clock instead would let one distant replica delay every election.
 
-A link that carries less than 1 MiB in a second at a short round trip still cannot take a snapshot or a long log. That is open
-(`core/narrow_link_blocks_replica_catch_up`).
+A link that carries less than 1 MiB in a second at a short round trip still could not take a snapshot or a long log. That has
+[its own fix](narrow-link-blocks-catch-up.md).
 
 Cost: a distant peer is queried for as long as it is distant, at most six times a second.
 

@@ -10,7 +10,7 @@ before the damage. The record does not say whether every host has reported.
 
 **Fix.** The API derives the reason from the hosts too. It is `snapshot_corrupt` once no VM of the session is awaited, and each
 host has registered since the restore and has reported. A host that was draining in the backup counts only if it was the session's
-last, because hosts are never removed. Both reasons can revive, and no transition changes. My first version also changed the answer for a
+last, because hosts are never removed. Both reasons can revive, and no transition changes. The first version also changed the answer for a
 recovery that a released log holds, which the replay tests showed.
 
 **Tests.** `damaged_snapshot_is_the_dead_reason_once_no_host_can_have_a_vm`, and the case

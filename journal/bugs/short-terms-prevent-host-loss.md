@@ -15,7 +15,7 @@ of counted silence.
 late. A term shorter than 1.5 heartbeat intervals starts no count: a working host may not have sent a heartbeat in it.
 
 **Rejected.** Counting a live lease's silence only towards `suspect` needs no fence, but the count towards `lost` then starts
-again. My first version left the last second of a grace period unrecorded, which an existing test showed.
+again. The first version left the last second of a grace period unrecorded, which an existing test showed.
 
 **Tests.** `silent_host_is_lost_although_every_term_is_shorter_than_the_suspect_timeout`,
 `live_lease_is_renewed_before_a_grant_once_its_silence_can_be_recorded`, and the case `core/short_terms_prevent_host_loss`.

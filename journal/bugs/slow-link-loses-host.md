@@ -49,6 +49,6 @@ Cost: one open socket for up to 60 s for each unreachable destination, and dupli
 ## Still open
 
 A model that wrote none of the fix tested it with delayed IP packets. Leases held at 40 s, but not at 45 s: the simulator's test has no
-TCP keepalive, which is the suspect (`core/long_round_trip_freezes_vms`). A partition makes the connector forget a slow link
-(`core/partition_on_slow_link_expires_lease`), and replicas stall at 9 s (`core/slow_tls_replicas_freeze_vms`). VMs freeze in
-these cases and keep their state. No fix was tried yet.
+TCP keepalive, which is the suspect (`core/long_round_trip_freezes_vms`). Replicas stall at 9 s (`core/slow_tls_replicas_freeze_vms`).
+VMs freeze in these cases and keep their state; see [the first](sudden-long-round-trip-freezes-vms.md) and
+[the second](very-slow-replicas-freeze-vms.md). A partition also made the connector forget a slow link, which is [fixed](partition-forgets-slow-link.md).

@@ -4,7 +4,7 @@
 Steps: write "new" to a running session on host-1. Lose the replicas and host-2, and kill the agent of host-1, which
 keeps its VM. Restore a backup, and start that agent after the recovery. 15 s after the store has the VM's manifest,
 lose host-1 for good, and start host-2. The bucket never changes.
-Expected: the rollback has the write, which has reached both a surviving VM and the store (O4).
+Expected: the rollback has the write, which has reached both a surviving VM and the store.
 With --control host-2 starts with host-1. --shutdown sends SIGUSR1 30 s before the loss, as the service unit does.
 --early loses host-1 right after the upload, before the confirmation.
 """

@@ -5,7 +5,7 @@ Steps: take a backup, and move the bucket. Evict "work" from host-1, whose agent
 on host-2, and stop that agent too. Restore, accept host-1's VM during its upload, and write "new". Only the new bucket
 has the hint that gives up host-2's VM, whose id is higher. Restore with the former bucket on every node, and start
 host-1 and then host-2 after the recovery. A rollback gets 503. Restore again with the right bucket.
-Expected: "new", which a surviving VM holds (O4; operations.md: "Surviving VMs are kept until the confirmation").
+Expected: "new", which a surviving VM holds (operations.md: "Surviving VMs are kept until the confirmation").
 --reverse starts host-2 first. With --control host-2 stays off while the nodes have the former bucket.
 """
 
