@@ -6,9 +6,12 @@ Found by a model that wrote none of the code, testing the [token of host verific
 `the host's object store cannot be identified: the host's stream is closed or full`. `fleet roll` repeats the request, so it only waits.
 
 **Cause.** A host's streams keep the token that opened them, also after step 2. Step 3 revokes it, but a stream closes only at the host's
-next message. Since e0069f3d, `challenge_host` sends the challenge on any registered stream of that agent, even a revoked or closed one,
-and uses the host's URL only if there is none.
+next message. Since e0069f3d, `challenge_host` sent the challenge on any registered stream of that agent, even a revoked or closed one,
+and used the host's URL only if there was none.
 
-**Open.** The untried fix is to send the challenge to the URL if the stream refuses it or closes before the result.
+**Fix.** The replica sends the challenge to the URL if the stream refuses it, or closes before the result. A host's own error and a timeout
+are final, as before. A second lookup is harmless, because [only a confirmed miss counts](late-challenge-marks-host-unhealthy.md).
+
+**Cost.** One more request in that case.
 
 **Test.** `operator/token_rotation_fails_host_verification`.

@@ -9,6 +9,7 @@ of the replicas none of its snapshots was recorded, so its drain never ended.
 
 **Fix.** A replica sends the challenge on the host's stream, and uses the URL only if it has no open stream of that agent. It never uses
 both: the slower lookup would miss the deleted challenge, and the host would report `store_unreachable`.
+[A later fix](token-rotation-fails-host-verification.md) also uses the URL after the stream has refused the challenge or closed.
 
 **Cost.** One more message in each direction of the stream.
 

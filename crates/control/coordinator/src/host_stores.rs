@@ -135,16 +135,21 @@ async fn challenge_host(node: &Node, request: &ChallengeHost) -> Result<bool, Ap
     // A host can reach the replicas although they cannot connect to its URL.
     let stream_call = node.host_streams.find_challenge(identity, lookup.nonce, *store_id);
     let miss = ConfirmChallengeMiss { recipient: identity.clone(), store_id: *store_id };
-    let uses_url = stream_call.is_none();
     // The task deletes its challenge even if another replica has answered first.
     node.runtime.spawn_detached(async move {
+        let mut uses_url = false;
         let ask_host = async {
             let write = runtime.timeout(STORE_TIMEOUT, engine.write_challenge(lookup.nonce));
             write.await.map_err(to_error)?.map_err(to_error)?;
-            match stream_call {
-                Some(call) => runtime.timeout(STORE_TIMEOUT, call).await.map_err(to_error)?,
-                None => client.call(&url, &lookup, STORE_TIMEOUT).await.map_err(to_error),
+            if let Some(call) = stream_call
+                && let Some(result) =
+                    runtime.timeout(STORE_TIMEOUT, call).await.map_err(to_error)?
+            {
+                return result;
             }
+            // The stream is absent, closed or full, or a rotation has revoked its token.
+            uses_url = true;
+            client.call(&url, &lookup, STORE_TIMEOUT).await.map_err(to_error)
         };
         let result = ask_host.await;
         let is_missed = matches!(result, Ok(false));

@@ -92,17 +92,18 @@ impl OpenStream {
         self.caller.check_not_revoked().is_ok() && self.sender.try_send(message).is_ok()
     }
 
-    /// Asks the host whether its store has the challenge with `nonce`. It has no timeout.
-    pub(super) async fn find_challenge(&self, nonce: u64) -> Result<bool, ApiError> {
+    /// Asks the host whether its store has the challenge with `nonce`. It has no timeout. Returns
+    /// `None` if the stream refuses the message, or closes before the result.
+    pub(super) async fn find_challenge(&self, nonce: u64) -> Option<Result<bool, ApiError>> {
         let (caller, result) = oneshot::channel();
         self.challenges.lock().retain(|_, caller| !caller.is_canceled());
         self.challenges.lock().insert(nonce, caller);
-        let to_error =
-            || ErrorCode::Unavailable.with_message("the host's stream is closed or full");
-        if !self.try_send(&ReplicaMessage::FindChallenge(nonce)) {
-            return Err(to_error());
+        // A stream that has already ended would never drop `caller`.
+        if !self.get_contact().is_connected || !self.try_send(&ReplicaMessage::FindChallenge(nonce))
+        {
+            return None;
         }
-        result.await.map_err(|_| to_error())?
+        result.await.ok()
     }
 
     /// Awaits the `commit` of a report, and pushes its effects in one write with its reply.

@@ -129,14 +129,14 @@ impl HostStreams {
         agent: &HostIdentity,
         nonce: u64,
         store_id: StoreId,
-    ) -> Option<impl Future<Output = Result<bool, ApiError>> + use<>> {
+    ) -> Option<impl Future<Output = Option<Result<bool, ApiError>>> + use<>> {
         let stream = self.get_stream(&agent.host).filter(|it| it.identity == *agent)?;
         Some(async move {
-            let is_found = stream.find_challenge(nonce).await?;
-            if !is_found {
+            let result = stream.find_challenge(nonce).await?;
+            if matches!(result, Ok(false)) {
                 stream.try_send(&ReplicaMessage::ConfirmChallengeMiss(store_id));
             }
-            Ok(is_found)
+            Some(result)
         })
     }
 
