@@ -16,11 +16,11 @@ until its host fails a restore or a VM runs.
 
 **Rejected.** Preferring an unhealthy host after two failed requests: a store fault can span both.
 
-**Cost, and open.** A request tries four hosts. If at least four are healthy and all of those have a lasting fault, no retry reaches an
-unhealthy host unless it names that `host`. The recorded failures are the same as after a store fault that has ended, so no fix was tried.
-The case `data/faulty_hosts_precede_low_space_host` shows it, also on release 9804ebf.
+**Cost.** A request tries four hosts. If at least four were healthy and all of those had a lasting fault, no retry reached an unhealthy
+host, until [a later fix](retries-repeat-failed-unhealthy-host.md). The case `data/faulty_hosts_precede_low_space_host` showed it, also on
+release 9804ebf.
 
 **Tests.** `retry_of_a_rollback_that_no_host_completed_prefers_a_healthy_host`; the case `data/rollback_retry_prefers_unhealthy_host`, also
 with `--full-disk` and `--outage`. `retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore` has its `restore_failed` row
-again, and rows with an untried healthy host. One row of `retries_of_a_resume_cycle_through_the_hosts_that_can_save` required this bug for
-a `disk_full` host. It now requires the opposite, and two new rows check the cycle when no host is healthy.
+again, and rows with an untried healthy host. One row of `retries_of_a_resume_cycle_through_the_hosts_that_can_save` was reversed for
+a `disk_full` host, which that later fix undid. Two new rows check the cycle when no host is healthy.

@@ -291,11 +291,14 @@ impl Mover<'_> {
             return;
         }
         let mut targets = search.list_targets();
-        // Such a host can complete the restore, whereas another damaged read would abandon a rollback.
+        // Such a host can complete the restore, whereas a target that has failed it may fail the request.
         if matches!(health, HostHealth::DiskFull | HostHealth::WriteDenied) {
             node.read(|state| {
                 if let Some(session) = find_movable(state, session, *vm) {
-                    targets.retain(|target| !session.has_rollback_failed_on(target));
+                    targets.retain(|target| {
+                        !session.has_rollback_failed_on(target)
+                            && !session.has_last_placement_skipped(target)
+                    });
                 }
             });
             if targets.is_empty() {

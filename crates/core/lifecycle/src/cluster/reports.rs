@@ -225,6 +225,9 @@ impl Transaction<'_> {
     fn handle_restore_failure(&self, session: &mut Session, failure: &RestoreFailure) {
         match failure.kind {
             RestoreFailureKind::Other => {}
+            // The snapshot was verified after the abandoned attempt. Another verification would
+            // abandon this one too, and so would each retry while the host's reads are corrupt.
+            RestoreFailureKind::DamagedRead if self.is_retrying_failed_host(session) => {}
             RestoreFailureKind::DamagedRead if !is_bug_planted("r20_host_read_is_verdict") => {
                 session.request_verification(self.index());
             }

@@ -125,6 +125,24 @@ fn rollback_gives_up_a_vm_only_if_the_snapshot_is_intact_at_the_activation() {
     }
 }
 
+/// Returns a cluster after a rollback that the healthy host `b` failed, and whose restore host `c` completed
+/// during the verification. `c` now has `health`.
+fn create_abandoned_rollback(health: HostHealth) -> Fixture {
+    let mut fixture = create_unreachable_session();
+    fixture.commit(create_rollback(2));
+    fixture.register_host("c");
+    fixture.report("b", create_restore_failure(RestoreFailureKind::DamagedRead));
+    fixture.report("c", VmEvent::Restored);
+    assert_eq!(fixture.get_session().rollback_count(), 0);
+    for (host, health) in [("b", HostHealth::Healthy), ("c", health)] {
+        fixture.report(host, VmEvent::Destroyed { was_found: true });
+        let incarnation = fixture.get_host(host).incarnation();
+        fixture.commit(Command::SetHostHealth { host: parse_name(host), incarnation, health });
+    }
+    fixture.commit(fixture.create_verdict(Intact));
+    fixture
+}
+
 #[test]
 fn retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore() {
     use HostHealth::{DiskFull, Healthy, RestoreFailed, StoreUnreachable, WriteDenied};
@@ -141,28 +159,47 @@ fn retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore() 
         (StoreUnreachable, None, None, "b"),
         (Healthy, None, Some("b"), "b"),
     ] {
-        let mut fixture = create_unreachable_session();
-        fixture.commit(create_rollback(2));
-        fixture.register_host("c");
-        fixture.report("b", create_restore_failure(RestoreFailureKind::DamagedRead));
-        fixture.report("c", VmEvent::Restored);
-        assert_eq!(fixture.get_session().rollback_count(), 0);
-        for (host, health) in [("b", Healthy), ("c", health)] {
-            fixture.report(host, VmEvent::Destroyed { was_found: true });
-            let incarnation = fixture.get_host(host).incarnation();
-            fixture.commit(Command::SetHostHealth { host: parse_name(host), incarnation, health });
-        }
-        fixture.commit(fixture.create_verdict(Intact));
+        let mut fixture = create_abandoned_rollback(health);
         untried_host.into_iter().for_each(|host| fixture.register_host(host));
         let (epoch, host) = (Some(fixture.get_session().epoch()), pinned_host.map(parse_name));
         let options = ResumeOptions { allow_rollback: true, epoch, host };
         fixture.commit(Command::Resume(get_session_id(), options));
+        if health != Healthy && expected_host == "c" {
+            fixture.report("b", create_restore_failure(RestoreFailureKind::DamagedRead));
+        }
         let session = fixture.get_session();
         assert_eq!(session.host(), Some(&parse_name(expected_host)), "{health}, {untried_host:?}");
         assert_eq!(session.has_rollback_failed_on(&parse_name("b")), expected_host == "c");
         fixture.report(expected_host, VmEvent::Restored);
         assert_eq!(fixture.get_session().rollback_count(), 1);
     }
+}
+
+#[test]
+fn retry_of_an_abandoned_rollback_prefers_a_recovered_host_to_an_unhealthy_one() {
+    use HostHealth::{DiskFull, Healthy, RestoreFailed, WriteDenied};
+    for (retry_host_health, health) in
+        [(DiskFull, Healthy), (WriteDenied, Healthy), (WriteDenied, RestoreFailed)]
+    {
+        let mut fixture = create_abandoned_rollback(retry_host_health);
+        let incarnation = fixture.get_host("b").incarnation();
+        fixture.commit(Command::SetHostHealth { host: parse_name("b"), incarnation, health });
+        fixture.commit(create_rollback(fixture.get_session().epoch().0));
+        assert_eq!(fixture.get_session().host(), Some(&parse_name("b")), "{health}");
+        fixture.report("b", VmEvent::Restored);
+        assert_eq!(fixture.get_session().rollback_count(), 1);
+    }
+}
+
+#[test]
+fn first_damaged_read_of_a_host_abandons_the_retry_of_a_rollback() {
+    let mut fixture = create_abandoned_rollback(HostHealth::DiskFull);
+    fixture.register_host("d");
+    fixture.commit(create_rollback(fixture.get_session().epoch().0));
+    fixture.report("d", create_restore_failure(RestoreFailureKind::DamagedRead));
+    fixture.report("b", VmEvent::Restored);
+    assert_eq!(fixture.get_session().rollback_count(), 0);
+    assert_eq!(fixture.get_assignment("a").intent, Intent::Hold);
 }
 
 #[test]

@@ -141,7 +141,7 @@ fn retries_of_a_resume_cycle_through_the_hosts_that_can_save() {
     use HostHealth::{DiskFull, Healthy, WriteDenied};
     for (other_health, health, is_tried) in [
         (Healthy, Healthy, true),
-        (Healthy, DiskFull, false),
+        (Healthy, DiskFull, true),
         (Healthy, WriteDenied, false),
         (DiskFull, DiskFull, true),
         (DiskFull, WriteDenied, false),
@@ -156,18 +156,73 @@ fn retries_of_a_resume_cycle_through_the_hosts_that_can_save() {
             set_health(&mut fixture, "e", health);
             fixture.resume().unwrap();
             for _ in 0..4 {
-                let host = get_host_name(&fixture, "s");
-                let destruction =
-                    fixture.create_report(&host, VmEvent::Destroyed { was_found: true });
-                fixture.report(&host, create_restore_failure(RestoreFailureKind::Other));
-                fixture.commit(destruction);
-                tried_hosts.push(host);
+                tried_hosts.push(fail_current_restore(&mut fixture));
             }
         }
         for hosts in tried_hosts.chunks(8) {
             let host_count = hosts.iter().collect::<BTreeSet<_>>().len();
             assert_eq!(host_count, 4 + usize::from(is_tried), "{health}: {tried_hosts:?}");
         }
+    }
+}
+
+/// Fails the restore of the session `s`, and returns the host of that restore.
+fn fail_current_restore(fixture: &mut Fixture) -> String {
+    let host = get_host_name(fixture, "s");
+    let destruction = fixture.create_report(&host, VmEvent::Destroyed { was_found: true });
+    fixture.report(&host, create_restore_failure(RestoreFailureKind::Other));
+    fixture.commit(destruction);
+    host
+}
+
+#[test]
+fn each_retry_starts_on_healthy_hosts_and_retries_keep_reaching_every_usable_host() {
+    use HostHealth::{DiskFull, Healthy, WriteDenied};
+    let usable_hosts = ["b", "c", "d", "e", "f", "g", "h"];
+    for healthy_count in 0..=usable_hosts.len() {
+        let (healthy_hosts, full_hosts) = usable_hosts.split_at(healthy_count);
+        let mut fixture = create_idle_session_of_host_b();
+        usable_hosts[1..].iter().for_each(|host| fixture.register_host(host));
+        for _ in 0..3 {
+            let mut tried_hosts = BTreeSet::new();
+            for _ in usable_hosts {
+                set_health(&mut fixture, "a", WriteDenied);
+                healthy_hosts.iter().for_each(|host| set_health(&mut fixture, host, Healthy));
+                full_hosts.iter().for_each(|host| set_health(&mut fixture, host, DiskFull));
+                fixture.resume().unwrap();
+                for index in 0..4 {
+                    let host = fail_current_restore(&mut fixture);
+                    let is_healthy = healthy_hosts.contains(&host.as_str());
+                    assert!(is_healthy || index >= healthy_count.min(3), "{healthy_count}: {host}");
+                    tried_hosts.insert(host);
+                }
+            }
+            assert_eq!(Vec::from_iter(tried_hosts), usable_hosts, "{healthy_count}");
+        }
+    }
+}
+
+#[test]
+fn hung_host_does_not_take_the_last_placement_of_every_retry() {
+    let mut fixture = create_idle_session_of_host_b();
+    ["c", "d", "e", "f"].into_iter().for_each(|host| fixture.register_host(host));
+    set_health(&mut fixture, "e", HostHealth::Unresponsive);
+    set_health(&mut fixture, "f", HostHealth::DiskFull);
+    for expected_host in ["d", "e", "f"] {
+        for host in ["a", "b", "c", "d"] {
+            set_health(&mut fixture, host, HostHealth::Healthy);
+        }
+        fixture.resume().unwrap();
+        for _ in 0..3 {
+            assert!(!fixture.get_session().has_last_placement_skipped(&parse_name("d")));
+            fail_current_restore(&mut fixture);
+        }
+        assert_eq!(get_host_name(&fixture, "s"), expected_host);
+        if expected_host == "e" {
+            assert!(fixture.get_session().has_last_placement_skipped(&parse_name("d")));
+            fixture.commit(create_move(&fixture, "d"));
+        }
+        fail_current_restore(&mut fixture);
     }
 }
 

@@ -112,6 +112,13 @@ impl Session {
             && fields.failed_hosts.contains(host)
     }
 
+    /// Returns whether its open restore is the last placement of a request, and `host` is in
+    /// `failed_hosts`. A move to that host would keep retries from reaching the others.
+    pub fn has_last_placement_skipped(&self, host: &HostId) -> bool {
+        self.starting.as_ref().is_some_and(|vm| vm.placement_count >= MAX_PLACEMENT_COUNT)
+            && self.extension().version4.failed_hosts.contains(host)
+    }
+
     /// Returns the hosts to which its restore must not move.
     fn list_excluded_hosts(&self) -> Vec<HostId> {
         let vm = self.starting.iter();
@@ -237,6 +244,10 @@ impl Transaction<'_> {
             let excluded = &session.list_excluded_hosts();
             let search = HostSearch { state: transaction.state, session, excluded, seed: 0 };
             let host = search.choose_among(targets).ok_or(Refusal::NoCapacity)?;
+            // Otherwise a host that hangs would take the last placement of every retry.
+            if is_version4 && session.has_last_placement_skipped(&host.id) {
+                session.record_failed_host();
+            }
             let mut vm = session.retire_starting_vm().expect("the VM is movable");
             let left_host = vm.placement.host.clone();
             vm.placement = create_placement(session, host);

@@ -4,6 +4,7 @@
 mod choice;
 mod health;
 mod index;
+mod retry;
 
 use sandplane_testpoint::is_bug_planted;
 
@@ -13,7 +14,7 @@ pub(super) use self::index::{AvailableHosts, HostLoad, HostRing, TemplateHosts};
 use super::session::{Placement, StartingVm};
 use super::transaction::Transaction;
 use super::{Host, Refusal, Session, StartFailure};
-use crate::{Epoch, HostHealth, HostId, VmId};
+use crate::{Epoch, HostId, VmId};
 
 /// Number of VMs that one create or resume tries before it fails.
 const MAX_PLACEMENT_COUNT: u32 = 4;
@@ -34,9 +35,7 @@ impl Transaction<'_> {
         }
         let is_rollback = rollback_epoch.is_some();
         let host = self
-            .find_rollback_retry_host(session)
-            .filter(|_| pinned_host.is_none() && is_rollback)
-            .or_else(|| self.choose_next_host(session, pinned_host.as_ref(), &[], is_rollback))
+            .choose_next_host(session, pinned_host.as_ref(), &[], is_rollback, 1)
             .ok_or_else(|| self.explain_missing_host(session))?;
         session.epoch = session.epoch.next();
         session.clear_moves();
@@ -58,12 +57,13 @@ impl Transaction<'_> {
     pub(super) fn replace_starting_vm(&self, session: &mut Session, cause: &str) {
         let Some(mut vm) = self.abandon_starting_vm(session, cause) else { return };
         let (pinned, is_rollback) = (vm.pinned_host.as_ref(), vm.rollback_epoch.is_some());
-        if vm.placement_count < MAX_PLACEMENT_COUNT
+        let (excluded, placement_count) = (&vm.refusing_hosts, vm.placement_count + 1);
+        if placement_count <= MAX_PLACEMENT_COUNT
             && let Some(host) =
-                self.choose_next_host(session, pinned, &vm.refusing_hosts, is_rollback)
+                self.choose_next_host(session, pinned, excluded, is_rollback, placement_count)
         {
             vm.placement = create_placement(session, host);
-            vm.placement_count += 1;
+            vm.placement_count = placement_count;
             session.starting = Some(vm);
             session.start_failure = None;
         }
@@ -85,24 +85,6 @@ impl Transaction<'_> {
         Some(vm)
     }
 
-    /// Returns the session's `rollback_retry_host` if it can take the VM and is healthy. If it is
-    /// `disk_full` or `write_denied`, it precedes only the healthy hosts in `failed_hosts`.
-    fn find_rollback_retry_host(&self, session: &Session) -> Option<&Host> {
-        let fields = &session.extension().version4;
-        let id = fields.rollback_retry_host.as_ref()?;
-        self.choose_host(session, Some(id), &[]).filter(|host| match host.health {
-            HostHealth::DiskFull | HostHealth::WriteDenied => {
-                !self.has_healthy_host(session, &fields.failed_hosts)
-            }
-            health => health == HostHealth::Healthy,
-        })
-    }
-
-    /// Returns whether a healthy host outside `excluded` can take a VM of `session`.
-    fn has_healthy_host(&self, session: &Session, excluded: &[HostId]) -> bool {
-        !HostSearch { state: self.state, session, excluded, seed: 0 }.list_alternatives().is_empty()
-    }
-
     fn explain_missing_host(&self, session: &Session) -> Refusal {
         if self.state.hosts.is_empty()
             || self.state.hosts().any(|host| is_compatible(host, session))
@@ -110,33 +92,6 @@ impl Transaction<'_> {
             return Refusal::NoCapacity;
         }
         Refusal::NoCompatibleHost(session.get_platform().cloned())
-    }
-
-    /// Chooses a host outside `excluded`, and if possible outside the session's `failed_hosts`. If there
-    /// is none, the failures of earlier requests are discarded, so that retries cycle through the hosts.
-    /// A healthy host precedes an unhealthy one even if it has failed, because the cause may have ended.
-    fn choose_next_host(
-        &self,
-        session: &mut Session,
-        pinned: Option<&HostId>,
-        excluded: &[HostId],
-        is_rollback: bool,
-    ) -> Option<&Host> {
-        let failed_hosts = &session.extension().version4.failed_hosts;
-        if pinned.is_none() && failed_hosts.iter().any(|id| !excluded.contains(id)) {
-            // A host that cannot save is preferred only for a rollback, which one damaged read abandons.
-            let host = self
-                .choose_host(session, None, &[failed_hosts, excluded].concat())
-                .filter(|host| is_rollback || !host.health.is_store_fault())
-                .filter(|host| {
-                    host.health == HostHealth::Healthy || !self.has_healthy_host(session, excluded)
-                });
-            if host.is_some() {
-                return host;
-            }
-            session.extension_mut().version4.failed_hosts.retain(|id| excluded.contains(id));
-        }
-        self.choose_host(session, pinned, excluded)
     }
 
     fn choose_host(
