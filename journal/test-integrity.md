@@ -255,5 +255,3 @@ limit below, which had no second review. The last reviewed commit is e8e60a8.
   [a run](leases.md#chaos-under-cpu-load) still fails with `not_settled`.
 - `swarm` never gives a coordinator persistent corrupt reads. The guarantees now assume their absence.
 - While a request for a rollback is open, `check` examines an acknowledged write without a token only if a later answer leaves a gap at its sequence.
-- The checker in `tests/cases/history` reports `list_omits_session` for a deleted session whose record was removed, and then added again
-  because its objects were put back. The product documents that behavior.

@@ -192,7 +192,7 @@ class Checker:
                 if session_id in ids or session_id <= query["cursor"] or session_id > (event["next_cursor"] or "~"):
                     continue
                 before, after = checker.find_before(event["start"]), checker.find_after(event["end"])
-                if not before or not after:
+                if not before or not after or checker.is_removal_possible(event["end"], after):
                     continue
                 before, after = before["reply"], after["reply"]
                 is_unchanged = all(before[key] == after[key] for key in ("epoch", "state", "host"))
@@ -295,6 +295,18 @@ class SessionChecker:
     def list_calls(self, command):
         """Return the calls that may have been applied."""
         return [it for it in self.calls if it["command"] == command and not is_refused(it)]
+
+    def is_removal_possible(self, time, observation):
+        """Return whether the deleted record may have been removed by time, and added again before observation.
+
+        Only a fault leaves the VM or the object for which the leader adds the record again.
+        """
+        delete_start = min((it["start"] for it in self.list_calls("delete")), default=INFINITY)
+        return (
+            observation["reply"]["dead_reason"] == "deleted"
+            and time >= delete_start + self.checker.settings["retention"]
+            and bool(self.checker.list_faults(delete_start, observation["end"]))
+        )
 
     def check_all(self):
         self.counts["observations"] += len(self.observations)

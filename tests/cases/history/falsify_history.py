@@ -90,7 +90,14 @@ def omit_listed_session(events):
         for it in find_events(events, kind="list", status=200)
         if len(it["sessions"]) > 5 and not it["query"]["state"]
     ]
-    select_middle([it for it in lists if not it["query"]["host"]])["sessions"].pop(1)
+    entries = [
+        (it["sessions"], session)
+        for it in lists
+        for session in it["sessions"]
+        if not it["query"]["host"] and session["state"] == "idle"
+    ]
+    sessions, session = select_middle(entries)
+    sessions.remove(session)
 
 
 def refuse_valid_bindings(events):

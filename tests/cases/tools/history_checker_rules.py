@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """check_history.py must accept correct records, and reject records that differ from them in one answer.
 
-Steps: check small records of a write that overlaps a rollback, of a delete that overlaps a restore, and of faults
-that miss.
+Steps: check small records of a write that overlaps a rollback, of a delete that overlaps a restore, of faults
+that miss, and of a list that omits a session.
 Expected: each record breaks exactly the listed rules. The case starts no cluster.
 """
 
@@ -13,7 +13,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import check_equal, run_case
 from history.check_history import SECTOR, check_events
 
-RULES = {"wrong_bytes", "unrequested_delete_or_metadata", "fault_without_effect"}
+RULES = {"wrong_bytes", "unrequested_delete_or_metadata", "fault_without_effect", "list_omits_session"}
 HEADER = [
     dict(kind="settings", suspect=3, lease=8, lost=14, idle=300, retention=43200, store="fast", template_bytes=0),
     dict(kind="session", session="s", size=4 * SECTOR, has_template=False),
@@ -69,6 +69,20 @@ def create_restore_record(delete_start, delete_status=0, **changes):
     ]
 
 
+def create_list_record(list_time, delete_status=204, has_fault=True):
+    """A DELETE starts at time 2. A list omits the session, which a GET shows after its objects were put back."""
+    is_deleted = delete_status == 204
+    changes = dict(state="dead", dead_reason="deleted", metadata={}, has_binding=False) if is_deleted else {}
+    query = dict(state="", host="", cursor="", limit=10)
+    return [
+        create_observation(1, 0),
+        create_call("delete", 2, 3, delete_status, code="stale_epoch", has_retry_after=False),
+        dict(kind="list", query=query, sessions=[], next_cursor=None, start=list_time, end=list_time + 1, status=200),
+        *[dict(kind="fault", fault="damage_object", node="store", start=1, end=list_time + 2)] * has_fault,
+        create_observation(list_time + 3, 0, **changes),
+    ]
+
+
 def create_attempts(*effects):
     return [dict(kind="attempt", fault="kill_vm", has_effect=it) for it in effects]
 
@@ -85,6 +99,10 @@ RECORDS = {
     "the delete follows the GET": (create_restore_record(3.5), "unrequested_delete_or_metadata"),
     "the delete was refused": (create_restore_record(2, 409), "unrequested_delete_or_metadata"),
     "the metadata remains": (create_restore_record(2, metadata={"owner": "s"}), "unrequested_delete_or_metadata"),
+    "the record was removed and added again": (create_list_record(43210), None),
+    "the retention has not ended": (create_list_record(43190), "list_omits_session"),
+    "no fault adds the record again": (create_list_record(43210, has_fault=False), "list_omits_session"),
+    "the omitted session is live": (create_list_record(43210, 409), "list_omits_session"),
     "one fault hits": (create_attempts(True, *[False] * 5), None),
     "every fault misses": (create_attempts(*[False] * 5), "fault_without_effect"),
 }
