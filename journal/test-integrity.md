@@ -254,4 +254,4 @@ limit below, which had no second review. The last reviewed commit is e8e60a8.
 - The load of `.ci/cpu-load` is lighter than the one that reproduced `needless_loss`. Under a much heavier one,
   [a run](leases.md#chaos-under-cpu-load) still fails with `not_settled`.
 - `swarm` never gives a coordinator persistent corrupt reads. The guarantees now assume their absence.
-- While a request for a rollback is open, `check` examines an acknowledged write without a token only if a later answer leaves a gap at its sequence.
+- While a request for a rollback is open, `check` examines the `write_sequence` of a read without a token, but not its contents.

@@ -166,7 +166,9 @@ impl ContentModel {
                 "request {request_id} found write_sequence {preceding_sequence} after a rollback, \
                  but {saved_sequence} was saved"
             );
-            self.rewind_candidates(saved_sequence, preceding_sequence);
+            // A save after an intermediate rollback protects none of the replayed writes.
+            let kept_sequence = self.get_saved_sequence(self.position.rollback_count);
+            self.rewind_candidates(kept_sequence, preceding_sequence);
         }
         self.position = answer.position;
         self.fill_gap(preceding_sequence, answer.request_index)?;

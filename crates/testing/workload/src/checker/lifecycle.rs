@@ -4,6 +4,7 @@
 //! compared only with the [`Knowledge`] that clients had at the invocation.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use sandplane_lifecycle::{DeadReason, Epoch, HostId, SessionState};
 use sandplane_protocol::ErrorCode;
@@ -109,6 +110,16 @@ impl LifecycleModel {
         }
     }
 
+    /// Returns bounds on a `rollback_count` that [`Self::find_rollback_count`] finds ambiguous.
+    pub(super) fn find_rollback_count_range(&self, before: &Knowledge) -> RangeInclusive<u64> {
+        let binding = self.bindings.iter().find(|binding| binding.epoch == before.bound_epoch);
+        binding.map_or(0, |binding| binding.rollback_count)..=self.count_requested_rollbacks()
+    }
+
+    fn count_requested_rollbacks(&self) -> u64 {
+        self.rollback_epochs.chunk_by(PartialEq::eq).count() as u64
+    }
+
     /// Records what `operation` authorizes from its invocation on.
     pub(super) fn invoke(&mut self, operation: &Operation) {
         match *operation {
@@ -160,7 +171,7 @@ impl LifecycleModel {
                 self.check_snapshot(view, before)?;
             }
         }
-        let requested_count = self.rollback_epochs.chunk_by(PartialEq::eq).count() as u64;
+        let requested_count = self.count_requested_rollbacks();
         require!(
             self.knowledge.rollback_count <= requested_count,
             UnrequestedRollback,

@@ -25,7 +25,7 @@ pub(crate) struct SessionChecker {
     lifecycle: LifecycleModel,
     contents: ContentModel,
     pending: Vec<PendingRequest>,
-    /// The highest position in any answer.
+    /// The highest position in any answer. An ambiguous `rollback_count` counts as its lowest possible value.
     position: Position,
     /// After [`Step::Audit`], the ranges that have not been compared yet.
     unaudited_ranges: Option<Vec<ByteRange>>,
@@ -152,8 +152,16 @@ impl SessionChecker {
         outcome: &Outcome,
     ) -> Result<(), Finding> {
         self.lifecycle.complete(&request.operation, outcome, &request.knowledge)?;
-        if let Outcome::Session(view) = outcome
-            && view.rollback_count == request.position.rollback_count
+        let Outcome::Session(view) = outcome else { return Ok(()) };
+        require!(
+            view.rollback_count >= request.position.rollback_count,
+            AcknowledgedWriteLost,
+            "request {} found rollback_count {}, but the write_sequence of earlier answers needs {}",
+            request.id,
+            view.rollback_count,
+            request.position.rollback_count
+        );
+        if view.rollback_count == request.position.rollback_count
             && (matches!(request.operation, Operation::Checkpoint { .. })
                 || (view.state == SessionState::Idle && !view.rollback_required))
         {
@@ -201,6 +209,22 @@ impl SessionChecker {
                 let answer = Answer { request_id, request_index, position, epoch, request, sha256 };
                 return self.check_answer(answer, before);
             }
+            let counts = self.lifecycle.find_rollback_count_range(&knowledge);
+            let rollback_count = before.rollback_count.max(*counts.start());
+            let mut position = Position { rollback_count, write_sequence };
+            let is_write = matches!(request, GuestRequest::Write(_));
+            if position < before || (position == before && is_write) {
+                require!(
+                    rollback_count < *counts.end(),
+                    AcknowledgedWriteLost,
+                    "request {request_id} found write_sequence {}, but {} was reported before it \
+                     was sent, and no requested rollback remains to explain that",
+                    write_sequence.saturating_sub(u64::from(is_write)),
+                    before.write_sequence
+                );
+                position.rollback_count += 1;
+            }
+            self.position = self.position.max(position);
             acknowledgement =
                 Some(Acknowledgement { write_sequence, next_request_index: self.request_count });
             self.contents.unverified_count += 1;

@@ -251,6 +251,42 @@ fn only_a_rollback_lets_an_unknown_write_replace_an_acknowledged_one() {
 }
 
 #[test]
+fn open_rollback_request_does_not_excuse_a_lost_write() {
+    let mut history = create_ambiguous_history();
+    history.write(1, create_answer(1));
+    let mut direct = History { epoch: Some(Epoch(1)), ..history.clone() };
+    direct.clone().roll_back().digest(&[]).assert_valid();
+    direct.clone().digest(&[]).assert_violates(Rule::AcknowledgedWriteLost);
+    direct.write(2, create_answer(1)).assert_violates(Rule::AcknowledgedWriteLost);
+
+    history.digest(&[]).clone().roll_back().digest(&[]).assert_valid();
+    history.get(create_view(SessionState::Active, 1, None));
+    history.assert_violates(Rule::AcknowledgedWriteLost);
+}
+
+#[test]
+fn open_rollback_request_explains_one_decrease_of_the_sequence() {
+    let mut history = create_ambiguous_history();
+    history.write(1, create_answer(1)).write(2, create_answer(1)).assert_valid();
+    history.clone().roll_back().digest(&[2]).assert_valid();
+    history.digest(&[]).assert_violates(Rule::AcknowledgedWriteLost);
+}
+
+#[test]
+fn checkpoint_saves_a_write_that_overlaps_a_rollback_request() {
+    let create_bound_view = |epoch| SessionView {
+        rollback_count: epoch - 1,
+        ..create_view(SessionState::Active, epoch, Some("b"))
+    };
+    let rollback = Operation::Resume { allow_rollback: true, epoch: Some(Epoch(2)), host: None };
+    let mut history = History { epoch: None, ..create_checkpointed_history() };
+    history.roll_back().exchange(rollback, create_timeout()).write(4, create_answer(2));
+    history.call(Operation::Checkpoint { epoch: Epoch(2) }, create_bound_view(2));
+    history.get(create_bound_view(3)).clone().digest(&[1, 4]).assert_valid();
+    history.digest(&[1]).assert_violates(Rule::SavedWriteLost);
+}
+
+#[test]
 fn refused_write_is_never_applied() {
     let refusal = Outcome::Refused(ErrorCode::NotServing);
     History::new().write(1, refusal).digest(&[1]).assert_violates(Rule::UnexplainedWrite);
