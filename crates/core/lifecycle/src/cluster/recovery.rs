@@ -26,6 +26,9 @@ use crate::{
 
 /// More than the lost cluster can have added to any counter after the backup.
 const COUNTER_GAP: u64 = 1 << 32;
+/// Limit on the term by which the wall time raises a floor that is ahead of it. One unit is a millisecond,
+/// so the term rises while the floor is less than 62 times [`COUNTER_GAP`] ahead.
+const MAX_FLOOR_OFFSET: u64 = 1 << 28;
 /// Limit on the wall clock's contribution. It keeps counters exact as JSON numbers, below 2^53.
 const MAX_UNIX_MICROS: u64 = (1 << 53) - (1 << 48);
 /// No cluster has issued a higher epoch, whatever a host reports.
@@ -120,10 +123,16 @@ impl ClusterState {
     /// Returns the value to which a restore of this backup raises the counters. `stored_floor` is the
     /// highest of all earlier restores of the cluster, which the backup may not know. The wall time
     /// covers the restores of releases that stored none.
+    ///
+    /// The result rises with `unix_micros` even while it is ahead of that, because restores into two
+    /// copies of a bucket have the same `stored_floor`.
     pub fn choose_counter_floor(&self, unix_micros: u64, stored_floor: u64) -> u64 {
         let stored_floor =
             if is_bug_planted("r1_restore_repeats_counters") { 0 } else { stored_floor };
-        self.compute_counter_floor(unix_micros.max(stored_floor.saturating_add(COUNTER_GAP)))
+        let min_floor = self.compute_counter_floor(stored_floor.saturating_add(COUNTER_GAP));
+        let lead_millis = (min_floor + MAX_FLOOR_OFFSET).saturating_sub(unix_micros) / 1000;
+        let offset = MAX_FLOOR_OFFSET.saturating_sub(lead_millis);
+        self.compute_counter_floor(unix_micros.max(min_floor + offset))
     }
 
     fn compute_counter_floor(&self, min_floor: u64) -> u64 {

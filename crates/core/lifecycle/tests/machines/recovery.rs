@@ -178,6 +178,23 @@ fn counter_floor_exceeds_every_stored_one_whatever_the_backup_and_the_clock() {
 }
 
 #[test]
+fn later_restore_with_the_same_stored_floor_chooses_a_higher_floor() {
+    let mut restored = Fixture::with_saved_session();
+    restored.recover(None);
+    for backup in [Fixture::with_saved_session(), restored] {
+        for stored_floor in [0, UNIX_MICROS, UNIX_MICROS + (50 << 32)] {
+            let choose_floor = |seconds: u64| {
+                backup.state.choose_counter_floor(UNIX_MICROS + seconds * 1_000_000, stored_floor)
+            };
+            for seconds in 0..7200 {
+                let floors = [seconds, seconds + 1].map(choose_floor);
+                assert!(floors[1] >= floors[0] + 1000, "{floors:?} after {seconds} s");
+            }
+        }
+    }
+}
+
+#[test]
 fn lost_host_stays_lost() {
     let mut fixture = Fixture::new();
     fixture.degrade_lease("a", LeaseState::Lost);
