@@ -10,6 +10,6 @@ ran and knew of the move, and the rollback lacked a saved write (P1). c97bc77b r
 the flag was used, so the replica binds with `BindingBasis::Acceptance`, and `check_trusted_markers` ignores every id of the
 hosts, including those issued after the first acceptance.
 
-**Fix.** That fix was undone, so [its bug](retried-binding-drops-acceptance.md) is open again.
+**Fix.** That fix was undone. [Its replacement](retried-binding-drops-acceptance.md) ignores only the ids from before the first acceptance.
 
-**Test.** The case `operator/acceptance_marker_confirms_former_bucket`, which needs the released binary.
+**Tests.** `repeated_acceptance_needs_the_flag_and_ignores_no_later_move`; the case `operator/acceptance_marker_confirms_former_bucket`, which needs the released binary.

@@ -10,11 +10,17 @@ The recovery stayed in `Reconciling` despite the flag, and asked for the marker 
 acceptance has just written. Another replica, or the next restore, then binds with `BindingBasis::Contents`, so the hosts' ids
 are checked. The flag has no effect on a store that is bound.
 
-**Open, after a failed attempt.** In 09f9a340 an acceptance first wrote `stores/accepted/cluster-marker`, and no restore of such a backup
+**Failed attempt.** In 09f9a340 an acceptance first wrote `stores/accepted/cluster-marker`, and no restore of such a backup
 bound a store with that object by its contents. The case passed, but [a leftover flag then confirmed a former bucket](acceptance-marker-confirms-former-bucket.md).
 A stale read is worse than a recovery that waits, so the attempt was undone. Binding such a store as accepted without the flag has the same fault.
 
-**Untried.** Store the first acceptance's counter floor in that marker, and let a repeated acceptance ignore only the ids that
-hosts learned in earlier incarnations, as `acceptance_counter_floor` does.
+**Fix.** The acceptance writes that marker again, but it has no part in a binding. The confirmation ignores a host's id if the backup has
+no store id, a replica has the flag, the store has the marker, and the host last learned the id in an incarnation up to the store's lowest
+counter floor. A cluster that was restored into this store has only higher incarnations, so each of its moves still refuses the store.
 
-**Test.** The case `operator/retried_binding_drops_acceptance`, an expected failure that needs the released binary.
+**Cost.** One PUT for such an acceptance, and one GET and one listing for such a confirmation. After a repeated binding the flag must stay, or be
+given again, until the confirmation. A cluster that was not restored, and moves into the accepted bucket of a trial restore and out again,
+has lower incarnations: the flag then also gives up its later bucket.
+
+**Tests.** `repeated_acceptance_needs_the_flag_and_ignores_no_later_move`; the cases `operator/retried_binding_drops_acceptance` and
+`operator/acceptance_marker_confirms_former_bucket`, which need the released binary.

@@ -206,6 +206,13 @@ async fn bind_store(
         None => {
             // 53 bits are exact in every JSON parser.
             let id = StoreId::replace(state.store_id(), node.runtime.random_u64() >> 11);
+            // The marker of `id` lets a repeated binding pass `check_store_contents` without an acceptance.
+            if basis == BindingBasis::Acceptance
+                && state.recovery_phase().is_some()
+                && !state.has_backup_store_id()
+            {
+                engine.write_acceptance_marker().await?;
+            }
             engine.write_cluster_marker(id).await?;
             id
         }

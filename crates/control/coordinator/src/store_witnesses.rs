@@ -156,12 +156,15 @@ async fn collect_trusted_ids(
     state: &ClusterState,
     hosts: &[&Host],
 ) -> Result<BTreeMap<StoreId, HostId>, RecoveryError> {
+    let lookup = node.runtime.timeout(STORE_TIMEOUT, find_acceptance_floor(node, state));
+    let acceptance_floor = lookup.await.map_err(|_| RecoveryError::Timeout)??;
     let ask_host = async |host: &Host| {
         let request = GetTrustedStoreId { recipient: get_identity(state, host)? };
         let client = node.create_host_client(host.id());
         match client.call_and_close(host.url(), &request, STORE_TIMEOUT).await {
             Ok(reply) => Ok(reply
                 .filter(|&(id, incarnation)| !state.is_store_id_replaced(id, incarnation))
+                .filter(|(_, incarnation)| acceptance_floor.is_none_or(|it| incarnation.0 > it))
                 .map(|(id, _)| (id, host.id().clone()))),
             Err(_) => Err(RecoveryError::TrustedIdUnknown { host: host.id().clone() }),
         }
@@ -173,6 +176,22 @@ async fn collect_trusted_ids(
         trusted_ids.extend(reply?);
     }
     Ok(trusted_ids)
+}
+
+/// Returns the store's lowest counter floor, if the backup has no store id, the store has the acceptance
+/// marker, and a replica has `--accept-empty-store`. That acceptance gave up the ids of the incarnations up
+/// to the floor. A cluster that has moved from this store had higher incarnations, so its ids still count.
+async fn find_acceptance_floor(
+    node: &Node,
+    state: &ClusterState,
+) -> Result<Option<u64>, RecoveryError> {
+    let has_flag =
+        node.config.replica.peers.keys().any(|&id| state.get_used_store_acceptance(id).is_some());
+    let engine = wait_for_engine(node).await;
+    if !has_flag || state.has_backup_store_id() || !engine.find_acceptance_marker().await? {
+        return Ok(None);
+    }
+    Ok(engine.list_counter_floors().await?.pop_first())
 }
 
 /// Fails unless the store of `current_id` has the marker of each of `trusted_ids`. A move copies the earlier

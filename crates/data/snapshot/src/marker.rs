@@ -103,6 +103,19 @@ impl SnapshotEngine {
         operation.retry(&key, || operation.probe_flag_object(&key)).await
     }
 
+    /// Records that the restore of a backup without a store id needed the operator's acceptance of this store.
+    pub async fn write_acceptance_marker(&self) -> Result<(), StallError> {
+        let key = self.shared.keys.format_acceptance_marker_key();
+        Operation::new(&self.shared).write_flag_object(&key).await
+    }
+
+    /// Returns whether the object of [`Self::write_acceptance_marker`] exists.
+    pub async fn find_acceptance_marker(&self) -> Result<bool, StallError> {
+        let (key, operation) =
+            (self.shared.keys.format_acceptance_marker_key(), Operation::new(&self.shared));
+        operation.retry(&key, || operation.probe_flag_object(&key)).await
+    }
+
     /// Writes an object that only the nodes that use this store can find, if `nonce` is new.
     pub async fn write_challenge(&self, nonce: u64) -> Result<(), StallError> {
         let key = self.shared.keys.format_challenge_key(nonce);

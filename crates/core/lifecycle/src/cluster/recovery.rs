@@ -115,6 +115,11 @@ impl ClusterState {
         self.recovery_phase
     }
 
+    /// Returns whether the latest restored backup has a store id.
+    pub fn has_backup_store_id(&self) -> bool {
+        self.version4.backup_store_id.is_some()
+    }
+
     /// Returns whether `incarnation` was issued before the latest restore.
     pub fn is_incarnation_before_restore(&self, incarnation: Incarnation) -> bool {
         self.recovery_phase == Some(RecoveryPhase::Restored) || incarnation.0 <= self.counter_floor

@@ -3,6 +3,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod acceptances;
 mod backups;
 mod bucket_moves;
 mod integrity;
