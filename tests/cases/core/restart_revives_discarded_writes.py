@@ -73,10 +73,10 @@ def check_second_rollback():
         for node in cluster.coordinators:
             restart_replicas([node])
     elif "--restore" in sys.argv:
-        HostSupervisor(cluster).excluded.add(first_host.name)
+        HostSupervisor(cluster, excluded={first_host.name})
         restore_backup(cluster, write_backup(cluster), [first_host.name])
     elif "--no-hint" in sys.argv or "--disconnect" in sys.argv:
-        HostSupervisor(cluster).excluded.add(first_host.name)
+        HostSupervisor(cluster, excluded={first_host.name})
         for node in cluster.coordinators:
             node.stop_process()
         cluster.set_store_profile()

@@ -11,7 +11,7 @@ With --no-hint each PUT of the session's record hint fails.
 """
 
 import sys
-import time
+import threading
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
@@ -47,6 +47,7 @@ def check_restores():
 
     first_host.store_proxy.request_observer = block_assignments
     cluster.evict_session("s1")
+    first_vm = cluster.get_session("s1")["saved_snapshot"]["id"].split("-")[0]
     first_host.stop_process()
     assert first_host.list_vms(), "host-1 has destroyed its VM"
     first_host.store_proxy.request_observer = None
@@ -55,24 +56,27 @@ def check_restores():
     cluster.write_disk(cluster.resume_session("s1", host="host-2"), b"mid")
     second_host.stop_process()
 
-    supervisor = HostSupervisor(cluster)
-    supervisor.excluded = {"host-1", "host-2"}
+    supervisor = HostSupervisor(cluster, excluded={"host-1", "host-2"})
     # host-1 returns only once the former replicas have stopped.
     for node in cluster.coordinators:
         node.stop_process()
     supervisor.excluded = {"host-2"}
+    upload_allowed = threading.Event()
     first_host.store_proxy.request_observer = lambda it: (
-        b"/sessions/" in it[:300] and it[:3] == b"PUT" and time.sleep(8)
+        b"/sessions/" in it[:300] and it[:3] == b"PUT" and upload_allowed.wait(120)
     )
     restore_backup(cluster, backup_path, ["host-2"])
-    first_host.store_proxy.request_observer = None
+    if IS_CONTROL:
+        upload_allowed.set()
     expected_state = "idle" if IS_CONTROL else "evicting"
     assert cluster.wait_for_state("s1", [expected_state], 20), cluster.get_session("s1")
     response = cluster.accept_rollback("s1")
     assert response.status == 200, f"the first rollback: {response}"
+    upload_allowed.set()
     cluster.write_disk(response.json, b"new")
     cluster.checkpoint_session("s1")
     saved_id = cluster.get_session("s1")["saved_snapshot"]["id"]
+    assert (saved_id.split("-")[0] == first_vm) != IS_CONTROL, f"snapshot {saved_id} is of the wrong VM"
 
     for node in cluster.coordinators:
         node.stop_process()

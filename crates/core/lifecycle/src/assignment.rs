@@ -8,8 +8,8 @@ use sandplane_testpoint::is_bug_planted;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Epoch, Generation, Incarnation, LogIndex, SessionId, SessionLineage, SnapshotId,
-    SnapshotRef, VmId, VmPlatform, VmSize,
+    Attempt, Epoch, Generation, Incarnation, LogIndex, RecordHint, SessionId, SessionLineage,
+    SnapshotId, SnapshotRef, VmId, VmPlatform, VmSize,
 };
 
 /// The state toward which a host drives a VM.
@@ -84,6 +84,9 @@ pub struct Assignment {
     pub absent_in: Option<Incarnation>,
     /// The recorded number of guest reboots in this VM.
     pub vm_reboot_count: u64,
+    /// Set if the latest rollback continued on this VM. A VM that it discarded can have a higher id, so
+    /// the store must have this hint before any later manifest.
+    pub rollback_hint: Option<Box<RecordHint>>,
 }
 
 impl Assignment {

@@ -41,6 +41,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         is_rewrite_required: false,
         absent_in: None,
         vm_reboot_count: 0,
+        rollback_hint: None,
         suspended_eviction: None,
         pending_checkpoint: Some(index),
         resume_index: index,

@@ -3,6 +3,8 @@
 //! A late PUT can bring back an earlier value, so a hint only ever adds to the other evidence. One that
 //! is missing or unreadable changes nothing.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use sandplane_lifecycle::{HostId, RecordHint, SessionId, SnapshotOrigin, SnapshotRef, VmId};
@@ -21,6 +23,9 @@ const STARTS: &str = "starts";
 const SNAPSHOTS: &str = "snapshots";
 /// A session's [`RecordHint`].
 const RECORDS: &str = "records";
+/// The [`RecordHint`] that precedes the manifests of a VM on which a rollback has continued. With its own
+/// key, a host's PUT cannot replace a replica's later value.
+const ROLLBACKS: &str = "rollbacks";
 const MAX_CONCURRENT_READS: usize = 128;
 const MAX_READ_ATTEMPTS: usize = 4;
 
@@ -62,15 +67,24 @@ impl SnapshotEngine {
         if stored.as_ref() == Some(&hint) { Ok(()) } else { self.write_record_hint(&hint).await }
     }
 
-    /// Returns every session's [`Self::write_record_hint`].
+    /// Returns every session's [`Self::write_record_hint`], merged with the
+    /// [`rollback_hint`](crate::UploadOptions::rollback_hint) of its uploads.
     pub async fn read_record_hints(&self) -> Result<Vec<RecordHint>, StallError> {
-        self.read_hints(RECORDS).await
+        let read_hints = |kind| self.read_hints::<RecordHint>(kind);
+        let (records, rollbacks) = futures::try_join!(read_hints(RECORDS), read_hints(ROLLBACKS))?;
+        let mut hints = BTreeMap::<SessionId, RecordHint>::new();
+        for hint in records.into_iter().chain(rollbacks) {
+            let entry = hints.entry(hint.session.clone());
+            entry.and_modify(|it| it.merge_or_replace_hint(&hint)).or_insert(hint);
+        }
+        Ok(hints.into_values().collect())
     }
 
     /// Deletes the hints about `sessions`.
     pub async fn delete_hints(&self, sessions: &[SessionId]) -> Result<(), StallError> {
         let format_keys = |id: &SessionId| {
-            [SNAPSHOTS, RECORDS].map(|kind| self.shared.keys.format_hint_key(kind, id.as_str()))
+            [SNAPSHOTS, RECORDS, ROLLBACKS]
+                .map(|kind| self.shared.keys.format_hint_key(kind, id.as_str()))
         };
         self.delete_keys(&sessions.iter().flat_map(format_keys).collect::<Vec<_>>()).await
     }
@@ -102,6 +116,24 @@ impl Operation<'_> {
         self.write_hint(SNAPSHOTS, session.as_str(), &manifests).await
     }
 
+    /// Adds `hint` to the stored one. Each attempt reads first, because an upload can outlast a restore,
+    /// after which another host may have stored a later rollback.
+    pub(crate) async fn merge_rollback_hint(&self, mut hint: RecordHint) -> Result<(), StallError> {
+        let key = self.engine.keys.format_hint_key(ROLLBACKS, hint.session.as_str());
+        let mut backoff = self.engine.create_backoff();
+        loop {
+            let stored = self.read_hint::<RecordHint>(&key).await?;
+            stored.iter().for_each(|stored| hint.merge_or_replace_hint(stored));
+            if stored.as_ref() == Some(&hint) {
+                return Ok(());
+            }
+            match self.put_hint(&key, encode_hashed_record(MAGIC, &hint).into()).await {
+                Ok(()) => return Ok(()),
+                Err(error) => self.wait_for_retry(&mut backoff, &key, &error.to_string()).await?,
+            }
+        }
+    }
+
     /// Returns the keys and lengths of the manifests that the hint about `session` names.
     pub(crate) async fn read_snapshot_hint(
         &self,
@@ -122,7 +154,6 @@ impl Operation<'_> {
         self.write_hint(kind, name, value).await
     }
 
-    /// Bypasses the cache, whose entries never change.
     async fn write_hint(
         &self,
         kind: &str,
@@ -131,7 +162,12 @@ impl Operation<'_> {
     ) -> Result<(), StallError> {
         let key = self.engine.keys.format_hint_key(kind, name);
         let data = Bytes::from(encode_hashed_record(MAGIC, value));
-        self.retry(&key, || self.send(self.engine.store.put(&key, data.clone()))).await?;
+        self.retry(&key, || self.put_hint(&key, data.clone())).await
+    }
+
+    /// Sends one PUT request. It bypasses the cache, whose entries never change.
+    async fn put_hint(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
+        self.send(self.engine.store.put(key, data.clone())).await?;
         self.engine.stats.lock().uploaded_bytes += data.len() as u64;
         Ok(())
     }

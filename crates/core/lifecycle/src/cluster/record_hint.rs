@@ -65,6 +65,17 @@ impl RecordHint {
             self.idle_timeout = other.idle_timeout;
         }
     }
+
+    /// Like [`Self::merge_hint`], but becomes `other` if that is a later hint of another session.
+    pub fn merge_or_replace_hint(&mut self, other: &Self) {
+        let get_latest_epoch =
+            |hint: &Self| hint.last_rollback.map_or(0, |it| it.vm.0).max(hint.first_epoch.0);
+        if other.first_epoch != self.first_epoch && get_latest_epoch(other) > get_latest_epoch(self)
+        {
+            self.clone_from(other);
+        }
+        self.merge_hint(other);
+    }
 }
 
 impl Session {
@@ -78,6 +89,12 @@ impl Session {
             idle_timeout: self.idle_timeout,
             last_rollback: version4.last_rollback,
         }
+    }
+
+    /// Returns its hint if its latest rollback continued on the adopted VM `vm`.
+    pub(super) fn get_rollback_hint(&self, vm: VmId) -> Option<Box<RecordHint>> {
+        let rollback = self.extension().version4.last_rollback?;
+        (rollback.kept_vm == Some(vm)).then(|| self.to_record_hint().into())
     }
 
     /// Returns whether its latest rollback has discarded `capture`.

@@ -410,6 +410,7 @@ impl Session {
                 resume_index: activated.map(|vm| vm.resume_index).unwrap_or_default(),
                 absent_in: status.and_then(|status| status.absent_in),
                 vm_reboot_count: status.map_or(0, |status| status.reboot_count),
+                rollback_hint: activated.and_then(|_| self.get_rollback_hint(placement.vm)),
             };
             (&placement.host, assignment)
         })

@@ -276,6 +276,59 @@ fn restore_keeps_the_idle_timeout_of_a_session_that_only_its_vm_shows() {
     }
 }
 
+/// Restores `backup` without the replicas' record hint, and starts the agent of host `host_number`.
+async fn restore_without_record_hint(script: &Script, backup: &Bytes, host_number: usize) {
+    let cluster = &script.cluster;
+    cluster.list_replicas().for_each(|node| cluster.kill_node(node));
+    cluster.store().remove_object(&script.find_key(|key| key.contains("/hints/records/")));
+    cluster.start_node(Node::Host(host_number));
+    script.restore_backup(backup.clone()).await;
+}
+
+#[test]
+fn checkpoint_of_an_accepted_older_vm_survives_a_restore_without_the_record_hint() {
+    for is_discarded_vm_saved in [false, true] {
+        let read_recovered_value = async |script: &Script| {
+            let (cluster, store) = (&script.cluster, script.cluster.store());
+            script.create_idle_session(1).await;
+            let backup = script.client.export_backup().await.unwrap();
+            script.resume_on_host(1).await.unwrap();
+            script.write_value(2).await;
+            cluster.kill_node(Node::Host(1));
+            script.restore_backup(backup.clone()).await;
+            script.accept_rollback().await.unwrap();
+            script.write_value(3).await;
+            let mut hidden_key = None;
+            if is_discarded_vm_saved {
+                let id = script.save_checkpoint().await.saved_snapshot.unwrap().id.to_string();
+                let key = script.find_key(|key| key.contains(&id) && key.ends_with(".manifest"));
+                store.damage_object(hidden_key.insert(key), ObjectDamage::Missing);
+            }
+            cluster.kill_node(Node::Host(2));
+
+            store.set_writes_denied(cluster.get_machine(Node::Host(1)), true);
+            restore_without_record_hint(script, &backup, 1).await;
+            script.wait_for_session_state(SessionState::Evicting).await;
+            script.accept_rollback().await.unwrap();
+            store.set_writes_denied(cluster.get_machine(Node::Host(1)), false);
+            assert_eq!(script.read_value().await, 2);
+            script.write_value(4).await;
+            script.save_checkpoint().await;
+
+            hidden_key.inspect(|key| store.repair_object(key));
+            restore_without_record_hint(script, &backup, 2).await;
+            cluster.world().sleep(Duration::from_secs(30)).await;
+            script.accept_rollback().await.unwrap();
+            let value = script.read_value().await;
+            script.client.delete_session(&script.id, None).await.unwrap();
+            cluster.world().sleep(Duration::from_secs(15)).await;
+            assert!(!store.list_keys().iter().any(|key| key.contains("/hints/rollbacks/")));
+            value
+        };
+        assert_result(None, read_recovered_value, 4);
+    }
+}
+
 #[test]
 fn delete_removes_the_hints_about_its_session() {
     let count_hints = async |script: &Script| {

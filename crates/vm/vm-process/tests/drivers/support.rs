@@ -60,6 +60,7 @@ fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
         is_rewrite_required: false,
         absent_in: None,
         vm_reboot_count: 0,
+        rollback_hint: None,
         suspended_eviction: None,
         pending_checkpoint: None,
         resume_index: Default::default(),
