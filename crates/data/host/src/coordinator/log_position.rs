@@ -16,15 +16,17 @@ use crate::host::Host;
 
 const FILE_NAME: &str = "log-position";
 const CHECKSUM_BYTES: usize = 4;
-/// One sector, which is overwritten in place.
-const FILE_BYTES: usize = 512;
+/// The length of one copy of the record: one sector, which is overwritten in place.
+const COPY_BYTES: usize = 512;
+/// Each copy is synced before the next is written, so a power loss damages at most one.
+const COPY_OFFSETS: [u64; 2] = [0, COPY_BYTES as u64];
 /// Limits the syncs of a busy host.
 const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(250);
 /// A disk that stalls must not delay the registration.
 pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const READ_RETRY_DELAY: Duration = Duration::from_secs(2);
 
-/// Limit on the other clusters in a record, which must fit in `FILE_BYTES`.
+/// Limit on the other clusters in a record, which must fit in `COPY_BYTES`.
 const MAX_OTHER_CLUSTERS: usize = 3;
 
 /// A trusted store id, and the latest incarnation that has learned it from the coordinators.
@@ -46,15 +48,26 @@ pub(crate) fn load_trusted_ids(host: &Host, record: Option<PositionRecord>) {
     state.is_position_unread = false;
 }
 
-/// Returns `None` if the file is missing or damaged.
+/// Returns the first intact copy, or `None` if the file is missing or its first write did not complete.
+/// Fails with `InvalidData` if both copies are damaged, because they may have held a trusted store id.
 pub(crate) async fn read_log_position(disk: &dyn Disk) -> io::Result<Option<PositionRecord>> {
-    match disk.read_file_at(FILE_NAME, 0, FILE_BYTES).await {
-        Ok(data) => Ok(decode_log_position(&data)),
-        Err(error) => match error.kind() {
-            io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => Ok(None),
-            _ => Err(error),
-        },
+    let mut data = Bytes::new();
+    for offset in COPY_OFFSETS {
+        data = match disk.read_file_at(FILE_NAME, offset, COPY_BYTES).await {
+            Ok(data) => data,
+            Err(error) => match error.kind() {
+                io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => return Ok(None),
+                _ => return Err(error),
+            },
+        };
+        if let Some(record) = decode_log_position(&data) {
+            return Ok(Some(record));
+        }
     }
+    if data.iter().all(|&byte| byte == 0) {
+        return Ok(None);
+    }
+    Err(io::Error::new(io::ErrorKind::InvalidData, "both copies of the record are damaged"))
 }
 
 /// Repeats a read that failed or timed out at the agent's start, without a timeout. After an error it gives
@@ -85,8 +98,17 @@ fn encode_log_position(position: &PositionRecord) -> Bytes {
     let record = encode_message(position);
     let (checksum, length) = (crc32fast::hash(&record), record.len() as u16);
     let mut data = [&checksum.to_le_bytes()[..], &length.to_le_bytes(), &record].concat();
-    data.resize(FILE_BYTES, 0);
+    data.resize(COPY_BYTES, 0);
     data.into()
+}
+
+/// Opens or creates the file, and syncs its directory entry if `is_first_open` or the file is empty.
+async fn open_position_file(disk: &dyn Disk, is_first_open: bool) -> io::Result<Arc<dyn File>> {
+    let file = disk.open(FILE_NAME).await?;
+    if is_first_open || file.get_length().await? == 0 {
+        disk.sync_directory().await?;
+    }
+    Ok(file)
 }
 
 /// Writes the position after each change. Nothing waits for that, and a failure is repeated with the
@@ -104,22 +126,20 @@ pub(crate) async fn write_log_positions(host: Arc<Host>, disk: Arc<dyn Disk>) {
             (LogPosition { identity, applied_index }, ids)
         };
         let write = async {
-            let open_file = match file.take() {
-                Some(file) => file,
-                None => {
-                    let file = disk.open(FILE_NAME).await?;
-                    disk.sync_directory().await?;
-                    file
-                }
+            // The file may have been deleted. The previous handle serves at the limit on open files.
+            let open_file = match open_position_file(&*disk, file.is_none()).await {
+                Ok(open_file) => file.insert(open_file),
+                Err(error) => file.as_mut().ok_or(error)?,
             };
-            open_file.write_at(0, encode_log_position(&position)).await?;
-            open_file.sync().await?;
-            Ok::<_, io::Error>(open_file)
+            for offset in COPY_OFFSETS {
+                open_file.write_at(offset, encode_log_position(&position)).await?;
+                open_file.sync().await?;
+            }
+            Ok::<_, io::Error>(())
         };
-        file = write
-            .await
-            .inspect_err(|error| tracing::debug!(%error, "cannot write {FILE_NAME}"))
-            .ok();
+        if let Err(error) = write.await {
+            tracing::debug!(%error, "cannot write {FILE_NAME}");
+        }
         host.runtime.sleep(MIN_WRITE_INTERVAL).await;
     }
 }

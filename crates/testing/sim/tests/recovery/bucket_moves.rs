@@ -441,6 +441,73 @@ fn failed_read_of_the_trusted_store_id_does_not_confirm_the_former_bucket() {
     assert_result(None, list_confirmations, [false, false, true]);
 }
 
+/// Inverts the bytes at `offsets` in the `log-position` of each host.
+fn corrupt_log_positions(cluster: &Cluster, offsets: &[usize]) {
+    for host in [Node::Host(1), Node::Host(2)] {
+        let disk = cluster.get_machine(host).disk();
+        let mut image = disk.take_image();
+        let data = image.files.get_mut("log-position").unwrap();
+        offsets.iter().for_each(|&offset| data[offset] ^= 0xff);
+        disk.restore_image(image);
+    }
+}
+
+/// Moves the bucket, calls `inject_fault`, and asserts that a restore confirms only the new bucket.
+fn assert_only_new_bucket_is_confirmed(inject_fault: impl AsyncFn(&Script)) {
+    let list_confirmations = async |script: &Script| {
+        let cluster = &script.cluster;
+        let is_confirmed = async || {
+            get_settled_store_id(script).await;
+            cluster.read_committed_state(|state| state.get_unconfirmed_store_id().is_none())
+        };
+        get_settled_store_id(script).await;
+        let backup = script.client.export_backup().await.unwrap();
+        move_bucket(script).await;
+        inject_fault(script).await;
+        cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, false));
+        cluster.restore_backup(backup);
+        let is_former_confirmed = is_confirmed().await;
+        cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, true));
+        [is_former_confirmed, is_confirmed().await]
+    };
+    assert_result(None, list_confirmations, [false, true]);
+}
+
+#[test]
+fn one_damaged_log_position_copy_keeps_the_trusted_store_id() {
+    assert_only_new_bucket_is_confirmed(async |script| {
+        corrupt_log_positions(&script.cluster, &[0])
+    });
+}
+
+#[test]
+fn agent_starts_with_a_damaged_log_position_and_replaces_it() {
+    assert_only_new_bucket_is_confirmed(async |script| {
+        corrupt_log_positions(&script.cluster, &[0, 512]);
+        for host in [Node::Host(1), Node::Host(2)] {
+            script.cluster.kill_node(host);
+            script.cluster.start_node(host);
+        }
+        get_settled_store_id(script).await;
+    });
+}
+
+#[test]
+fn two_damaged_log_position_copies_do_not_confirm_the_former_bucket() {
+    let is_refused = async |script: &Script| {
+        let cluster = &script.cluster;
+        get_settled_store_id(script).await;
+        let backup = script.client.export_backup().await.unwrap();
+        move_bucket(script).await;
+        corrupt_log_positions(cluster, &[0, 512]);
+        cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, false));
+        cluster.restore_backup(backup);
+        get_settled_store_id(script).await;
+        cluster.read_committed_state(ClusterState::get_unconfirmed_store_id).is_some()
+    };
+    assert_result(None, is_refused, true);
+}
+
 #[test]
 fn host_that_was_off_since_before_an_accepted_store_confirms_a_restore() {
     let get_unconfirmed_id = async |script: &Script| {
