@@ -105,7 +105,13 @@ impl VmDirectory {
 
     /// Does nothing if the VM has been destroyed.
     pub(crate) fn write_stored_snapshot(&self, snapshot: &KeptSnapshot) -> io::Result<()> {
-        ignore_missing(write_json(&self.path.join(STORED_SNAPSHOT_FILE), snapshot)).map(drop)
+        let path = self.path.join(STORED_SNAPSHOT_FILE);
+        let is_same_snapshot = self.read_stored_snapshot().ok().flatten().is_some_and(|earlier| {
+            earlier.stored.id == snapshot.stored.id
+                && earlier.stored.manifest == snapshot.stored.manifest
+        });
+        let write = if is_same_snapshot { overwrite_json } else { write_json };
+        ignore_missing(write(&path, snapshot)).map(drop)
     }
 }
 
@@ -120,6 +126,17 @@ fn write_json(path: &Path, value: &impl Serialize) -> io::Result<()> {
     ignore_missing(fs::remove_file(path))?;
     let mut file = File::create(path)?;
     file.write_all(&serde_json::to_vec(value)?)?;
+    tokio::task::spawn_blocking(move || file.sync_all());
+    Ok(())
+}
+
+/// Overwrites an existing file in place, which needs no free space, and syncs it in the background.
+/// A power loss can leave sectors of both values.
+fn overwrite_json(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    let mut file = File::options().write(true).open(path)?;
+    let mut bytes = serde_json::to_vec(value)?;
+    bytes.resize(bytes.len().max(file.metadata()?.len() as usize), b' ');
+    file.write_all(&bytes)?;
     tokio::task::spawn_blocking(move || file.sync_all());
     Ok(())
 }
