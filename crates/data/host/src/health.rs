@@ -177,17 +177,24 @@ impl Host {
     async fn check_health(&self, is_store_in_doubt: bool) -> HostHealth {
         let check_store = async { !is_store_in_doubt || self.read_marker().await };
         let monitor = &self.health_monitor;
-        let health = match join(monitor.is_disk_full(), check_store).await {
-            (true, _) => HostHealth::DiskFull,
-            _ if monitor.is_disk_stalled(self.runtime.now()) => HostHealth::DiskStalled,
-            (false, false) => HostHealth::StoreUnreachable,
-            _ if monitor.is_store_a_copy(self.runtime.now(), self.engine.get_store_id()) => {
+        let (is_disk_full, is_store_readable) = join(monitor.is_disk_full(), check_store).await;
+        let now = self.runtime.now();
+        // Store faults take precedence, because such a host cannot save its sessions. `WriteDenied`
+        // follows `DiskStalled`, because placement expects such a host to complete a restore.
+        let health =
+            if !is_store_readable || monitor.is_store_a_copy(now, self.engine.get_store_id()) {
                 HostHealth::StoreUnreachable
-            }
-            _ if monitor.write_access.get_denial().is_some() => HostHealth::WriteDenied,
-            _ if monitor.write_access.are_puts_stalled() => HostHealth::StoreUnreachable,
-            (false, true) => HostHealth::Healthy,
-        };
+            } else if !is_disk_full && monitor.is_disk_stalled(now) {
+                HostHealth::DiskStalled
+            } else if monitor.write_access.get_denial().is_some() {
+                HostHealth::WriteDenied
+            } else if monitor.write_access.are_puts_stalled() {
+                HostHealth::StoreUnreachable
+            } else if is_disk_full {
+                HostHealth::DiskFull
+            } else {
+                HostHealth::Healthy
+            };
         let mut recorded_health = monitor.health.lock();
         if std::mem::replace(&mut *recorded_health, health) != health {
             self.link.set_health(health);

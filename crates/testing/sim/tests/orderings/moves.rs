@@ -135,6 +135,26 @@ fn a_host_reports_a_full_disk_and_a_lost_store_without_a_restore() {
 }
 
 #[test]
+fn a_full_disk_does_not_hide_a_store_fault() {
+    run_script(&create_config(), &[], async |script| {
+        let wait_for_health = async |expected: HostHealth| {
+            script
+                .wait_until(expected.as_str(), || get_first_host_status(script).1 == expected)
+                .await;
+        };
+        let disk = script.cluster.get_machine(FIRST_HOST).disk();
+        disk.set_full(true);
+        wait_for_health(HostHealth::DiskFull).await;
+        script.set_store_blocked(FIRST_HOST, true);
+        wait_for_health(HostHealth::StoreUnreachable).await;
+        script.set_store_blocked(FIRST_HOST, false);
+        wait_for_health(HostHealth::DiskFull).await;
+        disk.set_full(false);
+        wait_for_health(HostHealth::Healthy).await;
+    });
+}
+
+#[test]
 fn a_restarted_agent_with_a_full_disk_is_not_healthy_when_it_passes_its_verification() {
     run_script(&create_config(), &[], async |script| {
         let (cluster, id) = (&script.cluster, script.cluster.get_host_id(1));
