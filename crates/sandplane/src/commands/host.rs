@@ -1,6 +1,7 @@
 //! `sandplane host`.
 
 use std::cell::Cell;
+use std::io;
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -32,6 +33,8 @@ use crate::store_access::StoreAccess;
 
 /// Set for an agent whose predecessor has received SIGUSR1.
 const SHUTDOWN_VARIABLE: &str = "_SANDPLANE_SHUTDOWN";
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_LOCK_RETRIES: usize = 60;
 
 #[derive(clap::Args)]
 pub(crate) struct HostArguments {
@@ -127,12 +130,13 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         spare_connections: arguments.store_spare_connections,
         ..s3_config
     })?);
-    let data_disk = Arc::new(DirectoryDisk::open(&arguments.data_dir)?);
+    let data_disk =
+        Arc::new(retry_while_locked(|| DirectoryDisk::open(&arguments.data_dir)).await?);
     sandplane_vm_process::require_adoptable_vms(&arguments.data_dir).await?;
     // A cache write past the file size limit must fail without ending the agent.
     let _file_size_signal = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
     let mut shutdown_signal = signal(SignalKind::user_defined1())?;
-    let cache_disk = Arc::new(data_disk.open_subdirectory("cache")?);
+    let cache_disk = Arc::new(retry_while_locked(|| data_disk.open_subdirectory("cache")).await?);
     let process = NodeProcess::bind(
         arguments.listen,
         &arguments.network.server,
@@ -211,6 +215,22 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
     process.serve_router(store_access.add_readiness_check(agent.router()), failure, async {}).await
 }
 
+/// Repeats `open` while its directory is locked, at most [`MAX_LOCK_RETRIES`] times. A killed agent's
+/// child holds the lock until its exec, before which a scan of the processes would miss that VM.
+async fn retry_while_locked(
+    open: impl Fn() -> io::Result<DirectoryDisk>,
+) -> io::Result<DirectoryDisk> {
+    for _ in 0..MAX_LOCK_RETRIES {
+        match open() {
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
+                tokio::time::sleep(LOCK_RETRY_DELAY).await;
+            }
+            result => return result,
+        }
+    }
+    open()
+}
+
 /// Replaces this process with an agent that continues the shutdown. No supervisor restarts one while the
 /// machine shuts down. Returns only the failure.
 fn restart_agent() -> anyhow::Error {
@@ -218,4 +238,19 @@ fn restart_agent() -> anyhow::Error {
     let mut command = std::process::Command::new("/proc/self/exe");
     command.arg0(arguments.next().unwrap_or_default()).args(arguments).env(SHUTDOWN_VARIABLE, "1");
     anyhow::Error::new(command.exec()).context("cannot restart the agent")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn locked_directory_opens_only_after_its_release() {
+        let directory = tempfile::tempdir().unwrap();
+        let open = || DirectoryDisk::open(directory.path());
+        let holder = open().unwrap();
+        assert_eq!(retry_while_locked(open).await.unwrap_err().kind(), io::ErrorKind::ResourceBusy);
+        let holder = Cell::new(Some(holder));
+        retry_while_locked(|| open().inspect_err(|_| drop(holder.take()))).await.unwrap();
+    }
 }
