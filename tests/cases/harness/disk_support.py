@@ -14,7 +14,8 @@ def store_unreported_snapshot(cluster, data):
     assert wait_until(lambda: not list(host.data_directory.rglob("snapshot.json")), 10), "the first VM's files remain"
 
     def block_reports(chunk):
-        if chunk.startswith(b"PUT"):
+        # The PUT of a start hint can precede the assignment of the eviction.
+        if chunk.startswith(b"PUT") and b"/sessions/" in chunk:
             for proxy in host.proxies:
                 proxy.is_blocked = proxy.source is host
 
