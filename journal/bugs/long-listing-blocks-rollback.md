@@ -8,6 +8,6 @@ got 503. One with 102 objects succeeded.
 **Cause.** `list_session` in `crates/control/coordinator/src/recovery.rs` applies one `STORE_TIMEOUT` to all pages, and
 each retry starts at the first page.
 
-**Open.** Untried: apply the timeout to each page.
+**Fix.** The timeout starts again if a page has arrived since it last started.
 
-**Test.** The case `recovery/long_listing_blocks_rollback`, an expected failure.
+**Test.** The case `recovery/long_listing_blocks_rollback`.

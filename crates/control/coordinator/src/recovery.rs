@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -293,20 +294,28 @@ pub(crate) async fn wait_for_engine(node: &Node) -> &SnapshotEngine {
     }
 }
 
-/// Lists the objects of `id` in the cluster's store.
+/// Lists the objects of `id` in the cluster's store. Fails after a `STORE_TIMEOUT` without a new page.
 pub(crate) async fn list_session(
     node: &Node,
     id: &SessionId,
 ) -> Result<ListedSession, RecoveryError> {
-    let list = async {
+    let has_new_page = AtomicBool::new(false);
+    let report_page = || has_new_page.store(true, Ordering::Relaxed);
+    let mut list = pin!(async {
         let engine = wait_for_engine(node).await;
         // The first start after an upgrade binds the store.
         engine.set_store_id(wait_for_store_id(node).await);
-        let listing = async { Ok(engine.list_stored_session(id.clone()).await?) };
+        let listing =
+            async { Ok(engine.list_stored_session_with_progress(id.clone(), report_page).await?) };
         Ok::<_, RecoveryError>(futures::try_join!(listing, check_marker(engine))?.0)
+    });
+    let listed = loop {
+        match node.runtime.timeout(STORE_TIMEOUT, &mut list).await {
+            Ok(result) => break result?,
+            Err(_) if has_new_page.swap(false, Ordering::Relaxed) => {}
+            Err(_) => return Err(RecoveryError::Timeout),
+        }
     };
-    let listed =
-        node.runtime.timeout(STORE_TIMEOUT, list).await.map_err(|_| RecoveryError::Timeout)??;
     check_replica_store(node, wait_for_engine(node).await).await?;
     Ok(listed)
 }

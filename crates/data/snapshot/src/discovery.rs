@@ -121,11 +121,20 @@ impl SnapshotEngine {
     /// Lists one session by its own prefix, which shows an id that [`check_listable_name`] refuses.
     /// It omits the notes.
     pub async fn list_stored_session(&self, id: SessionId) -> Result<ListedSession, StallError> {
+        self.list_stored_session_with_progress(id, || {}).await
+    }
+
+    /// Like [`Self::list_stored_session`]. Calls `report_page` after each page but the last.
+    pub async fn list_stored_session_with_progress(
+        &self,
+        id: SessionId,
+        report_page: impl Fn(),
+    ) -> Result<ListedSession, StallError> {
         let (operation, keys) = (Operation::new(&self.shared), &self.shared.keys);
         let (prefix, key) = (keys.format_session_prefix(&id), keys.format_tombstone_key(&id));
         let lookup = operation.retry(&key, || self.has_tombstone(&id));
         let (mut lengths, has_tombstone) =
-            futures::try_join!(operation.list_objects(&prefix), lookup)?;
+            futures::try_join!(operation.list_objects_with_progress(&prefix, report_page), lookup)?;
         lengths.retain(|key, _| keys.parse_session_key(key).is_some());
         let floors = TombstoneFloors { deleted: has_tombstone.then_some(0), live: 0 };
         Ok(ListedSession { id, floors, lengths })

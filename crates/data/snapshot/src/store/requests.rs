@@ -318,6 +318,15 @@ impl<'a> Operation<'a> {
         &self,
         prefix: &str,
     ) -> Result<BTreeMap<String, u64>, StallError> {
+        self.list_objects_with_progress(prefix, || {}).await
+    }
+
+    /// Like [`Self::list_objects`]. Calls `report_page` after each page but the last.
+    pub(crate) async fn list_objects_with_progress(
+        &self,
+        prefix: &str,
+        report_page: impl Fn(),
+    ) -> Result<BTreeMap<String, u64>, StallError> {
         let mut backoff = self.engine.create_backoff();
         let mut lengths = BTreeMap::new();
         let mut token = None;
@@ -330,6 +339,7 @@ impl<'a> Operation<'a> {
                         return Ok(lengths);
                     }
                     self.record_progress();
+                    report_page();
                 }
                 Err(error) => self.wait_for_retry(&mut backoff, prefix, &error).await?,
             }
