@@ -8,6 +8,6 @@ with 3 after 30 s.
 **Cause.** `Client::delete_session` uses `Latency::Consensus`, so its attempts end after 5 s and 10 s, and the third has
 15 s left. A tombstone takes three sequential requests to the store, and each attempt repeats them.
 
-**Open.** Untried: give a delete an attempt timeout as long as the call's timeout.
+**Fix.** An attempt of a delete may last as long as the call. Hedged attempts still reach the other replicas if one is silent. `Latency::Restore` was rejected, because a delete would then wait ten minutes in a store outage.
 
-**Test.** The case `operator/slow_store_times_out_cli_delete`, an expected failure.
+**Test.** The case `operator/slow_store_times_out_cli_delete`.

@@ -160,7 +160,7 @@ impl Client {
     ) -> Result<(), ClientError> {
         let request = Request::new(Method::DELETE, format!("/v1/sessions/{id}"))
             .with_query(&DeleteSession { epoch });
-        self.send_with_failover(&request, Latency::Consensus).await.map(drop)
+        self.send_with_failover(&request, Latency::Store).await.map(drop)
     }
 
     /// Returns all hosts.

@@ -26,6 +26,8 @@ const TRANSFER_ATTEMPT_FACTOR: u32 = 6;
 pub(crate) enum Latency {
     /// About one consensus round.
     Consensus,
+    /// A few sequential requests to the object store, which each repeat starts again.
+    Store,
     /// The start of a VM, or first the upload of its predecessor. Repeats wait for the same start.
     Restore,
     /// A transfer of a whole snapshot, which each repeat can start again.
@@ -33,12 +35,13 @@ pub(crate) enum Latency {
 }
 
 /// The hedging state of each [`Latency`].
-pub(crate) struct HedgePolicies([HedgePolicy; 3]);
+pub(crate) struct HedgePolicies([HedgePolicy; 4]);
 
 impl HedgePolicies {
     pub(crate) fn new(config: &ClientConfig) -> Self {
         let coordinator_count = config.coordinator_urls.len();
-        Self([Latency::Consensus, Latency::Restore, Latency::Transfer].map(|latency| {
+        let latencies = [Latency::Consensus, Latency::Store, Latency::Restore, Latency::Transfer];
+        Self(latencies.map(|latency| {
             let defaults = HedgeConfig::default();
             let replaces_attempts = latency != Latency::Transfer;
             HedgePolicy::new(HedgeConfig {
@@ -105,6 +108,7 @@ impl Client {
         let Self { runtime, config, hedge_policies, preferred_index } = self;
         let (timeout, attempt_timeout) = match latency {
             Latency::Consensus => (config.timeout, config.attempt_timeout),
+            Latency::Store => (config.timeout, config.timeout),
             Latency::Restore | Latency::Transfer => (
                 config.transfer_timeout,
                 config.attempt_timeout.saturating_mul(TRANSFER_ATTEMPT_FACTOR),
