@@ -6,6 +6,6 @@
 
 **Cause:** `move_entry` in `crates/guest/guest-agent/src/files/mod.rs` creates the parents before `fs::rename`, and does not remove them after an error.
 
-**Fix:** Open. Before creating a parent, refuse with 400 a destination that has `..` after a missing component, or whose nearest existing ancestor is on another mount.
+**Fix:** If the destination's parents are missing, a move to a path with `..` after a missing directory, or to another device, is refused before anything is created. Removing the directories after the failure was rejected, because a concurrent `make_dir` may have acknowledged one. A move that fails for another cause, such as a busy source or a second mount of the same device, still leaves them.
 
-**Test:** The case `e2b/failed_rename_leaves_directories`.
+**Test:** `refused_move_creates_no_directory`, and the case `e2b/failed_rename_leaves_directories`.

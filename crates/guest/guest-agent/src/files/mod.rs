@@ -12,7 +12,7 @@ mod upload;
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::chown;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -183,6 +183,8 @@ fn move_entry(
     if ancestor.is_some_and(|it| it.starts_with(&source)) {
         return Err(reject_argument(format_args!("cannot move {} into itself", source.display())));
     }
+    check_missing_parents(&source, &destination)
+        .with_path(&format!("move {} to", source.display()), &destination)?;
     create_parent_directories(account, &destination)?;
     let target = canonicalize_parent(&destination);
     fs::rename(&source, &target)
@@ -196,6 +198,24 @@ fn move_entry(
         .with_path(&format!("move {} to", source.display()), &destination)?;
     let is_destination_valid = canonicalize_parent(&destination) == target;
     create_entry_response(accounts, if is_destination_valid { &destination } else { &target })
+}
+
+/// Refuses a move that could fail only after the missing parents of `destination` have been created.
+/// Removing them afterwards could remove a directory that a concurrent request has found.
+fn check_missing_parents(source: &Path, destination: &Path) -> io::Result<()> {
+    let missing: Vec<_> = destination.ancestors().take_while(|it| !it.exists()).collect();
+    let ([_, .., outermost], Some(source_parent)) = (&missing[..], source.parent()) else {
+        return Ok(());
+    };
+    if missing.iter().any(|it| it.ends_with("..")) {
+        return Err(io::Error::new(ErrorKind::InvalidInput, "`..` follows a missing directory"));
+    }
+    match outermost.parent().map(fs::metadata).transpose()? {
+        Some(parent) if parent.is_dir() && parent.dev() != source_parent.metadata()?.dev() => {
+            Err(ErrorKind::CrossesDevices.into())
+        }
+        _ => Ok(()),
+    }
 }
 
 /// The parent of `path` can pass through an entry that is moved or removed, and would then stop resolving.

@@ -222,6 +222,18 @@ async fn move_of_a_directory_onto_a_file_is_an_invalid_argument() {
 }
 
 #[tokio::test]
+async fn refused_move_creates_no_directory() {
+    let agent = TestAgent::new();
+    std::fs::create_dir(agent.home.join("source")).unwrap();
+    for destination in ["missing/..", "missing/../source/child/target"] {
+        let request = json!({ "source": "source", "destination": destination });
+        let error = agent.call_method("filesystem.Filesystem/Move", request).await;
+        assert_eq!(error["code"], "invalid_argument", "{destination}");
+        assert!(!agent.home.join("missing").exists(), "{destination}");
+    }
+}
+
+#[tokio::test]
 async fn removal_below_a_file_succeeds_like_that_of_any_missing_entry() {
     let agent = TestAgent::new();
     std::fs::write(agent.home.join("file"), "").unwrap();
