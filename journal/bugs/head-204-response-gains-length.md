@@ -6,6 +6,6 @@
 
 **Cause:** `preserve_missing_length` (`crates/core/protocol/src/proxy.rs:146`) leaves out 204, so the router adds the length.
 
-**Fix:** Open. Hide the size of a 204's body too; that is untested.
+**Fix:** The size of a 204's body is hidden too.
 
 **Test:** The case `e2b/head_204_response_gains_length`.

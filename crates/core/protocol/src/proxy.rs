@@ -143,7 +143,7 @@ pub fn rewrite_response(mut response: Response) -> Response {
 pub fn preserve_missing_length(response: Response) -> Response {
     if !response.headers().contains_key(header::CONTENT_LENGTH)
         && http_body::Body::size_hint(response.body()).exact() == Some(0)
-        && !matches!(response.status().as_u16(), ..200 | 204)
+        && !response.status().is_informational()
     {
         return response.map(|body| Body::from_stream(body.into_data_stream()));
     }
