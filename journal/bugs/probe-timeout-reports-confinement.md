@@ -6,6 +6,6 @@
 
 **Cause:** `probe_qemu` (`crates/vm/vm-qemu/src/driver.rs:59`) blames the confinement for any error if a second, unconfined probe succeeds.
 
-**Fix:** Open. Report `ErrorKind::TimedOut` as a failure to start QEMU, or repeat the confined probe.
+**Fix:** A timeout is reported as a failure to start QEMU.
 
 **Test:** The case `qemu/probe_timeout_reports_confinement`.

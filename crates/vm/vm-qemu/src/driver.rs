@@ -56,7 +56,8 @@ pub async fn open_qemu_driver(
 pub(crate) async fn probe_qemu(settings: &QemuSettings) -> Result<(), QemuError> {
     let Err(error) = migrate_empty_machine(settings).await else { return Ok(()) };
     let unconfined = QemuSettings { is_confined: false, ..settings.clone() };
-    let action = match settings.is_confined && migrate_empty_machine(&unconfined).await.is_ok() {
+    let may_be_denied = settings.is_confined && error.kind() != io::ErrorKind::TimedOut;
+    let action = match may_be_denied && migrate_empty_machine(&unconfined).await.is_ok() {
         true => "confine QEMU (name any further file that it needs with --qemu-readable-path)",
         false => "start QEMU",
     };
