@@ -6,6 +6,6 @@
 
 **Cause:** `is_incomplete` (`crates/control/e2b/src/sandbox.rs:62`) requires an `idle_timeout_generation` of 0, and `mark_unverified` (`crates/core/lifecycle/src/cluster/recovery.rs:247`) raises it for every session.
 
-**Fix:** Open. Let the API say whether the timeout was ever set, from `idle_timeout_version`, which a restore does not raise, and test that.
+**Fix:** The API shows `idle_timeout_version`, which a restore does not raise, and the adapter tests that. The cost: if a restore loses the update that completed a create, which takes a store outage that outlasts the replicas, the sandbox counts as incomplete until its idle timeout is set through the API.
 
 **Test:** The case `e2b/restore_hides_incomplete_create`.

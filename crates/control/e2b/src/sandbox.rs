@@ -59,7 +59,7 @@ pub(crate) fn get_start_time(session: &Session) -> Timestamp {
 fn is_incomplete(session: &Session) -> bool {
     session.metadata.contains_key(STAGED_CREATE_KEY)
         && session.idle_timeout_seconds.is_none()
-        && session.idle_timeout_generation == Generation::default()
+        && session.idle_timeout_version == Generation::default()
 }
 
 /// Returns whether `list` omits `session` at the time `now`, because its create is probably in

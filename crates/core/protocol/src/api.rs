@@ -59,6 +59,11 @@ pub struct Session {
     #[schema(value_type = u64)]
     #[serde(default)]
     pub idle_timeout_generation: Generation,
+    /// The generation of the latest change, which a restore does not raise. It is 0 without a change,
+    /// and after one that release 9804ebf made.
+    #[schema(value_type = u64)]
+    #[serde(default)]
+    pub idle_timeout_version: Generation,
     /// The client's labels.
     pub metadata: BTreeMap<String, String>,
 }

@@ -82,6 +82,7 @@ pub(super) fn to_api_session(node: &Node, state: &ClusterState, session: &Sessio
         disk_bytes: spec.size.disk_bytes,
         idle_timeout_seconds: session.idle_timeout().map(|timeout| timeout.as_secs()),
         idle_timeout_generation: session.idle_timeout_generation(),
+        idle_timeout_version: session.idle_timeout_version(),
         metadata: spec.metadata.clone(),
     }
 }

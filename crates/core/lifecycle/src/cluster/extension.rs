@@ -182,6 +182,11 @@ impl Session {
         self.extension().idle_timeout_generation
     }
 
+    /// Returns the generation of the latest update of its idle timeout, which a restore does not raise.
+    pub fn idle_timeout_version(&self) -> Generation {
+        self.extension().version4.idle_timeout_version
+    }
+
     /// Returns the number of times that its guest booted again from its disk.
     pub fn reboot_count(&self) -> u64 {
         self.extension().reboot_count
