@@ -6,6 +6,6 @@
 
 **Cause:** nginx answers 502 itself, which the SDKs read as a stopped sandbox. The adapter takes no part, and the nginx settings in `docs/e2b.md` do not prevent it.
 
-**Fix:** Open. Add `error_page 502 504 = @unreachable;`, with a named location that returns 500, to the documented nginx settings. The case passes with that (`--error-page`).
+**Fix:** The adapter is down and the SDKs are E2B's, so only the proxy can change the answer. docs/e2b.md now has nginx settings that replace its own 502 and 504. A proxy without them still causes the wrong answer.
 
-**Test:** The case `e2b/javascript_reports_not_found_behind_nginx`.
+**Test:** The case `e2b/javascript_reports_not_found_behind_nginx` reads the settings from the manual. It fails with `--default-nginx`.

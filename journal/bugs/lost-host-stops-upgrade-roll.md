@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the operator's tools.
 **Cause.** `Roll::run_step` fails at `Step::Start` for any silent host, and no command removes a host. The changelog and
 the runbook tell the operator only to drain such a host.
 
-**Open.** Untried: skip and name a host that is `lost` and has an operator's drain, or describe `--only` in step 4.
+**Fix.** The procedure was incomplete, so step 4 and the manual now name `--only`. The command is unchanged. Skipping a host that is `lost` and drained was rejected: a host that the roll's own command has broken, or one that is off for repairs, looks the same, and the roll would then report success without it.
 
-**Test.** The case `operator/lost_host_stops_upgrade_roll`, an expected failure.
+**Test.** The case `operator/lost_host_stops_upgrade_roll`, which follows the step as written.

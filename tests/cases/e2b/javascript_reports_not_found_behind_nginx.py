@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """Behind nginx, the JavaScript SDK must not report a live sandbox as not found while the adapter restarts.
 
-Steps: connect through nginx, and stop the adapter with SIGTERM. Call `commands.run`, `pty.create` and `isRunning`.
-Start the adapter again, and run a command.
+Steps: connect through nginx with the settings of docs/e2b.md, and stop the adapter with SIGTERM.
+Call `commands.run`, `pty.create` and `isRunning`. Start the adapter again, and run a command.
 Expected: no call gives SandboxNotFoundError, and `isRunning` is true or fails, also in Python.
-With --control the adapter keeps running. With --error-page nginx replaces its own 502 and 504 with 500.
+With --control the adapter keeps running. With --default-nginx the settings are omitted, and the case fails.
 NODE_PATH must contain the npm package e2b (examples/e2b/node_modules).
 """
 
@@ -29,10 +29,7 @@ from harness import (
 )
 
 IS_CONTROL = "--control" in sys.argv
-ERROR_PAGE_CONFIG = """
-error_page 502 504 = @unreachable;
-location @unreachable {{ return 500 '{{"code":500,"message":"the adapter is unreachable"}}'; }}
-"""
+MANUAL_PATH = Path(__file__).resolve().parents[3] / "docs/e2b.md"
 CLIENT_SOURCE = """
 const { Sandbox } = require('e2b')
 async function main() {
@@ -57,8 +54,10 @@ main()
 
 def check_errors():
     cluster = QemuCluster(1)
-    if "--error-page" in sys.argv:
-        nginx_support.NGINX_CONFIG = nginx_support.NGINX_CONFIG.replace("location /", ERROR_PAGE_CONFIG + "location /")
+    if "--default-nginx" not in sys.argv:
+        settings = MANUAL_PATH.read_text().partition("```nginx\n")[2].partition("```")[0]
+        settings = settings.replace("{", "{{").replace("}", "}}")
+        nginx_support.NGINX_CONFIG = nginx_support.NGINX_CONFIG.replace("location /", settings + "location /")
     port = nginx_support.start_nginx(cluster.directory / "nginx", cluster.adapter.url, "1.1")
     assert wait_until(lambda: send_request(port, "GET", "/healthz").status == 200, 20), "no nginx after 20 s"
     os.environ["E2B_API_URL"] = os.environ["E2B_SANDBOX_URL"] = f"http://127.0.0.1:{port}"

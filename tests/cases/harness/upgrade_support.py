@@ -31,7 +31,9 @@ def replace_nodes(cluster, nodes, downtime_seconds=0):
 
 def roll_fleet(cluster, timeout=180):
     """Perform step 4."""
-    process = spawn_cli(cluster, "roll.log", "fleet", "roll", "--no-restart", command=["true"])
+    names = [name for name, host in cluster.hosts.items() if host.is_running()]
+    flags = ["--only", ",".join(names)] if len(names) < len(cluster.hosts) else []
+    process = spawn_cli(cluster, "roll.log", "fleet", "roll", "--no-restart", *flags, command=["true"])
     exit_code = process.wait(timeout)
     return check_that(exit_code == 0, "step 4: the roll exits with 0", process.read_log()[-400:] if exit_code else "")
 

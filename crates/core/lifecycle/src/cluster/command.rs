@@ -344,7 +344,9 @@ pub enum Refusal {
     )]
     RollbackRequired(Epoch),
     /// A rollback has no snapshot to start from.
-    #[error("the session has no saved snapshot to roll back to; wait for its host or delete it")]
+    #[error(
+        "the session has no intact saved snapshot to roll back to; wait for its host or delete it"
+    )]
     NothingSaved,
     /// The operation does not apply to the session's state.
     #[error("the session is {0}")]
