@@ -12,4 +12,4 @@ exceeded the case's 180 s. A model that wrote none of it had judged that change 
 it filled about 21 MB/s. With the cluster on one core it was several times faster, probably because a page fault then wakes no idle core.
 The run that exceeded 180 s was not inspected.
 
-**Fix.** The case runs on one core. Its workload and checks are unchanged. No independent review of this step is recorded.
+**Fix.** The case runs on one core. Its workload and checks are unchanged. It [still fails for its bug](../test-integrity.md#changes-after-d696891).
