@@ -5,7 +5,8 @@ Steps: on an eager QEMU host with its own ext4 file system, overwrite and sync a
 device fails its writes for 3 s. With --stall the device blocks them for 15 s instead, and the session is evicted
 meanwhile. Evict the session, and read the file. Needs root.
 Expected: no rollback is required, and the file has the new contents.
-Options: --btrfs uses Btrfs, and --overlay an overlayfs on top, to which --volatile adds that mount option.
+Options: --btrfs uses Btrfs, and --overlay an overlayfs on top, to which --volatile adds that mount option. The host
+may then refuse the guest, if its log names the reason. --no-attributes denies the agent FS_IOC_GETFLAGS.
 --no-cachestat denies the agent that system call, which Linux lacks before 6.5. --control lets the device work.
 """
 
@@ -15,6 +16,7 @@ import errno
 import struct
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
@@ -32,13 +34,25 @@ READ_COMMAND = (
     "until [ -e /dev/shm/done ]; do sleep 1; done; dd if=file bs=1M iflag=direct | cmp - /dev/shm/new; echo $?"
 )
 SYS_CACHESTAT, PR_SET_SECCOMP, SECCOMP_MODE_FILTER = 451, 22, 2
+SYS_IOCTL, FS_IOC_GETFLAGS = 16, 0x80086601
 
 
 def deny_cachestat():
     """Make cachestat fail with ENOSYS in the processes that this thread starts."""
     load_number, skip_unless_equal = (0x20, 0, 0, 0), (0x15, 0, 1, SYS_CACHESTAT)
     return_error, allow_call = (0x06, 0, 0, 0x50000 | errno.ENOSYS), (0x06, 0, 0, 0x7FFF0000)
-    instructions = (load_number, skip_unless_equal, return_error, allow_call)
+    install_seccomp_filter(load_number, skip_unless_equal, return_error, allow_call)
+
+
+def deny_file_attributes():
+    """Make FS_IOC_GETFLAGS fail with ENOTTY in the processes that this thread starts."""
+    match_call = (0x20, 0, 0, 0), (0x15, 0, 3, SYS_IOCTL)
+    match_request = (0x20, 0, 0, 24), (0x15, 0, 1, FS_IOC_GETFLAGS)
+    return_error, allow_call = (0x06, 0, 0, 0x50000 | errno.ENOTTY), (0x06, 0, 0, 0x7FFF0000)
+    install_seccomp_filter(*match_call, *match_request, return_error, allow_call)
+
+
+def install_seccomp_filter(*instructions):
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *it) for it in instructions))
     program = struct.pack("HP", len(instructions), ctypes.addressof(code))
     assert ctypes.CDLL(None).prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, program, 0, 0) == 0, "seccomp is refused"
@@ -50,9 +64,18 @@ def check_writes():
     if "--no-cachestat" in sys.argv:
         deny_cachestat()
     disk = move_to_faulty_disk(host, size_bytes=2048 * MIB, mount_options=MOUNT_OPTIONS, file_system=FILE_SYSTEM)
-    if "--overlay" in sys.argv:
+    if "--no-attributes" in sys.argv:
+        # The fault needs `chattr`, so only the thread that starts the agent gets the filter.
+        executor = ThreadPoolExecutor(1, initializer=deny_file_attributes)
+        executor.submit(move_to_overlay, host).result()
+    elif "--overlay" in sys.argv:
         move_to_overlay(host)
-    sandbox = Sandbox.create("base", timeout=600)
+    try:
+        sandbox = Sandbox.create("base", timeout=600)
+    except Exception:
+        if "--volatile" in sys.argv and "volatile overlayfs" in host.log_path.read_text():
+            return "the host refuses the guest"
+        raise
     session_id = sandbox.sandbox_id
     sandbox.commands.run("head -c 8M /dev/urandom > file; head -c 8M /dev/urandom > /dev/shm/new; sync")
     cluster.checkpoint_session(session_id)

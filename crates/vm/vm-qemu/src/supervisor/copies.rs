@@ -14,7 +14,7 @@ use sandplane_vm::{Device, PAGE_BYTES};
 use sandplane_vm_process::MonitoredVm;
 use tokio::runtime::Handle;
 
-use super::write_mode::{enable_write_mode, select_write_mode};
+use super::write_mode::{enable_write_mode, is_on_volatile_overlay, select_write_mode};
 use super::writeback::WritebackWatcher;
 use crate::arguments::DeviceFiles;
 use crate::arguments::DiskWriteMode;
@@ -36,6 +36,12 @@ impl DeviceCopies {
         let copies = [create_memory_file()?, tempfile::tempfile_in(&vm.directory)?];
         let disk_writeback = WritebackWatcher::new(&copies[Device::Disk as usize])?;
         let disk_write_mode = select_write_mode(&copies[Device::Disk as usize])?;
+        if disk_write_mode == DiskWriteMode::Buffered && is_on_volatile_overlay(&vm.directory)? {
+            return Err(io::Error::other(
+                "--data-dir is on a volatile overlayfs, where a failed writeback would end an eager \
+                 guest; move it to another file system, or use --qemu-restore lazy",
+            ));
+        }
         for (device, copy) in Device::ALL.into_iter().zip(&copies) {
             copy.set_len(vm.guest.geometry().device_bytes(device))?;
         }
