@@ -15,6 +15,7 @@ from e2b import Sandbox
 from harness import MIB, QemuCluster, capture_result, check_equal, check_that, get_eager_flags, run_case
 from harness.guests_support import describe_session
 from harness.power_support import IS_CONTROL, move_to_faulty_disk, move_to_overlay, run_command
+from harness.processes import enter_mount_namespace
 
 sys.argv.append("--volatile")
 
@@ -28,6 +29,7 @@ def check_refusal():
     assert cluster.wait_for_state(sandbox.sandbox_id, ["idle"], 60), "the session is not idle"
     if IS_CONTROL:
         host.stop_process()
+        enter_mount_namespace()
         run_command("mount", "-t", "tmpfs", "tmpfs", host.data_directory)
         host.start_process()
         assert host.wait_until_ready(), "the host is not ready on tmpfs"
