@@ -17,6 +17,7 @@ mod initialization;
 mod leases;
 mod log_check;
 mod metrics;
+mod move_records;
 mod node;
 mod peers;
 mod placement;
@@ -43,6 +44,7 @@ use sandplane_protocol::server::finish_router;
 use sandplane_runtime::{Disk, ObjectStore, Runtime, Task};
 
 pub use crate::api::access::{ApiTokens, SharedToken};
+pub use crate::move_records::StoreConnector;
 use crate::node::Node;
 pub use crate::node::{AppliedCommand, ReturnedBinding};
 pub use crate::recovery::decode_backup;
@@ -79,6 +81,8 @@ pub struct CoordinatorConfig {
     pub accept_empty_store: Option<String>,
     /// The object store's endpoint and bucket. A change replaces the store id.
     pub store_address: String,
+    /// Reaches the former bucket after a move. Without it, only the hosts can show that move to a restore.
+    pub store_connector: Option<StoreConnector>,
     /// Limit on API requests that wait for a host. Each class of open API requests is limited to a
     /// fraction of it. Requests of hosts and replicas do not count.
     pub max_requests: usize,

@@ -65,6 +65,11 @@ pub(crate) enum RecoveryError {
          from the replicas, repair its disk, or stop it"
     )]
     TrustedIdUnknown { host: HostId },
+    #[error(
+        "the replicas' object store records that the cluster has moved to store {id}, whose marker it \
+         lacks; give each node the endpoint and bucket from after that move"
+    )]
+    StoreMoved { id: StoreId },
     #[error("the object store has not answered within {STORE_TIMEOUT:?}")]
     Timeout,
     #[error(transparent)]

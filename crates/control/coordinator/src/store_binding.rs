@@ -8,6 +8,8 @@
 //! become involved: when a replica's address has changed, and in every restore of a backup. The new
 //! marker is written only to a store that a majority of the replicas have just proved to use.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -18,6 +20,7 @@ use sandplane_runtime::StoreError;
 use sandplane_snapshot::{SnapshotEngine, StallError};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
+use crate::move_records::record_committed_move;
 use crate::node::Node;
 use crate::store_move::{is_address_changed, may_majority_have_moved};
 use crate::store_witnesses::{find_replica_witnesses, is_address_recorded};
@@ -85,7 +88,7 @@ pub(crate) async fn follow_store_id(node: &Node, engines: &[&SnapshotEngine]) {
 }
 
 /// Checks this replica's store periodically, and binds the cluster to it when that is allowed.
-pub(crate) async fn maintain_store_binding(node: &Node, engine: &SnapshotEngine) {
+pub(crate) async fn maintain_store_binding(node: &Arc<Node>, engine: &SnapshotEngine) {
     let (mut has_failed, mut has_had_marker) = (false, false);
     loop {
         let mut check = Box::pin(ensure_store_binding(node, engine, &mut has_had_marker));
@@ -121,7 +124,7 @@ pub(crate) async fn maintain_store_binding(node: &Node, engine: &SnapshotEngine)
 
 /// `has_had_marker` says whether this process has seen its store with the committed marker.
 async fn ensure_store_binding(
-    node: &Node,
+    node: &Arc<Node>,
     engine: &SnapshotEngine,
     has_had_marker: &mut bool,
 ) -> Result<(), BindingError> {
@@ -191,7 +194,7 @@ async fn ensure_store_binding(
 /// Commits that this replica's store is the cluster's. It keeps the id of `state` only if the store
 /// has the marker of that, and no other store can have it.
 async fn bind_store(
-    node: &Node,
+    node: &Arc<Node>,
     engine: &SnapshotEngine,
     state: &ClusterState,
     basis: BindingBasis,
@@ -217,6 +220,21 @@ async fn bind_store(
             id
         }
     };
+    // A backup's addresses may be those of the right bucket, or of a cluster that still runs.
+    if let Some(former_id) =
+        state.store_id().filter(|_| is_move && state.recovery_phase().is_none())
+    {
+        let former_addresses: BTreeSet<_> = (addresses.iter())
+            .filter_map(|(&id, address)| state.get_store_address(id).filter(|it| it != address))
+            .map(str::to_owned)
+            .collect();
+        node.runtime.spawn_detached(record_committed_move(
+            node.clone(),
+            former_addresses,
+            former_id,
+            id,
+        ));
+    }
     node.propose(Command::BindStore(id, addresses, basis)).await?.map_err(|_| {
         ErrorCode::Unavailable.with_message("another replica has replaced the store id first")
     })?;

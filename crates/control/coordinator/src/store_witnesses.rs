@@ -20,6 +20,7 @@ use sandplane_testpoint::is_bug_planted;
 use serde::{Deserialize, Serialize};
 
 use crate::hosts::get_identity;
+use crate::move_records::check_move_records;
 use crate::node::Node;
 use crate::recovery::{RecoveryError, STORE_TIMEOUT, read_recovered_state, wait_for_engine};
 use crate::store_binding::BindingError;
@@ -96,8 +97,8 @@ pub(crate) fn is_address_recorded(node: &Node, state: &ClusterState) -> bool {
 }
 
 /// Fails unless most hosts that hold a lease find the current marker and none knows a store id whose marker
-/// is missing, or that was so since the restore. A backup does not know of a later move, so only the hosts can
-/// show that it was restored with the former bucket. A host that does not answer counts against the store.
+/// is missing, or that was so since the restore. A backup does not know of a later move, so only the hosts and a move
+/// record can show that it was restored with the former bucket. A host that does not answer counts against the store.
 pub(crate) async fn check_host_witnesses(node: &Node) -> Result<(), RecoveryError> {
     if node.read(ClusterState::get_unconfirmed_store_id).is_none()
         || is_bug_planted("r14_restore_ignores_hosts_store")
@@ -111,7 +112,13 @@ pub(crate) async fn check_host_witnesses(node: &Node) -> Result<(), RecoveryErro
     let hosts: Vec<_> = state.hosts().filter(|host| has_lease(host.lease().state)).collect();
     check_host_majority(node, state, &hosts, id).await?;
     let trusted_ids = collect_trusted_ids(node, state, &hosts).await?;
-    let check = check_trusted_markers(node, state, id, trusted_ids);
+    let check = async {
+        let (marker_result, move_result) = futures::join!(
+            check_trusted_markers(node, state, id, trusted_ids),
+            check_move_records(state, wait_for_engine(node).await)
+        );
+        marker_result.and(move_result)
+    };
     node.runtime.timeout(STORE_TIMEOUT, check).await.map_err(|_| RecoveryError::Timeout)??;
     node.propose(Command::ConfirmStore(id)).await??;
     Ok(())

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef, StoreId};
+use sandplane_lifecycle::{Generation, SnapshotOrigin, SnapshotRef, StoreId};
 use sandplane_runtime::StoreError;
 use sandplane_testpoint::record_coverage;
 
@@ -114,6 +114,29 @@ impl SnapshotEngine {
         let (key, operation) =
             (self.shared.keys.format_acceptance_marker_key(), Operation::new(&self.shared));
         operation.retry(&key, || operation.probe_flag_object(&key)).await
+    }
+
+    /// Records that the committed `new_id` has replaced the set id. A store without the marker of the set id
+    /// is not the former one, or was erased, so nothing is written to it.
+    pub async fn write_move_record(&self, new_id: StoreId) -> Result<(), StallError> {
+        let key = format!("{}{new_id}", self.shared.keys.format_move_prefix());
+        let operation = Operation::new(&self.shared);
+        if operation.retry(&key, || operation.probe_marker()).await? {
+            operation.write_flag_object(&key).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns each `new_id` of [`Self::write_move_record`].
+    pub async fn list_move_records(&self) -> Result<Vec<StoreId>, StallError> {
+        let prefix = self.shared.keys.format_move_prefix();
+        let lengths = Operation::new(&self.shared).list_objects(&prefix).await?;
+        let parse_id = |key: &String| {
+            let (generation, nonce) = key.strip_prefix(&prefix)?.split_once('-')?;
+            let generation = Generation(generation.parse().ok()?);
+            Some(StoreId { generation, nonce: u64::from_str_radix(nonce, 16).ok()? })
+        };
+        Ok(lengths.keys().filter_map(parse_id).collect())
     }
 
     /// Writes an object that only the nodes that use this store can find, if `nonce` is new.

@@ -132,6 +132,7 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
         deleted_retention: arguments.deleted_retention,
         accept_empty_store: arguments.accept_empty_store.filter(|label| label != "false"),
         store_address: s3_config.format_address(),
+        store_connector: Some(arguments.s3.create_connector(s3_config.clone())),
         max_requests: arguments.max_requests.min(get_connection_limit()),
     };
     let store = Arc::new(S3Store::new(s3_config)?);

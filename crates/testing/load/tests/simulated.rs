@@ -57,6 +57,7 @@ impl Fixture {
                 deleted_retention: sandplane_coordinator::DEFAULT_DELETED_RETENTION,
                 accept_empty_store: None,
                 store_address: "store".to_owned(),
+                store_connector: None,
                 max_requests: sandplane_coordinator::DEFAULT_MAX_REQUESTS,
             };
             let (runtime, machine) = (process.runtime(), process.machine());

@@ -8,7 +8,7 @@ use futures::channel::oneshot;
 use futures::future;
 use parking_lot::Mutex;
 use sandplane_consensus::ReplicaConfig;
-use sandplane_coordinator::{ApiTokens, Coordinator, CoordinatorConfig};
+use sandplane_coordinator::{ApiTokens, Coordinator, CoordinatorConfig, StoreConnector};
 use sandplane_host::{Agent, AgentError, HostConfig};
 use sandplane_protocol::node::Fenced;
 use sandplane_runtime_sim::{Machine, Process, SimStore};
@@ -269,6 +269,15 @@ impl Cluster {
         format!("{replica}/{}", if has_wrong_store { "wrong-store" } else { "store" })
     }
 
+    /// Returns a connector for results of [`Self::format_store_address`].
+    fn create_store_connector(&self, process: &Process) -> StoreConnector {
+        let store = self.store().connect(process.machine());
+        let wrong_store = self.get_wrong_store().connect(process.machine());
+        StoreConnector(Arc::new(move |address| {
+            Ok(if address.ends_with("/wrong-store") { wrong_store.clone() } else { store.clone() })
+        }))
+    }
+
     /// Returns the error that ended the coordinator.
     async fn run_coordinator(&self, node: Node, process: &Process) -> String {
         let settings = self.config();
@@ -282,6 +291,7 @@ impl Cluster {
             deleted_retention: settings.deleted_retention,
             accept_empty_store,
             store_address: self.format_store_address(node, node),
+            store_connector: settings.records_moves.then(|| self.create_store_connector(process)),
             max_requests: settings.max_requests,
         };
         let machine = process.machine();

@@ -86,6 +86,11 @@ impl KeySpace {
         format!("{}/cluster-marker", self.format_root(self.cluster.as_str()))
     }
 
+    /// Returns the prefix of the objects that name the store ids to which the cluster has moved.
+    pub(crate) fn format_move_prefix(&self) -> String {
+        format!("{}/moves/", self.format_root(self.cluster.as_str()))
+    }
+
     pub(crate) fn format_challenge_key(&self, nonce: u64) -> String {
         format!("{}/replicas/{nonce:016x}", self.format_root(self.cluster.as_str()))
     }

@@ -255,6 +255,52 @@ fn hosts_that_a_move_has_overlooked_do_not_confirm_the_former_bucket() {
 }
 
 #[test]
+fn move_record_refuses_the_former_bucket_although_no_running_host_knows_of_the_move() {
+    for (is_new_store_lost, expected) in [(false, 2), (true, 1)] {
+        let read_recovered_value = async |script: &Script| {
+            let cluster = &script.cluster;
+            script.create_idle_session(1).await;
+            let backup = script.client.export_backup().await.unwrap();
+            cluster.list_servers().for_each(|node| cluster.kill_node(node));
+            copy_store(cluster);
+            let list_moved_nodes = || cluster.list_replicas().chain([Node::Host(1)]);
+            for node in list_moved_nodes() {
+                cluster.set_wrong_store(node, true);
+                cluster.start_node(node);
+            }
+            let marker_directory = format!("/stores/{}/", get_settled_store_id(script).await);
+            script.write_value(2).await;
+            script.evict_session().await;
+            list_moved_nodes().for_each(|node| cluster.kill_node(node));
+            set_replica_stores(script, false);
+            cluster.restore_backup(backup.clone());
+            cluster.start_node(Node::Host(2));
+            get_settled_store_id(script).await;
+            cluster.read_committed_state(ClusterState::get_unconfirmed_store_id)?;
+            if is_new_store_lost {
+                let keys = cluster.get_wrong_store().list_keys();
+                let key = keys.iter().find(|it| it.contains(&marker_directory)).unwrap();
+                cluster.store().insert_object(key, "accepted".into());
+            } else {
+                cluster.list_replicas().for_each(|node| cluster.kill_node(node));
+                cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, true));
+                cluster.restore_backup(backup);
+            }
+            get_settled_store_id(script).await;
+            script.accept_rollback().await.unwrap();
+            Some(script.read_value().await)
+        };
+        let config =
+            ClusterConfig { host_count: 2, records_moves: true, ..ClusterConfig::default() };
+        let results = run_script_with_config(None, config.clone(), read_recovered_value);
+        assert!(results.iter().all(|&it| it == Some(expected)), "{results:?}");
+        let config = ClusterConfig { records_moves: false, ..config };
+        let results = run_script_with_config(None, config, read_recovered_value);
+        assert!(results.iter().all(Option::is_none), "without a move record: {results:?}");
+    }
+}
+
+#[test]
 fn written_marker_gives_up_the_bucket_that_the_hosts_know() {
     let is_marker_required = async |script: &Script| {
         let cluster = &script.cluster;
