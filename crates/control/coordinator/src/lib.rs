@@ -23,6 +23,7 @@ mod peers;
 mod placement;
 mod record_hints;
 mod recovery;
+mod recovery_restart;
 mod resume_times;
 mod store_binding;
 mod store_move;

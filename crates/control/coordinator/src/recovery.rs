@@ -21,6 +21,7 @@ use sandplane_snapshot::{
 use sandplane_testpoint::is_bug_planted;
 
 use crate::node::{Node, ReplicatedState};
+use crate::recovery_restart::restart_outdated_recovery;
 use crate::store_binding::{BindingError, wait_for_store_id};
 use crate::store_witnesses::{check_host_witnesses, check_replica_store};
 
@@ -115,6 +116,10 @@ pub(crate) async fn run_recovery(node: &Node, engine: &SnapshotEngine) {
     let adoption_period = timeouts.silence_before(LeaseState::Suspect).max(MIN_ADOPTION_PERIOD);
     let get_phase = || node.read(ClusterState::recovery_phase);
     while let Some(phase) = get_phase() {
+        // A repeated recovery can reach the same phase between two polls.
+        let floor = node.read(ClusterState::get_counter_floor);
+        let is_phase_current =
+            || Some(phase) == get_phase() && node.read(ClusterState::get_counter_floor) == floor;
         let delay = match phase {
             RecoveryPhase::Restored => Duration::ZERO,
             RecoveryPhase::Reconciling { .. }
@@ -130,7 +135,7 @@ pub(crate) async fn run_recovery(node: &Node, engine: &SnapshotEngine) {
         tracing::info!(?phase, ?delay, "recovering from a backup");
         let due_at = node.runtime.now() + delay;
         let mut backoff = Backoff::new(POLL_INTERVAL, MAX_RETRY_DELAY);
-        while get_phase() == Some(phase) {
+        while is_phase_current() {
             let awaits_host = || {
                 phase == RecoveryPhase::Adopting
                     && node.read(|state| state.find_unreported_host().is_some())
@@ -142,13 +147,13 @@ pub(crate) async fn run_recovery(node: &Node, engine: &SnapshotEngine) {
                 continue;
             }
             let wait_for_next_phase = async {
-                while get_phase() == Some(phase) {
+                while is_phase_current() {
                     node.runtime.sleep(POLL_INTERVAL).await;
                 }
             };
             let step = pin!(finish_phase(node, engine, phase));
             if let Either::Left((Err(error), _)) = select(step, pin!(wait_for_next_phase)).await
-                && get_phase() == Some(phase)
+                && is_phase_current()
             {
                 tracing::warn!(?phase, %error, "recovery step failed; retrying");
                 backoff.wait(&node.runtime).await;
@@ -190,6 +195,9 @@ async fn finish_phase(
     engine: &SnapshotEngine,
     phase: RecoveryPhase,
 ) -> Result<(), RecoveryError> {
+    if phase != RecoveryPhase::Restored && restart_outdated_recovery(node, engine).await? {
+        return Ok(());
+    }
     let step = match phase {
         RecoveryPhase::Restored => {
             while node.read(ClusterState::is_store_id_from_backup) {

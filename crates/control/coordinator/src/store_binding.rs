@@ -207,8 +207,7 @@ async fn bind_store(
     let id = match state.store_id().filter(|_| is_unique) {
         Some(id) => id,
         None => {
-            // 53 bits are exact in every JSON parser.
-            let id = StoreId::replace(state.store_id(), node.runtime.random_u64() >> 11);
+            let id = generate_store_id(node, state);
             // The marker of `id` lets a repeated binding pass `check_store_contents` without an acceptance.
             if basis == BindingBasis::Acceptance
                 && state.recovery_phase().is_some()
@@ -244,6 +243,12 @@ async fn bind_store(
         tracing::info!(store = %id, address, "the cluster is bound to the object store");
     }
     Ok(())
+}
+
+/// Returns a random id that can replace that of `state`.
+pub(crate) fn generate_store_id(node: &Node, state: &ClusterState) -> StoreId {
+    // 53 bits are exact in every JSON parser.
+    StoreId::replace(state.store_id(), node.runtime.random_u64() >> 11)
 }
 
 /// Fails unless a store that lacks the marker of the id of `state` holds what `state` records.

@@ -13,6 +13,7 @@ use sandplane_protocol::{ApiError, AuthenticatedHost, ErrorCode};
 use super::{check_log_loss, get_host_timeouts, get_identity, propose_host_command};
 use crate::log_check::check_before_registration;
 use crate::node::{Node, get_cluster_id};
+use crate::recovery_restart::check_previous_incarnation;
 use crate::store_binding::wait_for_store_id;
 
 /// A host registers without a store id after this, so that a store outage ends no lease.
@@ -39,6 +40,7 @@ pub(super) async fn register_host(
     }
     if let Some(position) = position {
         check_log_loss(&node, &position.identity, position.applied_index).await?;
+        check_previous_incarnation(&node, &position.identity).await?;
     }
     // A position is written in the background, so it can precede an activation.
     check_before_registration(&node, &request.host).await?;

@@ -88,6 +88,28 @@ fn recovery_from_the_former_bucket_without_hosts_allows_no_rollback_and_can_be_r
 }
 
 #[test]
+fn restore_with_the_new_bucket_exceeds_the_counters_of_repeated_refused_restores() {
+    let read_recovered_value = async |script: &Script| {
+        let cluster = &script.cluster;
+        let backup = restore_with_former_bucket(script, false).await;
+        let mut floors = Vec::new();
+        for is_new_store in [false, false, false, true] {
+            cluster.list_replicas().for_each(|node| cluster.kill_node(node));
+            set_replica_stores(script, is_new_store);
+            cluster.restore_backup(backup.clone());
+            get_settled_store_id(script).await;
+            if is_new_store {
+                script.wait_for_state(|state| state.recovery_phase().is_none()).await;
+            }
+            floors.push(cluster.read_committed_state(ClusterState::get_counter_floor));
+        }
+        script.accept_rollback().await.unwrap();
+        (floors.is_sorted(), script.read_value().await)
+    };
+    assert_result(None, read_recovered_value, (true, 2));
+}
+
+#[test]
 fn surviving_vm_outlives_a_restore_with_the_former_bucket() {
     let read_recovered_value = async |script: &Script| {
         let (cluster, hosts) = (&script.cluster, [Node::Host(1), Node::Host(2)]);
