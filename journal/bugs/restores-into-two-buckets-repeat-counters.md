@@ -18,6 +18,6 @@ Only the proposer's choice changes, so logs replay as before.
 the clock for good, and a restore into an empty bucket, which has only the clock, would lower the counters.
 
 **Cost.** The floor is ahead of the clock for 76 minutes after a restore, in place of 72. The order of restores into different
-buckets still rests on the replicas' wall clocks, and [fails if the former bucket has the higher floor](repeated-refused-restore-reports-lost-log.md).
+buckets still rests on the replicas' wall clocks, and [the recovery is repeated if the former bucket has the higher floor](repeated-refused-restore-reports-lost-log.md).
 
 **Tests.** `later_restore_with_the_same_stored_floor_chooses_a_higher_floor`; the case `operator/restores_into_two_buckets_repeat_counters`.

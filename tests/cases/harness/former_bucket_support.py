@@ -22,8 +22,9 @@ def check_former_bucket_restore(trigger):
     """Save "old", take a backup, move the bucket, and save "new" through host-1. Restore with the former bucket, and
     then with the right one. No read after a rollback may lack "new".
 
-    trigger is "stopped_host", "slow_host" or "new_cluster". host-2 and host-3 are off during the move, except with
-    "new_cluster". --control omits the trigger.
+    trigger is "stopped_host", "stopped_store", "slow_host" or "new_cluster". host-2 and host-3 are off during the move,
+    except with "new_cluster". Except with "stopped_host" the former store is off too, and gets no move record.
+    --control omits the trigger.
     """
     cluster = Cluster(3, SHORT_LEASE_FLAGS)
     first_host, *other_hosts = cluster.hosts.values()
@@ -32,6 +33,8 @@ def check_former_bucket_restore(trigger):
     stop_nodes(cluster.nodes[1:])
     store, proxy = start_store_copy(cluster), Proxy(first_host.port)
     first_host.set_flag("--advertise-url", proxy.url)
+    if trigger != "stopped_host":
+        stop_nodes([cluster.store])
     for node in (*cluster.coordinators, first_host):
         node.set_flag("--s3-endpoint", store.url)
         node.start_process()
@@ -44,6 +47,8 @@ def check_former_bucket_restore(trigger):
     time.sleep(2)
 
     stop_nodes(cluster.coordinators, 9)
+    if not cluster.store.is_running():
+        cluster.store.start_process()
     supervisor = HostSupervisor(cluster)
     for node in cluster.coordinators:
         node.set_flag("--s3-endpoint", cluster.store.url)

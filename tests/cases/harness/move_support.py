@@ -68,6 +68,14 @@ def move_bucket(cluster, overlooked_names=()):
     return store
 
 
+def delete_move_records(cluster):
+    """Delete the move records of the former store, so that only the hosts know of the move."""
+    paths = (cluster.store.data_directory / "buckets-v1").rglob("*")
+    for path in [it for it in paths if it.is_file() and "moves" in str(it.relative_to(cluster.store.data_directory))]:
+        print(f"deleting {path.name}")
+        path.unlink()
+
+
 def prepare_former_bucket_restore():
     """Save "old" in the session "work", take a backup, move the bucket, and save "new" at 1 MiB and the session "late".
 

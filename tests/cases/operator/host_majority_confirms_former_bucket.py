@@ -15,7 +15,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, SHORT_LEASE_FLAGS, Cluster, check_equal, run_case
-from harness.move_support import move_bucket
+from harness.move_support import delete_move_records, move_bucket
 from harness.recovery_support import HostSupervisor, restore_backup, start_restore, write_backup
 
 OVERLOOKED_NAMES = ["host-3"] if "--control" in sys.argv else ["host-2", "host-3"]
@@ -26,6 +26,7 @@ def check_restore():
     cluster.create_idle_session("work", b"old")
     backup_path = write_backup(cluster)
     store = move_bucket(cluster, OVERLOOKED_NAMES)
+    delete_move_records(cluster)
     cluster.write_disk(cluster.resume_session("work"), b"new", MIB)
     cluster.evict_session("work")
     time.sleep(2)
