@@ -8,7 +8,6 @@ rollback lacked a saved write. A second restore, with the right bucket, did not 
 **Cause.** `read_log_position` takes a zeroed second copy for a first write that did not complete. Both copies are in one block of 4 KiB, so
 one zeroed block erases both.
 
-**Open.** Untried: create the file with a rename after its first sync, so that zeros always count as damage, and put the second copy in
-another block.
+**Fix.** The first record is synced in a temporary file and renamed, so zeros always count as damage, and the host then blocks the confirmation. The copies stay in one block: they guard against a torn write, and the loss of both is refused.
 
-**Test.** The case `operator/zeroed_log_position_confirms_former_bucket`, an expected failure.
+**Test.** The case `operator/zeroed_log_position_confirms_former_bucket`.

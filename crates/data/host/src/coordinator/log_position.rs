@@ -15,6 +15,7 @@ use sandplane_runtime::{Disk, File};
 use crate::host::Host;
 
 const FILE_NAME: &str = "log-position";
+const TEMPORARY_FILE_NAME: &str = "log-position.new";
 const CHECKSUM_BYTES: usize = 4;
 /// The length of one copy of the record: one sector, which is overwritten in place.
 const COPY_BYTES: usize = 512;
@@ -48,12 +49,11 @@ pub(crate) fn load_trusted_ids(host: &Host, record: Option<PositionRecord>) {
     state.is_position_unread = false;
 }
 
-/// Returns the first intact copy, or `None` if the file is missing or its first write did not complete.
+/// Returns the first intact copy, or `None` if the file is missing or truncated.
 /// Fails with `InvalidData` if both copies are damaged, because they may have held a trusted store id.
 pub(crate) async fn read_log_position(disk: &dyn Disk) -> io::Result<Option<PositionRecord>> {
-    let mut data = Bytes::new();
     for offset in COPY_OFFSETS {
-        data = match disk.read_file_at(FILE_NAME, offset, COPY_BYTES).await {
+        let data = match disk.read_file_at(FILE_NAME, offset, COPY_BYTES).await {
             Ok(data) => data,
             Err(error) => match error.kind() {
                 io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => return Ok(None),
@@ -63,9 +63,6 @@ pub(crate) async fn read_log_position(disk: &dyn Disk) -> io::Result<Option<Posi
         if let Some(record) = decode_log_position(&data) {
             return Ok(Some(record));
         }
-    }
-    if data.iter().all(|&byte| byte == 0) {
-        return Ok(None);
     }
     Err(io::Error::new(io::ErrorKind::InvalidData, "both copies of the record are damaged"))
 }
@@ -102,12 +99,32 @@ fn encode_log_position(position: &PositionRecord) -> Bytes {
     data.into()
 }
 
-/// Opens or creates the file, and syncs its directory entry if `is_first_open` or the file is empty.
+/// Opens or creates the file, and syncs its directory entry if `is_first_open`.
 async fn open_position_file(disk: &dyn Disk, is_first_open: bool) -> io::Result<Arc<dyn File>> {
     let file = disk.open(FILE_NAME).await?;
-    if is_first_open || file.get_length().await? == 0 {
+    if is_first_open {
         disk.sync_directory().await?;
     }
+    Ok(file)
+}
+
+async fn write_copies(file: &dyn File, position: &PositionRecord) -> io::Result<()> {
+    for offset in COPY_OFFSETS {
+        file.write_at(offset, encode_log_position(position)).await?;
+        file.sync().await?;
+    }
+    Ok(())
+}
+
+/// Writes the first record through a rename, so that an interrupted write cannot look like damage.
+async fn replace_position_file(
+    disk: &dyn Disk,
+    position: &PositionRecord,
+) -> io::Result<Arc<dyn File>> {
+    let file = disk.open(TEMPORARY_FILE_NAME).await?;
+    write_copies(&*file, position).await?;
+    disk.rename(TEMPORARY_FILE_NAME, FILE_NAME).await?;
+    disk.sync_directory().await?;
     Ok(file)
 }
 
@@ -131,11 +148,13 @@ pub(crate) async fn write_log_positions(host: Arc<Host>, disk: Arc<dyn Disk>) {
                 Ok(open_file) => file.insert(open_file),
                 Err(error) => file.as_mut().ok_or(error)?,
             };
-            for offset in COPY_OFFSETS {
-                open_file.write_at(offset, encode_log_position(&position)).await?;
-                open_file.sync().await?;
+            if open_file.get_length().await? > 0 {
+                return write_copies(&**open_file, &position).await;
             }
-            Ok::<_, io::Error>(())
+            // After a failure the next open syncs the directory.
+            file = None;
+            file = Some(replace_position_file(&*disk, &position).await?);
+            Ok(())
         };
         if let Err(error) = write.await {
             tracing::debug!(%error, "cannot write {FILE_NAME}");
