@@ -8,6 +8,7 @@ returns, accept the rollback, and read.
 Expected: "new", which was saved (P1; operations.md: "The snapshots and VMs that the rollback discarded are not used").
 With --control the first rollback is accepted after the upload, so that it starts a new VM.
 With --no-hint each PUT of the session's record hint fails.
+With --no-checkpoint "new" stays in the surviving VM, and only the upload from before the rollback is saved.
 """
 
 import sys
@@ -47,7 +48,8 @@ def check_restores():
 
     first_host.store_proxy.request_observer = block_assignments
     cluster.evict_session("s1")
-    first_vm = cluster.get_session("s1")["saved_snapshot"]["id"].split("-")[0]
+    first_id = cluster.get_session("s1")["saved_snapshot"]["id"]
+    first_vm = first_id.split("-")[0]
     first_host.stop_process()
     assert first_host.list_vms(), "host-1 has destroyed its VM"
     first_host.store_proxy.request_observer = None
@@ -74,7 +76,10 @@ def check_restores():
     assert response.status == 200, f"the first rollback: {response}"
     upload_allowed.set()
     cluster.write_disk(response.json, b"new")
-    cluster.checkpoint_session("s1")
+    if "--no-checkpoint" in sys.argv:
+        assert wait_until(lambda: cluster.get_session("s1")["saved_snapshot"]["id"] != first_id, 20), "no upload ended"
+    else:
+        cluster.checkpoint_session("s1")
     saved_id = cluster.get_session("s1")["saved_snapshot"]["id"]
     assert (saved_id.split("-")[0] == first_vm) != IS_CONTROL, f"snapshot {saved_id} is of the wrong VM"
 
