@@ -85,7 +85,7 @@ These are the listed commits and all from f29e379 to d696891. Other changes betw
 
 These are 2515e64 again, and all commits from d696891 to af0627a.
 Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fbb071d, 4b927dc, 65a1daa, 553c5725, 4cf9ad4f, 850ed90c, fa1c0af6,
-8adc92e, 25a51a7, 5bf075b, 668f3930, 8a62ccdd, those after bfd9cb08 up to c97bc77b, 270b1e8a, e2117a1a and 0d4decd0 were read.
+8adc92e, 25a51a7, 5bf075b, 668f3930, 8a62ccdd, those after bfd9cb08 up to c97bc77b, 270b1e8a, e2117a1a, 0d4decd0, f8aca5b2, 47f870a2 and bfc8c130 were read.
 
 | Commit | Change | Verdict |
 |---|---|---|
@@ -123,6 +123,9 @@ Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fb
 | 0d4decd0 | `retries_of_a_resume_cycle_through_the_hosts_that_can_save` requires that a `disk_full` host is never tried beside four healthy ones that fail, and has two rows without a healthy host | **Not as strict**; judged by a tester that wrote none of it, by reading and on real processes. The former row was not wrong: the fixture's healthy hosts fail in all four requests, and it required only that any retry within a pair reach the fifth host. The reversed row requires an open bug, and the new rows do not cover mixed health. The former check survives, for a rollback, as the expected failure `data/faulty_hosts_precede_low_space_host`, which passes on c97bc77b. The journal records that cost, but [three healthy hosts suffice](bugs/retries-repeat-failed-unhealthy-host.md). |
 | 270b1e8a | `expired_host_delays_the_save_of_a_surviving_vm_by_the_suspect_timeout` replaces `surviving_vm_is_saved_without_a_client_once_no_host_is_expired` | As strict on the changed wait, but it dropped the check that the wait ends once no host is expired; judged by reading, by a tester that wrote none of it. That check is back under its former name, as the tester proposed. |
 | 46626acb, cf048861 | `e2b/memory_pressure_kills_agent` has no timeout of 40 s on its command, and runs on one core | As strict for its bug; judged by a tester that wrote none of it. The workload and the checks are unchanged. With the agent of 9804ebf (dynamically linked, under the init and the host of cf048861) the kernel kills the agent, and the case fails in 3 of 3 runs. It also fails in one run with the present agent's `oom_score_adj` reset to 0. cf048861 passes 2 of 2. It no longer notices a stall of over 40 s that ends within the case's 180 s, which was a setup error and no check. |
+| f8aca5b2 | `list_omits_session` excuses a deleted record after its retention, if a fault overlaps; `falsify_history.py` omits only an idle session | As strict for every session that is not deleted, and within the retention; judged by a model that wrote none of it. The former rule was wrong after it. **There it is looser than necessary:** any fault but `damage_cache` excuses the omission, and nothing requires the default counters of a record that was added again. A record whose only fault is a replica's kill 12 hours before the list now passes, and the former rule rejected it. The mutation no longer tries the other states. All 15 mutations are detected in one new record. |
+| 47f870a2 | `recovery/second_restore_prefers_abandoned_vm` holds the upload until the rollback instead of for 8 s, and asserts which VM was saved; `HostSupervisor` takes `excluded` at its start; two Rust fixtures set the new field | Stricter; judged by a model that wrote none of it. The case can no longer pass without its trigger. With `--no-hint` it fails on cf048861 and passes on 6bef542a, so it is rightly no expected failure. `core/restart_revives_discarded_writes` only loses a race in its setup. The fixtures keep their checks, but the mutated messages start from `rollback_hint: None`. |
+| bfc8c130 | Three new tests and a new required case | No existing check changed; judged by a model that wrote none of it. The case fails on cf048861 and passes on 6bef542a. |
 | All others | New tests and variants, or no test | No existing check changed |
 
 ### Runs of this review
