@@ -47,8 +47,8 @@ pub(super) struct Version4SessionFields {
     pub(super) read_capture: Option<crate::SnapshotId>,
     /// The latest VM that was adopted since the latest restore.
     pub(super) adopted_vm: Option<VmId>,
-    /// The newest reported VM that cannot be adopted yet: it does not answer, or the VM of an earlier
-    /// session with the same id is being saved.
+    /// The newest reported VM that cannot be adopted yet: it does not answer, the VM of an earlier session
+    /// with the same id is being saved, or it would replace the adopted VM while the store is unconfirmed.
     pub(super) awaited_vm: Option<Placement>,
     /// Number of times that the open restore was moved.
     pub(super) move_count: u32,

@@ -72,11 +72,10 @@ impl Session {
 }
 
 impl ClusterState {
-    /// Returns whether a late search may record the capture `id` of the unverified `session`. A capture
-    /// after the restore is an adopted VM's, which its host reports for as long as that VM is leased.
+    /// Returns whether a late search may record or note the capture `id` of the unverified `session`. A
+    /// capture after the restore is an adopted VM's, whose host may be lost before it reports that capture.
     pub fn is_capture_recoverable(&self, session: &Session, id: SnapshotId) -> bool {
-        let is_unreported_upload = Some(id.vm) <= session.extension().version4.adopted_vm
-            && session.activated.as_ref().is_none_or(|vm| vm.contact != Contact::Leased);
+        let is_unreported_upload = Some(id.vm) <= session.extension().version4.adopted_vm;
         session.is_newer_capture(id)
             && (self.is_incarnation_before_restore(id.incarnation) || is_unreported_upload)
     }
@@ -166,8 +165,10 @@ impl Transaction<'_> {
         let Some(found_id) = found_id else { return Ok(()) };
         let first_epoch = result.get_lineage().map(|it| it.first_epoch).unwrap_or_default();
         match session.activated.as_deref().map(|vm| (vm.placement.clone(), vm.contact)) {
-            // The adopted VM holds all that the snapshot does.
-            Some((placement, Contact::Leased)) if placement.vm >= found_id.vm => return Ok(()),
+            // The adopted VM holds all that the snapshot does, but its lease can outlast its host.
+            Some((placement, Contact::Leased)) if placement.vm >= found_id.vm => {
+                return self.note_unrecorded_capture(id, found_id);
+            }
             Some((placement, Contact::Leased)) => return Err(Refusal::AwaitingVm(placement.host)),
             Some((placement, _)) if placement.vm.0 < first_epoch.0 => session.activated = None,
             Some((placement, _)) if placement.vm < found_id.vm => session.retire_activated_vm(),

@@ -232,6 +232,9 @@ fn late_search_waits_for_an_older_adopted_vm_and_ends_with_the_acceptance() {
     assert!(fixture.get_session().is_rollback_required());
 
     fixture.report_unassigned("a", 5, WRITTEN);
+    fixture.commit(create_command(5));
+    assert_eq!(fixture.get_session().saved_id(), Some(create_snapshot_id(4)));
+    assert!(matches!(fixture.get_intent("a", 5), Some(Intent::Evict { .. })));
     fixture.assert_no_effect(create_command(5)).unwrap();
     let refusal = Refusal::AwaitingVm(parse_name("a"));
     assert_eq!(fixture.assert_no_effect(create_command(6)), Err(refusal));
@@ -241,9 +244,15 @@ fn late_search_waits_for_an_older_adopted_vm_and_ends_with_the_acceptance() {
 
 #[test]
 fn late_search_records_the_upload_of_an_adopted_vm_once_that_vm_is_not_leased() {
-    for has_exited in [false, true] {
+    for (has_exited, is_accepted, saved_vm) in [
+        (false, false, Some(3)),
+        (true, false, Some(3)),
+        (false, true, Some(3)),
+        (true, true, Some(3)),
+        (false, true, None),
+    ] {
         let mut fixture = Fixture::new();
-        fixture.recover(Some(3));
+        fixture.recover(saved_vm);
         fixture.report_unassigned("a", 5, WRITTEN);
         let incarnation = fixture.get_host("a").incarnation();
         let create_id = |vm| SnapshotId { incarnation, ..create_snapshot_id(vm) };
@@ -254,7 +263,12 @@ fn late_search_records_the_upload_of_an_adopted_vm_once_that_vm_is_not_leased() 
             let result = SearchResult::Manifest(manifest.into());
             Command::RecordLateSearch { session, unix_millis: 0, result }
         };
-        fixture.assert_no_effect(create_command(5)).unwrap();
+        fixture.commit(create_command(5));
+        assert_eq!(fixture.get_session().saved_id(), saved_vm.map(create_snapshot_id));
+        assert!(matches!(fixture.get_intent("a", 5), Some(Intent::Evict { .. })));
+        if is_accepted {
+            fixture.accept_rollback();
+        }
         match has_exited {
             true => fixture.report("a", VmEvent::Exited),
             false => fixture.degrade_lease("a", LeaseState::Expired),
