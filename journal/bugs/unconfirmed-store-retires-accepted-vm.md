@@ -19,5 +19,6 @@ removed, so it would not report that VM again.
 
 **Cost.** If the older VM is reported first, the newer one's upload starts only after the confirmation, which an `expired` host
 delays by `--suspect-timeout`. The loss of its host meanwhile loses its unsaved writes. Superseded VMs take capacity until then.
+[A later fix](older-vm-delays-save-of-newer-vm.md) adopts the newer VM at once.
 
 **Tests.** `search_of_an_unconfirmed_store_supersedes_no_vm`, and the case `operator/unconfirmed_store_retires_accepted_vm`.

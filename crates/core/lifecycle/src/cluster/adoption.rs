@@ -60,6 +60,40 @@ impl Transaction<'_> {
         }
     }
 
+    /// Removes the activated VM's assignment. Its agent still follows that, so the VM stays frozen, and is
+    /// not reported as unassigned.
+    fn defer_retirement(&mut self, session: &mut Session) {
+        if let Some(vm) = session.activated.take() {
+            self.update_host(&vm.placement.host, |host| {
+                host.version4.deferred_retirement_count += 1
+            });
+            session.extension_mut().version4.deferred_retirements.push(vm.placement);
+            session.clear_deferred_drain();
+        }
+    }
+
+    /// Retires the VMs that newer ones have replaced before the store's confirmation.
+    pub(super) fn apply_deferred_retirements(&mut self) {
+        let sessions = self.state.sessions.clone();
+        let sessions = sessions.list_after(None);
+        for session in
+            sessions.filter(|it| !it.extension().version4.deferred_retirements.is_empty())
+        {
+            let mut session = Arc::unwrap_or_clone(session);
+            for vm in std::mem::take(&mut session.extension_mut().version4.deferred_retirements) {
+                if !session.placements().any(|placement| placement.is_same_vm(&vm)) {
+                    session.retire(vm, false);
+                }
+            }
+            self.store_session(session);
+        }
+        for host in self.state.hosts.clone().values() {
+            if host.version4.deferred_retirement_count > 0 {
+                self.update_host(&host.id, |host| host.version4.deferred_retirement_count = 0);
+            }
+        }
+    }
+
     /// Saves a VM of the lost cluster. It stays frozen unless a client accepts its state.
     fn adopt_for_eviction(
         &mut self,
@@ -69,16 +103,17 @@ impl Transaction<'_> {
         origin: Option<&VmOrigin>,
     ) {
         // Only the hints of a confirmed store show whether it supersedes the activated VM.
-        if session.activated.is_some() && self.state.get_unconfirmed_store_id().is_some() {
-            return session.await_vm(placement);
-        }
+        let is_store_confirmed = self.state.get_unconfirmed_store_id().is_none();
         let lineage = origin.and_then(|origin| origin.lineage.as_ref());
         let first_epoch = lineage.map(|lineage| lineage.first_epoch).unwrap_or_default();
         // The VM of an earlier session with this id is not superseded, so it is saved first.
         match session.activated.as_deref().filter(|vm| vm.placement.vm.0 < first_epoch.0) {
-            Some(vm) if vm.contact == Contact::Lost => session.activated = None,
+            Some(vm) if vm.contact == Contact::Lost && is_store_confirmed => {
+                session.activated = None
+            }
             Some(_) => return session.await_vm(placement),
-            None => session.retire_activated_vm(),
+            None if is_store_confirmed => session.retire_activated_vm(),
+            None => self.defer_retirement(session),
         }
         record_coverage("vm_after_backup_adopted");
         session.spec = Arc::new(SessionSpec { size, ..SessionSpec::clone(&session.spec) });

@@ -47,9 +47,11 @@ pub(super) struct Version4SessionFields {
     pub(super) read_capture: Option<crate::SnapshotId>,
     /// The latest VM that was adopted since the latest restore.
     pub(super) adopted_vm: Option<VmId>,
-    /// The newest reported VM that cannot be adopted yet: it does not answer, the VM of an earlier session
-    /// with the same id is being saved, or it would replace the adopted VM while the store is unconfirmed.
+    /// The newest reported VM that cannot be adopted yet: it does not answer, or the VM of an earlier
+    /// session with the same id is being saved or is kept until the store's confirmation.
     pub(super) awaited_vm: Option<Placement>,
+    /// The adopted VMs that newer ones have replaced, until the store's confirmation retires them.
+    pub(super) deferred_retirements: Vec<Placement>,
     /// Number of times that the open restore was moved.
     pub(super) move_count: u32,
     /// The hosts from which it was moved, the latest first.
@@ -79,6 +81,8 @@ pub(super) struct Version4HostFields {
     pub(super) drain_claim: Option<(Generation, CallId)>,
     /// Whether an assignment was removed that the current incarnation may still follow.
     pub(super) is_fenced: bool,
+    /// Number of its VMs in the `deferred_retirements` of sessions.
+    pub(super) deferred_retirement_count: u64,
     /// The last incarnation that ran an earlier release.
     pub(super) upgraded_incarnation: Option<Incarnation>,
     /// Whether a VM under a lost lease takes capacity until the current incarnation reports it absent.

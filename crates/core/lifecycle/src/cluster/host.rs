@@ -200,7 +200,9 @@ impl Host {
         match self.lease().state {
             LeaseState::Live if !self.is_draining() => HostState::Ready,
             LeaseState::Live
-                if self.has_only_assigned_vms() && self.list_present_vms().next().is_none() =>
+                if self.has_only_assigned_vms()
+                    && self.list_present_vms().next().is_none()
+                    && self.version4.deferred_retirement_count == 0 =>
             {
                 HostState::Drained
             }

@@ -129,7 +129,10 @@ impl ClusterState {
             Command::BindStore(id, addresses, basis) => {
                 transaction.state.bind_store(id, addresses, basis)
             }
-            Command::ConfirmStore(id) => transaction.state.confirm_store(id),
+            Command::ConfirmStore(id) => transaction
+                .state
+                .confirm_store(id)
+                .map(|()| transaction.apply_deferred_retirements()),
             Command::RecordStoreAcceptance(replica_id, label) => {
                 transaction.state.record_store_acceptance(replica_id, label);
                 Ok(())

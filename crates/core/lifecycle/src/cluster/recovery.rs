@@ -242,6 +242,7 @@ impl Transaction<'_> {
                 (host.incarnation, host.generation) = (Incarnation(floor), Generation(floor));
                 host.start_nonce = floor;
                 host.version4.reported_sessions.clear();
+                host.version4.deferred_retirement_count = 0;
                 host.leases = BTreeMap::from([(host.incarnation, lease)]);
             });
         }
@@ -262,6 +263,7 @@ impl Transaction<'_> {
                 (Generation(floor), floor);
             (extension.version4.adopted_vm, extension.version4.awaited_vm) = (None, None);
             extension.version4.read_capture = None;
+            extension.version4.deferred_retirements.clear();
         }
     }
 

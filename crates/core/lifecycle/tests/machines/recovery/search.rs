@@ -290,19 +290,33 @@ fn search_of_an_unconfirmed_store_supersedes_no_vm() {
     assert_eq!(fixture.report_unassigned("a", 2, WRITTEN), None);
     fixture.report_unassigned("a", 5, WRITTEN);
     assert_eq!(fixture.report_unassigned("b", 4, WRITTEN), None);
-    assert_eq!(fixture.report_unassigned("b", 6, WRITTEN), None);
     assert!(matches!(fixture.get_intent("a", 5), Some(Intent::Evict { .. })));
+    assert!(matches!(fixture.report_unassigned("b", 6, WRITTEN), Some(Intent::Evict { .. })));
+    assert_eq!(fixture.report_unassigned("a", 5, WRITTEN), None);
 
-    let inventory =
-        VmInventory { sequence: 2, unassigned_count: 2, is_reported: true, ..Default::default() };
-    fixture.report_inventory("b", inventory);
+    fixture.state = postcard::from_bytes(&postcard::to_vec(&fixture.state).unwrap()).unwrap();
     fixture.commit(Command::ConfirmStore(StoreId::FIRST));
-    let rollback = create_rollback(fixture.get_session().epoch().0);
-    assert_eq!(fixture.assert_no_effect(rollback), Err(Refusal::AwaitingVm(parse_name("b"))));
+    assert_eq!(fixture.get_intent("a", 5), Some(Intent::Retire));
     assert!(matches!(fixture.report_unassigned("b", 6, WRITTEN), Some(Intent::Evict { .. })));
     for (host, vm) in [("a", 2), ("b", 4), ("a", 5)] {
         assert_eq!(fixture.report_unassigned(host, vm, WRITTEN), Some(Intent::Retire));
     }
+}
+
+#[test]
+fn host_with_a_deferred_retirement_is_not_drained() {
+    let mut fixture = Fixture::new();
+    fixture.state.mark_restored();
+    fixture.commit(Command::BindStore(StoreId::FIRST, Default::default(), BindingBasis::Marker));
+    fixture.recover(None);
+    fixture.report_unassigned("a", 1, WRITTEN);
+    fixture.report_unassigned("b", 2, WRITTEN);
+    let (host, generation) = (parse_name("a"), fixture.get_host("a").generation());
+    fixture.commit(Command::SetDraining { host, generation, is_draining: true });
+    assert_eq!(fixture.get_host("a").state(), HostState::Draining);
+    fixture.commit(Command::ConfirmStore(StoreId::FIRST));
+    fixture.report("a", VmEvent::Destroyed { was_found: true });
+    assert_eq!(fixture.get_host("a").state(), HostState::Drained);
 }
 
 #[test]
