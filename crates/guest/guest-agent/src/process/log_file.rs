@@ -214,10 +214,10 @@ mod tests {
             open_log().stage_entry(source, reader.as_fd()).unwrap();
             writer.write_all(b"three").unwrap();
             drop(writer);
-            for expected_length in [5, 0] {
-                let length = open_log().append_entry(source, reader.as_fd()).unwrap();
-                assert_eq!(length, expected_length);
-            }
+            assert_eq!(open_log().append_entry(source, reader.as_fd()).unwrap(), 5);
+            // A child of another test holds a copy of `writer` until its exec.
+            assert_eq!(io::read_to_string(&reader).unwrap(), "");
+            assert_eq!(open_log().append_entry(source, reader.as_fd()).unwrap(), 0);
             let entry = open_log().read_entries(HEADER_BYTES).unwrap();
             assert_eq!(entry.data, [b"onetwo", suffix, b"three"].concat());
         }
