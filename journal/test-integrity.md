@@ -125,7 +125,7 @@ Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fb
 | 8178c414 | `retries_of_a_resume_cycle_through_the_hosts_that_can_save` requires again that retries reach a `disk_full` host; its loop body is a function | As strict as before 0d4decd0, and it keeps that commit's two rows; judged by reading, by a model that wrote none of it. The function has the same steps. A new test requires that healthy hosts take the first three placements. |
 | 8178c414 | In two rows of `retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore` the healthy host reports another damaged read first | As strict on placement; judged by reading, by a model that wrote none of it. No row or assertion is gone, the same request must complete on the retry host, and a new test covers its first placement. **These rows now require [an open bug](bugs/rollback-retry-ignores-damaged-read.md):** the rollback must complete after a damaged read that no verdict has refuted. |
 | ec32c187 | `store_unreported_snapshot` blocks a host's reports only at a PUT below `/sessions/` | As strict; judged by reading, by a model that wrote none of it. It still requires `snapshot.json` and the state `evicting`, with the same timeouts. With it, `disk/full_disk_erases_stored_snapshot_record` fails on cf048861 and passes on 6bef542a. |
-| 0caf642d | `roll_fleet` passes `--only` if an agent is stopped; `e2b/javascript_reports_not_found_behind_nginx` uses the manual's settings | The assertions are the same, but the triggers are gone; judged by reading, by a model that wrote none of it. Both cases now test a corrected procedure, and the programs behave as before. **`roll_fleet` is less strict:** it also omits an agent that has exited unexpectedly, for which the roll failed. The caller should name the lost host. |
+| 0caf642d | `roll_fleet` passes `--only` if an agent is stopped; `e2b/javascript_reports_not_found_behind_nginx` uses the manual's settings | The assertions are the same, but the triggers are gone; judged by reading, by a model that wrote none of it. Both cases now test a corrected procedure, and the programs behave as before. **`roll_fleet` is less strict:** it also omits an agent that has exited unexpectedly, for which the roll failed. The caller now names the lost host, as that model proposed. |
 | 26301545, 37583fe5, d2495180, 3d4ba473, d6273fba to 2725086d | New tests and required cases | No existing check changed; judged by reading, by a model that wrote none of it |
 | All others | New tests and variants, or no test | No existing check changed |
 

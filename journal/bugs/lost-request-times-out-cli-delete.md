@@ -8,6 +8,6 @@ with 3 after 30 s and 31 attempts, although the session was deleted. cf048861 ex
 **Cause.** With `Latency::Store` the first attempt stays open for the whole call. `HedgedCall::admit_attempt` replaces the only other
 one after each `repeat_delay` of 1 s.
 
-**Open.** Untried: use `attempt_timeout` as the `repeat_delay` of `Latency::Store`.
+**Fix.** A delete is repeated after each `attempt_timeout`, and five more attempts stay open. The longer delay alone would still cancel the repeats of a delete that takes over 5 s. The cost: with one URL, a lost request is repeated after 5 s instead of 1 s.
 
 **Test.** The case `operator/lost_request_times_out_cli_delete`.

@@ -29,10 +29,9 @@ def replace_nodes(cluster, nodes, downtime_seconds=0):
             check_that(node.wait_until_ready(60), f"step 3: {node.name} is ready with {cluster_module.BINARY.name}")
 
 
-def roll_fleet(cluster, timeout=180):
+def roll_fleet(cluster, timeout=180, lost_host=None):
     """Perform step 4."""
-    names = [name for name, host in cluster.hosts.items() if host.is_running()]
-    flags = ["--only", ",".join(names)] if len(names) < len(cluster.hosts) else []
+    flags = ["--only", ",".join(name for name in cluster.hosts if name != lost_host)] if lost_host else []
     process = spawn_cli(cluster, "roll.log", "fleet", "roll", "--no-restart", *flags, command=["true"])
     exit_code = process.wait(timeout)
     return check_that(exit_code == 0, "step 4: the roll exits with 0", process.read_log()[-400:] if exit_code else "")

@@ -29,7 +29,7 @@ def check_roll():
         cluster.create_session(f"s{index}", b"data")
     stage_binary(cluster)
     replace_nodes(cluster, [node for node in cluster.nodes[1:] if node.is_running()])
-    roll_fleet(cluster)
+    roll_fleet(cluster, lost_host=None if IS_CONTROL else "host-1")
     vm_count = sum(cluster.get_host(name)["vm_count"] for name in cluster.hosts)
     check_equal(vm_count, 0, "the number of adopted VMs after step 4")
     return f"{vm_count} of 4 adopted VMs are left"

@@ -20,6 +20,8 @@ use crate::{Cause, Client, ClientConfig, ClientError, Outcome};
 
 /// Multiplies `attempt_timeout` for requests that wait for a snapshot transfer.
 const TRANSFER_ATTEMPT_FACTOR: u32 = 6;
+/// The number of repeats of a [`Latency::Store`] call within the default timeout.
+const MAX_OPEN_STORE_REPEATS: usize = 5;
 
 /// How long the server may legitimately take to answer.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,14 +46,20 @@ impl HedgePolicies {
         Self(latencies.map(|latency| {
             let defaults = HedgeConfig::default();
             let replaces_attempts = latency != Latency::Transfer;
-            HedgePolicy::new(HedgeConfig {
+            let mut hedge_config = HedgeConfig {
                 min_delay: config.max_hedge_delay / 4,
                 max_delay: config.max_hedge_delay,
                 max_open_attempts: coordinator_count.max(if replaces_attempts { 2 } else { 1 }),
                 replaces_attempts,
                 repeat_delay: defaults.repeat_delay.max(config.max_hedge_delay),
                 ..defaults
-            })
+            };
+            if latency == Latency::Store {
+                // Its attempts do not time out, so a lost one must not make the repeats cancel each other.
+                hedge_config.repeat_delay = hedge_config.repeat_delay.max(config.attempt_timeout);
+                hedge_config.max_open_attempts += MAX_OPEN_STORE_REPEATS;
+            }
+            HedgePolicy::new(hedge_config)
         }))
     }
 }
