@@ -3,9 +3,9 @@
 
 Steps: take a backup with RELEASED_PROGRAM, and upgrade. While the cluster is stopped, restore the backup on other data
 directories into an empty bucket with --accept-empty-store. Move the original cluster into that bucket and then into a
-third, and save "new". Restore the backup with the second bucket and the flag.
+third, and save "new". Delete the record of that move, and restore the backup with the second bucket and the flag.
 Expected: no read lacks the saved write (P1), because this binding does not need the flag (operations.md).
---control omits the trial restore.
+--control omits the trial restore. --recorded-move keeps the record, and passes.
 """
 
 import os
@@ -19,7 +19,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, SHORT_LEASE_FLAGS, Cluster, check_that, run_case, wait_until
 from harness.data_support import IS_CONTROL
 from harness.former_bucket_support import read_after_recovery
-from harness.move_support import get_recovery_error, move_bucket, start_empty_store, stop_nodes
+from harness.move_support import delete_move_records, get_recovery_error, move_bucket, start_empty_store, stop_nodes
 from harness.operator_support import install_binary
 from harness.recovery_support import HostSupervisor, start_restore, write_backup
 from harness.runner import BINARY
@@ -61,6 +61,8 @@ def check_restore():
     stop_nodes(cluster.nodes[1:], signal.SIGKILL)
     for node in cluster.nodes[1:]:
         node.set_flag("--s3-endpoint", cluster.store.url)
+    if "--recorded-move" not in sys.argv:
+        delete_move_records(cluster)
     cluster.coordinators[2].arguments.append("--accept-empty-store")
     HostSupervisor(cluster)
     start_restore(cluster, backup_path)
