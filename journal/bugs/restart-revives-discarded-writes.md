@@ -13,7 +13,7 @@ and no earlier VM is adopted. For a backup that precedes the rollback, the repli
 `hints/records/SESSION`.
 
 **Cost.** One GET and one PUT in a resume with `allow_rollback` of a session that has had a rollback. Such a session also allocates
-its extension fields. If that PUT never succeeds, a backup from before the rollback can still bring the capture back
+its extension fields. The case in which that PUT never succeeds has its own fix
 (`restore-revives-discarded-writes-without-hint.md`).
 
 **Rejected.** Collecting the capture at the rollback: a delayed DELETE can remove what a later recovery has chosen

@@ -7,6 +7,7 @@ saved. Restart all three replicas with their disks intact, and accept the second
 Expected: the session reads "saved", from the snapshot that GET names.
 With --control the replicas restart one at a time. With --restore a backup is taken and restored instead.
 With --no-hint a backup from before the first rollback is restored, and the store completes no PUT between the two.
+If neither that rollback nor a read is answered meanwhile, the hosts' PUTs succeed again, but no replica's.
 With --disconnect such a backup is restored, and the first rollback's caller disconnects while host-2 is paused.
 """
 
@@ -17,6 +18,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import SHORT_LEASE_FLAGS, Cluster, check_equal, run_case, send_signal, wait_until
+from harness.network import Proxy
 from harness.recovery_support import HostSupervisor, restore_backup, write_backup
 
 SAVED, DROPPED = b"saved..", b"dropped"
@@ -40,8 +42,27 @@ def abandon_rollback(cluster, host):
     time.sleep(1)
 
 
+def refuse_put(chunk):
+    if chunk.startswith(b"PUT"):
+        raise ConnectionResetError
+
+
+def accept_rollback_without_puts(cluster, replica_store_proxy):
+    replica_store_proxy.request_observer = refuse_put
+    cluster.set_store_profile(put_latency="60s")
+    if cluster.accept_rollback("s1").status == 200 or cluster.read_disk("s1", 1, timeout=5).status == 200:
+        return
+    cluster.set_store_profile()
+    cluster.resume_session("s1")
+
+
 def check_second_rollback():
     cluster = Cluster(2, SHORT_LEASE_FLAGS, proxy_nodes=True)
+    if "--no-hint" in sys.argv:
+        replica_store_proxy = Proxy(cluster.store.port)
+        for node in cluster.coordinators:
+            node.set_flag("--s3-endpoint", replica_store_proxy.url)
+            restart_replicas([node])
     first_host, second_host = cluster.hosts.values()
     first_host.stop_process()
     first_host.start_process("--checkpoint-idle-delay", "1s")
@@ -59,8 +80,8 @@ def check_second_rollback():
     assert cluster.wait_for_state("s1", ["idle"], 30), "s1 is not idle after host_lost_timeout"
     if "--no-hint" in sys.argv:
         backup_path = write_backup(cluster)
-        cluster.set_store_profile(put_latency="60s")
-    if "--disconnect" in sys.argv:
+        accept_rollback_without_puts(cluster, replica_store_proxy)
+    elif "--disconnect" in sys.argv:
         backup_path = write_backup(cluster)
         abandon_rollback(cluster, second_host)
     else:
@@ -80,6 +101,8 @@ def check_second_rollback():
         for node in cluster.coordinators:
             node.stop_process()
         cluster.set_store_profile()
+        if "--no-hint" in sys.argv:
+            replica_store_proxy.request_observer = None
         restore_backup(cluster, backup_path, [first_host.name])
     else:
         restart_replicas(cluster.coordinators)

@@ -9,6 +9,7 @@ Expected: "new", which was saved (P1; operations.md: "The snapshots and VMs that
 With --control the first rollback is accepted after the upload, so that it starts a new VM.
 With --no-hint each PUT of the session's record hint fails.
 With --no-checkpoint "new" stays in the surviving VM, and only the upload from before the rollback is saved.
+With --unsaved host-1 crashes before the accepted VM is written to or saved, and the session must read "old".
 """
 
 import sys
@@ -26,6 +27,20 @@ from harness.recovery_support import HostSupervisor, restore_backup, write_backu
 def refuse_record_hint(chunk):
     if chunk.startswith(b"PUT") and b"/hints/records/" in chunk[:300]:
         raise ConnectionResetError
+
+
+def check_unsaved_vm(cluster, supervisor, backup_path):
+    assert cluster.read_disk("s1", 3).body == b"old", "the first rollback kept the write"
+    supervisor.excluded = {"host-1", "host-2"}
+    cluster.hosts["host-1"].crash_host()
+    for node in cluster.coordinators:
+        node.stop_process()
+    supervisor.excluded = {"host-1"}
+    restore_backup(cluster, backup_path, ["host-1"])
+    assert wait_until(lambda: cluster.accept_rollback("s1").status == 200, 20), "the second rollback failed"
+    content = cluster.read_disk("s1", 3).body
+    check_equal(content, b"old", "the disk after the second rollback")
+    return f"read {content}"
 
 
 def check_restores():
@@ -74,6 +89,8 @@ def check_restores():
     assert cluster.wait_for_state("s1", [expected_state], 20), cluster.get_session("s1")
     response = cluster.accept_rollback("s1")
     assert response.status == 200, f"the first rollback: {response}"
+    if "--unsaved" in sys.argv:
+        return check_unsaved_vm(cluster, supervisor, backup_path)
     upload_allowed.set()
     cluster.write_disk(response.json, b"new")
     if "--no-checkpoint" in sys.argv:

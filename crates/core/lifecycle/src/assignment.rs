@@ -85,8 +85,10 @@ pub struct Assignment {
     /// The recorded number of guest reboots in this VM.
     pub vm_reboot_count: u64,
     /// Set if the latest rollback continued on this VM. A VM that it discarded can have a higher id, so
-    /// the store must have this hint before any later manifest.
+    /// the store must have this hint before any later manifest. Also set if `is_rollback_unconfirmed`.
     pub rollback_hint: Option<Box<RecordHint>>,
+    /// Whether the VM may run only once the store has `rollback_hint`.
+    pub is_rollback_unconfirmed: bool,
 }
 
 impl Assignment {

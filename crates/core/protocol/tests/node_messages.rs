@@ -42,6 +42,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         absent_in: None,
         vm_reboot_count: 0,
         rollback_hint: None,
+        is_rollback_unconfirmed: false,
         suspended_eviction: None,
         pending_checkpoint: Some(index),
         resume_index: index,

@@ -4,6 +4,8 @@
 //! is missing or unreadable changes nothing.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -23,11 +25,12 @@ const STARTS: &str = "starts";
 const SNAPSHOTS: &str = "snapshots";
 /// A session's [`RecordHint`].
 const RECORDS: &str = "records";
-/// The [`RecordHint`] that precedes the manifests of a VM on which a rollback has continued. With its own
+/// The [`RecordHint`] that precedes the first run and the manifests of a rollback's VM. With its own
 /// key, a host's PUT cannot replace a replica's later value.
 const ROLLBACKS: &str = "rollbacks";
 const MAX_CONCURRENT_READS: usize = 128;
 const MAX_READ_ATTEMPTS: usize = 4;
+const ROLLBACK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The VMs that one update of a host's assignments has started or activated.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +68,34 @@ impl SnapshotEngine {
         let stored = Operation::new(&self.shared).read_hint::<RecordHint>(&key).await?;
         stored.iter().for_each(|stored| hint.merge_hint(stored));
         if stored.as_ref() == Some(&hint) { Ok(()) } else { self.write_record_hint(&hint).await }
+    }
+
+    /// Returns once the cluster's store has the rollback of `hint`. It has no timeout. A replica's
+    /// [`Self::write_record_hint`] counts too, because this host may be unable to write.
+    pub async fn store_rollback_hint(&self, hint: &RecordHint) {
+        let key = self.shared.keys.format_hint_key(RECORDS, hint.session.as_str());
+        let write = async {
+            loop {
+                let operation = Operation::new(&self.shared);
+                let attempt = async {
+                    operation.wait_for_marker(&key).await?;
+                    operation.merge_rollback_hint(hint.clone()).await
+                };
+                let Err(error) = attempt.await else { return };
+                tracing::warn!(session = %hint.session, %error, "cannot store the rollback hint; retrying");
+                self.shared.runtime.sleep(ROLLBACK_RETRY_DELAY).await;
+            }
+        };
+        let poll = async {
+            loop {
+                self.shared.runtime.sleep(ROLLBACK_RETRY_DELAY).await;
+                let stored = Operation::new(&self.shared).read_hint::<RecordHint>(&key).await;
+                if stored.ok().flatten().is_some_and(|it| it.has_rollback_of(hint)) {
+                    return;
+                }
+            }
+        };
+        futures::future::select(pin!(write), pin!(poll)).await;
     }
 
     /// Returns every session's [`Self::write_record_hint`], merged with the

@@ -270,7 +270,9 @@ pub(super) async fn wait_for_binding(
 ) -> Result<(api::Session, Attempt), ApiError> {
     let failure = wait_for_session(node, id, (TRANSFER_TIMEOUT, "the restore"), |_, session| {
         let failure = session.start_failure().filter(|failure| failure.index > accepted.index);
-        (session.state() != SessionState::Resuming).then(|| Ok(failure.cloned()))
+        let is_pending = session.state() == SessionState::Resuming
+            || (session.state() == SessionState::Active && session.is_rollback_unconfirmed());
+        (!is_pending).then(|| Ok(failure.cloned()))
     });
     if let Some(failure) = failure.await? {
         let cause = format!("no host started the VM; {}", failure.message);

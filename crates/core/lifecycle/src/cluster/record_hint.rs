@@ -52,6 +52,11 @@ impl RecordHint {
         self.last_rollback.is_some_and(|it| it.has_discarded(capture))
     }
 
+    /// Returns whether it has the rollback of `other`, or a later one of the same session.
+    pub fn has_rollback_of(&self, other: &Self) -> bool {
+        self.first_epoch == other.first_epoch && self.last_rollback >= other.last_rollback
+    }
+
     /// Takes each part of `other` that is later, unless that is the hint of another session.
     pub fn merge_hint(&mut self, other: &Self) {
         if other.first_epoch != self.first_epoch {
@@ -91,10 +96,22 @@ impl Session {
         }
     }
 
-    /// Returns its hint if its latest rollback continued on the adopted VM `vm`.
+    /// Returns whether its latest rollback started its VM, which has not been reported as serving since.
+    /// That report shows that the store has the rollback.
+    pub fn is_rollback_unconfirmed(&self) -> bool {
+        let rollback = self.extension().version4.last_rollback.filter(|_| !self.is_unverified);
+        rollback.zip(self.activated.as_ref()).is_some_and(|(rollback, vm)| {
+            rollback.kept_vm.is_none()
+                && rollback.vm == vm.placement.vm
+                && vm.confirmed_epoch.0 < rollback.vm.0
+        })
+    }
+
+    /// Returns its hint if its latest rollback is unconfirmed, or continued on the adopted VM `vm`.
     pub(super) fn get_rollback_hint(&self, vm: VmId) -> Option<Box<RecordHint>> {
         let rollback = self.extension().version4.last_rollback?;
-        (rollback.kept_vm == Some(vm)).then(|| self.to_record_hint().into())
+        (rollback.kept_vm == Some(vm) || self.is_rollback_unconfirmed())
+            .then(|| self.to_record_hint().into())
     }
 
     /// Returns whether its latest rollback has discarded `capture`.

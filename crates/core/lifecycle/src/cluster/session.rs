@@ -411,6 +411,7 @@ impl Session {
                 absent_in: status.and_then(|status| status.absent_in),
                 vm_reboot_count: status.map_or(0, |status| status.reboot_count),
                 rollback_hint: activated.and_then(|_| self.get_rollback_hint(placement.vm)),
+                is_rollback_unconfirmed: activated.is_some() && self.is_rollback_unconfirmed(),
             };
             (&placement.host, assignment)
         })

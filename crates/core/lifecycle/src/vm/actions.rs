@@ -106,7 +106,8 @@ impl VmMachine {
         let period = host
             .lease
             .valid_period(host.now)
-            .filter(|_| self.get_leased_assignment(host).is_some() && !self.awaits_freeze);
+            .filter(|_| self.get_leased_assignment(host).is_some() && !self.awaits_freeze)
+            .filter(|_| self.get_unstored_rollback_hint().is_none());
         let expected_run_state = match (period, self.eviction) {
             (Some(_), Some(Eviction::Accepted { grace_deadline }))
                 if self.open_request_count > 0

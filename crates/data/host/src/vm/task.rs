@@ -8,8 +8,8 @@ use futures::future::{self, BoxFuture, Fuse, FusedFuture};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, select_biased};
 use sandplane_lifecycle::{
-    Action, DirtySizes, ExitReason, Incarnation, Instant, Observation, SnapshotId, SnapshotPurpose,
-    VmContents,
+    Action, DirtySizes, ExitReason, Incarnation, Instant, Observation, RecordHint, SnapshotId,
+    SnapshotPurpose, VmContents,
 };
 use sandplane_runtime::Backoff;
 use sandplane_snapshot::{VmStart, read_vm_origin};
@@ -62,6 +62,7 @@ pub(crate) async fn run_vm_task(host: Arc<Host>, slot: Arc<VmSlot>) {
     };
     let mut read_backs = ReadBackRunner::default();
     let mut storage_task = None;
+    let mut hint_task = None;
     while !task.slot.machine.lock().is_destroyed() {
         storage_task = storage_task.or_else(|| {
             let (host, slot, vm) =
@@ -75,6 +76,13 @@ pub(crate) async fn run_vm_task(host: Arc<Host>, slot: Arc<VmSlot>) {
         task.update_stored_snapshot(false);
         task.start_upload_check();
         read_backs.follow_machine(&task.host, &task.slot);
+        let hint = task.slot.machine.lock().get_unstored_rollback_hint().cloned();
+        if hint.as_ref() != hint_task.as_ref().map(|(hint, _)| hint) {
+            hint_task = hint.map(|hint| {
+                let write = store_rollback_hint(task.host.clone(), task.slot.clone(), hint.clone());
+                (hint, task.host.runtime.spawn(write))
+            });
+        }
         task.perform(action).await;
     }
     task.host.changed_vms.insert(&task.slot.key);
@@ -242,6 +250,12 @@ impl VmTask {
             keep_stored_snapshot(&self.host, &self.slot, snapshot);
         }
     }
+}
+
+async fn store_rollback_hint(host: Arc<Host>, slot: Arc<VmSlot>, hint: RecordHint) {
+    host.engine.store_rollback_hint(&hint).await;
+    slot.observe(Observation::RollbackHintStored(hint.into()), host.runtime.now());
+    slot.task_signal.notify_one();
 }
 
 /// Yields the reboots and the exit of `vm`. The stream never ends.

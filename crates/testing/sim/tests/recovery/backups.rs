@@ -306,6 +306,8 @@ fn checkpoint_of_an_accepted_older_vm_survives_a_restore_without_the_record_hint
             }
             cluster.kill_node(Node::Host(2));
 
+            // The first VM is adopted only if the store loses both hints of the first rollback.
+            store.remove_object(&script.find_key(|key| key.contains("/hints/rollbacks/")));
             store.set_writes_denied(cluster.get_machine(Node::Host(1)), true);
             restore_without_record_hint(script, &backup, 1).await;
             script.wait_for_session_state(SessionState::Evicting).await;

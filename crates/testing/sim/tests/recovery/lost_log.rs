@@ -666,6 +666,44 @@ fn capture_that_a_rollback_has_discarded_never_returns() {
 }
 
 #[test]
+fn rollback_is_not_served_until_the_store_has_its_hint() {
+    let read_value = async |script: &Script| {
+        let (cluster, store) = (&script.cluster, script.cluster.store());
+        script.create_idle_session(1).await;
+        script.resume_on_host(1).await.unwrap();
+        script.write_value(2).await;
+        let vms = cluster.get_vms(1);
+        vms.get_vms().iter().for_each(|vm| vms.crash_vm(vm.key()));
+        script
+            .wait_for_state(|it| it.get_session(&script.id).unwrap().is_rollback_required())
+            .await;
+
+        store.set_puts_failing(Some(0));
+        let (runtime, timeout) = (cluster.client_runtime(), Duration::from_secs(10));
+        runtime.timeout(timeout, script.accept_rollback()).await.unwrap_err();
+        runtime.timeout(timeout, script.read_value()).await.unwrap_err();
+
+        for replica in cluster.list_replicas() {
+            store.set_writes_denied(cluster.get_machine(replica), true);
+        }
+        store.set_puts_failing(None);
+        assert_eq!(runtime.timeout(timeout, script.read_value()).await.unwrap(), 1);
+        store.remove_object(&script.find_key(|key| key.contains("/hints/rollbacks/")));
+
+        // An ordinary resume needs neither the hint nor a PUT.
+        script.evict_session().await;
+        store.set_puts_failing(Some(0));
+        let value = runtime.timeout(timeout, script.read_value()).await.unwrap();
+        store.set_puts_failing(None);
+        for replica in cluster.list_replicas() {
+            store.set_writes_denied(cluster.get_machine(replica), false);
+        }
+        value
+    };
+    assert_result(None, read_value, 1);
+}
+
+#[test]
 fn replay_of_an_earlier_log_keeps_the_later_record_hint() {
     let get_recovered_timeout = async |script: &Script| {
         script.create_idle_session(1).await;

@@ -61,6 +61,7 @@ fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
         absent_in: None,
         vm_reboot_count: 0,
         rollback_hint: None,
+        is_rollback_unconfirmed: false,
         suspended_eviction: None,
         pending_checkpoint: None,
         resume_index: Default::default(),
