@@ -355,7 +355,7 @@ impl VmMachine {
         let eviction_epoch = self.get_eviction_epoch();
         self.assignment = Some(assignment);
         if self.get_eviction_epoch() != eviction_epoch {
-            self.ended_read_backs = EndedReadBacks::default();
+            self.reset_read_backs();
             if let Some(upload) = &mut self.upload {
                 upload.is_from_earlier_eviction_epoch =
                     !is_bug_planted("r2_capture_stays_final_after_run");

@@ -29,6 +29,8 @@ pub struct ReadBackPlan {
 /// The snapshots whose read-back has ended in the present eviction.
 #[derive(Debug, Default)]
 pub(super) struct EndedReadBacks {
+    /// See [`VmMachine::get_read_back_generation`].
+    generation: u64,
     parents: Vec<SnapshotRef>,
     final_snapshot: Option<SnapshotRef>,
     /// The first one. See [`ReadBackPlan::interrupted_upload`].
@@ -40,6 +42,17 @@ impl VmMachine {
     /// this changes.
     pub fn get_eviction_epoch(&self) -> Option<Epoch> {
         self.assignment()?.get_eviction_epoch()
+    }
+
+    /// Returns how often the eviction epoch has changed. That epoch does not identify a set of
+    /// read-backs: a deferred drain's epoch is absent during `Hold`, and is the same afterwards.
+    pub fn get_read_back_generation(&self) -> u64 {
+        self.ended_read_backs.generation
+    }
+
+    pub(super) fn reset_read_backs(&mut self) {
+        let generation = self.ended_read_backs.generation + 1;
+        self.ended_read_backs = EndedReadBacks { generation, ..EndedReadBacks::default() };
     }
 
     /// Returns whether the VM's background load must pause. A rewrite makes its own load, and an

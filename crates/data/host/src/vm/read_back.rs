@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sandplane_lifecycle::{Epoch, Observation, ReadBackPlan, SnapshotRef, UploadPriority};
+use sandplane_lifecycle::{Observation, ReadBackPlan, SnapshotRef, UploadPriority};
 use sandplane_runtime::Task;
 use sandplane_snapshot::ReadBackProgress;
 use sandplane_testpoint::record_coverage;
@@ -17,7 +17,7 @@ const MISSING_PAGES_TIMEOUT: Duration = Duration::from_secs(2);
 /// The read-backs of one VM's present eviction.
 #[derive(Default)]
 pub(crate) struct ReadBackRunner {
-    eviction_epoch: Option<Epoch>,
+    generation: u64,
     progress: Arc<ReadBackProgress>,
     running: Option<(ReadBackPlan, Task<()>)>,
     /// The newest successor of the snapshot that is being read, and the task that narrows the read.
@@ -28,14 +28,14 @@ impl ReadBackRunner {
     /// Starts the machine's read-back unless it is running, and stops any other.
     pub(crate) fn follow_machine(&mut self, host: &Arc<Host>, slot: &Arc<VmSlot>) {
         let machine = slot.machine.lock();
-        let eviction_epoch = machine.get_eviction_epoch();
-        let started = self.running.as_ref().filter(|_| self.eviction_epoch == eviction_epoch);
+        let generation = machine.get_read_back_generation();
+        let started = self.running.as_ref().filter(|_| self.generation == generation);
         let plan = machine.select_read_back_plan(started.map(|(plan, _)| plan));
         let priority = machine.get_upload_priority();
         let newest = machine.get_newest_snapshot();
         drop(machine);
-        if self.eviction_epoch != eviction_epoch {
-            *self = Self { eviction_epoch, ..Self::default() };
+        if self.generation != generation {
+            *self = Self { generation, ..Self::default() };
         }
         if priority == UploadPriority::Urgent {
             self.progress.promote();

@@ -8,6 +8,7 @@ use sandplane_protocol::api::{CreateSession, Template};
 use sandplane_protocol::guest::{ByteRange, Device};
 use sandplane_runtime_sim::MessageAction;
 use sandplane_runtime_sim::ObjectDamage;
+use sandplane_sim::host_messages::decode_host_message;
 use sandplane_snapshot::UploadRequest;
 use sandplane_vm::Geometry;
 use sandplane_vm_sim::SimVm;
@@ -129,6 +130,63 @@ fn eviction_rewrites_a_pack_that_was_damaged_after_its_checkpoint_and_that_nothi
     run_script(&create_config(), &[], async |script| {
         damage_saved_pack(script).await;
         script.start_eviction().await;
+        script.check_saved_contents().await;
+    });
+}
+
+fn drop_progress_reports(script: &Script) {
+    drop(script.filter_reports(|event| {
+        matches!(event, VmEvent::SnapshotStored(_) | VmEvent::DrainReady | VmEvent::Located)
+            .then_some(MessageAction::Drop)
+    }));
+}
+
+/// Drains the first host, defers the drain with a resume, pauses the VM, and lets the lease expire.
+async fn expire_lease_during_deferred_drain(script: &Script) {
+    let (cluster, client) = (&script.cluster, &script.client);
+    drop_progress_reports(script);
+    let host = client.get_host(&cluster.get_host_id(1)).await.unwrap();
+    client.drain_host(&host.id, host.generation).await.unwrap();
+    script.wait_for_state(SessionState::Evicting).await;
+    script.sleep(Duration::from_secs(1)).await;
+    script.resume_session(None).await;
+    script.sleep(Duration::from_secs(1)).await;
+    cluster.allow_lease_expiry();
+    cluster.set_paused(FIRST_HOST, false, true);
+    let network = cluster.world().network();
+    network.set_filter(|message| decode_host_message(message).map(|_| MessageAction::Drop));
+    script.wait_for_state(SessionState::Unreachable).await;
+}
+
+/// Renews the lease while the VM is paused, so that `Hold` and `Serve` arrive during one `freeze`.
+async fn renew_lease_during_blocked_freeze(script: &Script) {
+    drop_progress_reports(script);
+    script.sleep(Duration::from_secs(3)).await;
+    script.clear_filter();
+    script.wait_for_state(SessionState::Active).await;
+    script.sleep(Duration::from_millis(500)).await;
+    script.cluster.set_paused(FIRST_HOST, false, false);
+}
+
+#[test]
+fn deferred_drain_rewrites_a_pack_that_was_damaged_while_the_lease_was_expired() {
+    run_script(&create_config(), &["ReadBackEnded", "intent=Hold"], async |script| {
+        script.save_checkpoint().await;
+        expire_lease_during_deferred_drain(script).await;
+        damage_first_pack(script);
+        renew_lease_during_blocked_freeze(script).await;
+        script.check_saved_contents().await;
+    });
+}
+
+#[test]
+fn deferred_drain_ends_after_a_read_back_that_ended_while_the_lease_was_expired() {
+    run_script(&create_config(), &["intent=Hold", "ReadBackEnded"], async |script| {
+        script.save_checkpoint().await;
+        script.set_store_blocked(FIRST_HOST, true);
+        expire_lease_during_deferred_drain(script).await;
+        script.set_store_blocked(FIRST_HOST, false);
+        renew_lease_during_blocked_freeze(script).await;
         script.check_saved_contents().await;
     });
 }
