@@ -75,6 +75,30 @@ fn a_vm_reads_its_template_from_the_store_once_the_cache_evicts_it() {
     });
 }
 
+/// Known issue: the interval between bulk reads decays with time, and not with successful reads.
+#[test]
+#[should_panic(expected = "the eviction exceeds the settling bound")]
+fn eviction_ends_within_the_settling_bound_after_store_throttling() {
+    const MEMORY_BYTES: u64 = 1024 * 4096;
+    let mut config = create_config();
+    (config.host_count, config.timeouts.idle_timeout) = (1, Duration::from_secs(300));
+    (config.engine.frame_bytes, config.engine.pack_bytes) = (4096, 4096);
+    run_script(&config, &[], async |script| {
+        let (client, store_model) = (&script.client, script.cluster.store().model());
+        let (id, _) = create_lazy_session(script, MEMORY_BYTES).await;
+        client.open_guest(&id).read(Device::Memory, 0, MEMORY_BYTES).await.unwrap();
+        let mut throttled_profile = config.store.profile.clone();
+        throttled_profile.prefix_get_rate = Some(1);
+        store_model.set_profile(throttled_profile).unwrap();
+        client.evict_session(&id, client.get_session(&id).await.unwrap().epoch).await.unwrap();
+        script.sleep(Duration::from_secs(8)).await;
+        store_model.set_profile(config.store.profile.clone()).unwrap();
+        script.sleep(config.timeouts.compute_settling_bound(Duration::from_secs(1), false)).await;
+        let state = client.get_session(&id).await.unwrap().state;
+        assert_eq!(state, SessionState::Idle, "the eviction exceeds the settling bound");
+    });
+}
+
 /// The first agent finds the damage and cannot report it. The second must find it again.
 #[test]
 fn damage_that_a_restarted_agent_has_forgotten_is_rewritten() {
