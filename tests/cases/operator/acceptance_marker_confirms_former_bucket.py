@@ -18,7 +18,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, SHORT_LEASE_FLAGS, Cluster, check_that, run_case
 from harness.former_bucket_support import read_after_recovery
-from harness.move_support import get_recovery_error, move_bucket, restart_store, stop_nodes
+from harness.move_support import delete_move_records, get_recovery_error, move_bucket, restart_store, stop_nodes
 from harness.operator_support import install_binary
 from harness.recovery_support import HostSupervisor, restore_backup, start_restore, write_backup
 from harness.runner import BINARY
@@ -43,6 +43,7 @@ def check_restore():
 
     supervisor.excluded.update(cluster.hosts)
     move_bucket(cluster, () if "--complete-move" in sys.argv else ("host-2", "host-3"))
+    delete_move_records(cluster)
     supervisor.excluded.clear()
     cluster.write_disk(cluster.resume_session("work", host="host-1"), b"new", MIB)
     cluster.evict_session("work")

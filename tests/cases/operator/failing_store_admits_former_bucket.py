@@ -13,12 +13,13 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, check_equal, check_that, run_case
-from harness.move_support import prepare_former_bucket_restore, restart_replicas, set_profile
+from harness.move_support import delete_move_records, prepare_former_bucket_restore, restart_replicas, set_profile
 from harness.recovery_support import HostSupervisor, start_restore, wait_for_recovery
 
 
 def check_restore():
     cluster, store, backup_path = prepare_former_bucket_restore()
+    delete_move_records(cluster)
     HostSupervisor(cluster)
     if "--control" not in sys.argv:
         set_profile(cluster, store, error_probability=1.0)

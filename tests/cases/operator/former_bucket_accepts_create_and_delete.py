@@ -14,12 +14,13 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import check_equal, check_that, run_case, wait_until
-from harness.move_support import prepare_former_bucket_restore
+from harness.move_support import delete_move_records, prepare_former_bucket_restore
 from harness.recovery_support import HostSupervisor, restore_backup
 
 
 def check_requests():
     cluster, store, backup_path = prepare_former_bucket_restore()
+    delete_move_records(cluster)
     cluster.hosts["host-1"].stop_process(signal.SIGTERM)
     for node in cluster.coordinators if "--control" in sys.argv else ():
         node.set_flag("--s3-endpoint", store.url)

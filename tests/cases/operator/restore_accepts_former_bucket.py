@@ -14,7 +14,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, SHORT_LEASE_FLAGS, Cluster, check_equal, run_case
-from harness.move_support import move_bucket
+from harness.move_support import delete_move_records, move_bucket
 from harness.recovery_support import HostSupervisor, start_restore, wait_for_recovery, write_backup
 
 
@@ -24,6 +24,7 @@ def check_restore():
     time.sleep(2)
     backup_path = write_backup(cluster)
     store = move_bucket(cluster)
+    delete_move_records(cluster)
     cluster.write_disk(cluster.resume_session("work"), b"new", MIB)
     cluster.evict_session("work")
     time.sleep(5)

@@ -16,7 +16,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, SHORT_LEASE_FLAGS, Cluster, check_that, run_case
 from harness.former_bucket_support import read_after_recovery
-from harness.move_support import get_recovery_error, move_bucket, stop_nodes
+from harness.move_support import delete_move_records, get_recovery_error, move_bucket, stop_nodes
 from harness.operator_support import install_binary
 from harness.recovery_support import HostSupervisor, start_restore, write_backup
 from harness.runner import BINARY
@@ -38,6 +38,7 @@ def check_restore():
     if "--current-backup" in sys.argv:
         backup_path = write_backup(cluster, "later.bin")
     store = move_bucket(cluster, ("host-2", "host-3"))
+    delete_move_records(cluster)
     cluster.write_disk(cluster.resume_session("work", host="host-1"), b"new", MIB)
     cluster.evict_session("work")
     time.sleep(2)
