@@ -85,7 +85,8 @@ These are the listed commits and all from f29e379 to d696891. Other changes betw
 
 These are 2515e64 again, and all commits from d696891 to af0627a.
 Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fbb071d, 4b927dc, 65a1daa, 553c5725, 4cf9ad4f, 850ed90c, fa1c0af6,
-8adc92e, 25a51a7, 5bf075b, 668f3930, 8a62ccdd, those after bfd9cb08 up to c97bc77b, 270b1e8a, e2117a1a, 0d4decd0, f8aca5b2, 47f870a2 and bfc8c130 were read.
+8adc92e, 25a51a7, 5bf075b, 668f3930, 8a62ccdd, those after bfd9cb08 up to c97bc77b, 270b1e8a, e2117a1a, 0d4decd0, f8aca5b2, 47f870a2, bfc8c130,
+590dab2e, 42f7dba6, ecb75daf, 06e9d57c, ba4a3907, 5bb5dcdd, 623d9606 and bc40b072 were read.
 
 | Commit | Change | Verdict |
 |---|---|---|
@@ -127,6 +128,12 @@ Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fb
 | ec32c187 | `store_unreported_snapshot` blocks a host's reports only at a PUT below `/sessions/` | As strict; judged by reading, by a model that wrote none of it. It still requires `snapshot.json` and the state `evicting`, with the same timeouts. With it, `disk/full_disk_erases_stored_snapshot_record` fails on cf048861 and passes on 6bef542a. |
 | 0caf642d | `roll_fleet` passes `--only` if an agent is stopped; `e2b/javascript_reports_not_found_behind_nginx` uses the manual's settings | The assertions are the same, but the triggers are gone; judged by reading, by a model that wrote none of it. Both cases now test a corrected procedure, and the programs behave as before. **`roll_fleet` is less strict:** it also omits an agent that has exited unexpectedly, for which the roll failed. The caller now names the lost host, as that model proposed. |
 | 26301545, 37583fe5, d2495180, 3d4ba473, d6273fba to 2725086d | New tests and required cases | No existing check changed; judged by reading, by a model that wrote none of it |
+| 590dab2e | `disk/failed_writeback_ends_eager_guest_on_volatile_overlayfs` is required, and passes if the host refuses the guest and logs why | Looser, as the new behavior requires; judged by a model that wrote none of it. The case no longer reaches its device fault, but a guest that starts there must pass the former checks. The other variants are unchanged, and a new expected failure shows the remaining bug. CI does not require `disk/eager_restore_is_refused_on_volatile_overlayfs`, which checks that the session survives the refusal; it and its control pass on d8eb9020. |
+| 42f7dba6, ecb75daf | Two new simulator tests; `records_moves` is off by default | No existing check changed; judged by reading, by a model that wrote none of it. The default keeps a move record from hiding a bug in the hosts' checks. It also leaves one simulator test with records, which omits [a return to the former bucket](bugs/abandoned-move-blocks-restore.md). |
+| 06e9d57c | Three cases delete the move record, and two stop the former store during the move; two expected failures end, and one is new | As strict; judged by a model that wrote none of it. The assertions are the same, and the changes keep each trigger. **Five unchanged cases had become less strict,** by reading, because the record alone refuses their restore: `restore_accepts_former_bucket`, `former_bucket_accepts_create_and_delete`, `failing_store_admits_former_bucket`, `acceptance_marker_confirms_former_bucket` and `used_acceptance_confirms_former_bucket`. They now delete it too, and pass on d8eb9020. |
+| ba4a3907, bc40b072 | `operator/zeroed_log_position_confirms_former_bucket` is required; it and `operator/trial_acceptance_confirms_former_bucket` delete the move record | As strict; judged by a model that wrote none of it. The record would hide both bugs. The first case fails on 6bef542a and passes on d8eb9020. Neither commit tests an interrupted first write of `log-position`. |
+| 5bb5dcdd | Two tests of the late search replace an `assert_no_effect` with checks of the saved snapshot and the VM's intent; one has three more rows | As strict; judged by a model that wrote none of it. The command must now note the capture, and the new assertions still forbid that it records the capture or retires the VM. The new case fails on 6bef542a and passes on d8eb9020. |
+| 623d9606 | `search_of_an_unconfirmed_store_supersedes_no_vm` expects the newer VM's adoption before the confirmation, and drops its `AwaitingVm` refusal | As strict; judged by a model that wrote none of it. The dropped assertions required the bug. No VM may be retired before the confirmation, and the same three must be afterwards, now also after the state is encoded and decoded. The new case fails on 6bef542a and passes on d8eb9020. |
 | All others | New tests and variants, or no test | No existing check changed |
 
 ### Runs of this review
