@@ -1,0 +1,13 @@
+# Resumes that wait for a rollback's hint exhaust the permits of all resumes (open)
+
+Found by a model that wrote none of the code, testing d8eb9020. It is a regression of that commit: 6bef542a passes.
+
+**How it shows.** With `--max-requests 16` and a store that completes no PUT, 30 resumes of one session wait for its rollback. Resumes
+of other sessions, `active` or `idle`, then get 429 from that replica. With the default limit it takes 12,288 waiting requests.
+
+**Cause.** `predict_wait` in `api/resume.rs` expects no wait for an `active` session, so these resumes reserve no slot before their
+commit. Once the waiters' table is full, each keeps its permit for up to 10 minutes.
+
+**Open.** Untried: return `Priority::Restore` from `predict_wait` if the session's rollback is unconfirmed.
+
+**Test.** The case `load/unconfirmed_rollback_exhausts_resume_permits` is an expected failure.
