@@ -127,6 +127,10 @@ Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fb
 | 8178c414 | In two rows of `retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore` the healthy host reports another damaged read first | As strict on placement; judged by reading, by a model that wrote none of it. No row or assertion is gone, the same request must complete on the retry host, and a new test covers its first placement. **These rows now require [an open bug](bugs/rollback-retry-ignores-damaged-read.md):** the rollback must complete after a damaged read that no verdict has refuted. |
 | ec32c187 | `store_unreported_snapshot` blocks a host's reports only at a PUT below `/sessions/` | As strict; judged by reading, by a model that wrote none of it. It still requires `snapshot.json` and the state `evicting`, with the same timeouts. With it, `disk/full_disk_erases_stored_snapshot_record` fails on cf048861 and passes on 6bef542a. |
 | 0caf642d | `roll_fleet` passes `--only` if an agent is stopped; `e2b/javascript_reports_not_found_behind_nginx` uses the manual's settings | The assertions are the same, but the triggers are gone; judged by reading, by a model that wrote none of it. Both cases now test a corrected procedure, and the programs behave as before. **`roll_fleet` is less strict:** it also omits an agent that has exited unexpectedly, for which the roll failed. The caller now names the lost host, as that model proposed. |
+| b1e0d710 | `output_that_a_killed_agent_had_read_is_kept` waits for the end of its pipe with a blocking read | As strict; judged by reading, by a model that wrote none of it. Both lengths and the entry's data are still required. The added read must return no byte, so it cannot hide unread output. |
+| d8eb9020 | With `--no-hint`, `core/restart_revives_discarded_writes` lets the hosts write if neither the rollback nor a read is answered | As strict on the data; judged by a model that wrote none of it. The final check is the same, and no replica can store its hint. It fails on 6bef542a and passes on d8eb9020. **It no longer requires an answer to a rollback while no PUT completes**, which is that fix's recorded cost. |
+| d8eb9020 | `checkpoint_of_an_accepted_older_vm_survives_a_restore_without_the_record_hint` also removes the host's hint of its first rollback | As strict; judged by reading, by a model that wrote none of it. That object did not exist before, so the restore sees the same store. The hint of the second rollback, which the test is about, stays, and so does every assertion. |
+| d8eb9020 | A new field in two fixtures and in the synthetic host; `--unsaved` in `recovery/second_restore_prefers_abandoned_vm` | No existing check changed; judged by reading, by a model that wrote none of it |
 | 26301545, 37583fe5, d2495180, 3d4ba473, d6273fba to 2725086d | New tests and required cases | No existing check changed; judged by reading, by a model that wrote none of it |
 | 590dab2e | `disk/failed_writeback_ends_eager_guest_on_volatile_overlayfs` is required, and passes if the host refuses the guest and logs why | Looser, as the new behavior requires; judged by a model that wrote none of it. The case no longer reaches its device fault, but a guest that starts there must pass the former checks. The other variants are unchanged, and a new expected failure shows the remaining bug. CI does not require `disk/eager_restore_is_refused_on_volatile_overlayfs`, which checks that the session survives the refusal; it and its control pass on d8eb9020. |
 | 42f7dba6, ecb75daf | Two new simulator tests; `records_moves` is off by default | No existing check changed; judged by reading, by a model that wrote none of it. The default keeps a move record from hiding a bug in the hosts' checks. It also leaves one simulator test with records, which omits [a return to the former bucket](bugs/abandoned-move-blocks-restore.md). |
