@@ -9,6 +9,6 @@ got 409, "the replicas have lost committed commands". Repeating the restore repa
 **Cause.** The second restore puts the floor ahead of the clock, and only the lost bucket records that. `reserve_counter_floor` then has
 only the clock.
 
-**Open.** Untried: take the floor from the hosts' incarnations too, as `repeated-refused-restore-reports-lost-log.md` proposes.
+**Fix.** That of `repeated-refused-restore-reports-lost-log.md`: a host with a higher incarnation raises the floor. The case fails on 6bef542a, and passed three times on d8eb9020.
 
-**Test.** The case `operator/empty_bucket_restore_lowers_counters`, an expected failure.
+**Test.** The case `operator/empty_bucket_restore_lowers_counters`, and that fix's test.

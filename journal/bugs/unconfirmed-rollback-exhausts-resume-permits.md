@@ -1,4 +1,4 @@
-# Resumes that wait for a rollback's hint exhaust the permits of all resumes (open)
+# Resumes that wait for a rollback's hint exhaust the permits of all resumes
 
 Found by a model that wrote none of the code, testing d8eb9020. It is a regression of that commit: 6bef542a passes.
 
@@ -8,6 +8,6 @@ of other sessions, `active` or `idle`, then get 429 from that replica. With the 
 **Cause.** `predict_wait` in `api/resume.rs` expects no wait for an `active` session, so these resumes reserve no slot before their
 commit. Once the waiters' table is full, each keeps its permit for up to 10 minutes.
 
-**Open.** Untried: return `Priority::Restore` from `predict_wait` if the session's rollback is unconfirmed.
+**Fix.** `predict_wait` counts an unconfirmed rollback as a restore.
 
-**Test.** The case `load/unconfirmed_rollback_exhausts_resume_permits` is an expected failure.
+**Test.** The case `load/unconfirmed_rollback_exhausts_resume_permits`.

@@ -64,7 +64,8 @@ pub(crate) async fn record_committed_move(
         }
         tracing::error!(
             address,
-            "the former bucket has no move record, so a restore may accept it; delete its markers"
+            "the former bucket has no move record, so a restore may accept it; unless it is the \
+             current bucket under an earlier address, delete its markers"
         );
     };
     join_all(former_addresses.into_iter().map(&write_with_retries)).await;

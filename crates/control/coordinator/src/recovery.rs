@@ -68,7 +68,8 @@ pub(crate) enum RecoveryError {
     TrustedIdUnknown { host: HostId },
     #[error(
         "the replicas' object store records that the cluster has moved to store {id}, whose marker it \
-         lacks; give each node the endpoint and bucket from after that move"
+         lacks; give each node the endpoint and bucket from after that move, or, if the cluster has \
+         given up that move and returned to this bucket, delete its object moves/{id}"
     )]
     StoreMoved { id: StoreId },
     #[error("the object store has not answered within {STORE_TIMEOUT:?}")]

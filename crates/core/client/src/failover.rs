@@ -58,6 +58,11 @@ impl HedgePolicies {
                 // Its attempts do not time out, so a lost one must not make the repeats cancel each other.
                 hedge_config.repeat_delay = hedge_config.repeat_delay.max(config.attempt_timeout);
                 hedge_config.max_open_attempts += MAX_OPEN_STORE_REPEATS;
+                // With one URL, every hedge is such a repeat.
+                if coordinator_count == 1 {
+                    hedge_config.min_delay = hedge_config.repeat_delay;
+                    hedge_config.max_delay = hedge_config.repeat_delay;
+                }
             }
             HedgePolicy::new(hedge_config)
         }))

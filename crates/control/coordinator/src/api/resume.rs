@@ -249,10 +249,12 @@ fn predict_wait(
     id: &SessionId,
     refusal: Option<&Refusal>,
 ) -> Option<Priority> {
-    use SessionState::{Idle, Resuming, Unreachable};
-    match (refusal, state.get_session(id)?.state()) {
+    use SessionState::{Active, Idle, Resuming, Unreachable};
+    let session = state.get_session(id)?;
+    match (refusal, session.state()) {
         (Some(Refusal::AwaitingDrain), _) => Some(Priority::Upload),
         (None, Idle | Resuming | Unreachable) => Some(Priority::Restore),
+        (None, Active) if session.is_rollback_unconfirmed() => Some(Priority::Restore),
         _ => None,
     }
 }
