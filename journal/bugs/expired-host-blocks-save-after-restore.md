@@ -4,7 +4,7 @@ Found by a model that wrote none of the code, testing the fix of `unconfirmed-st
 
 **How it showed.** A backup was restored with the cluster's only bucket while the agents were stopped. One host returned and
 uploaded its surviving VM, and the other stayed off. The session stayed `evicting`, and a shutdown of its host did not end in
-30 s. That host was then lost for good. The rollback used the older snapshot, although the store had the newer manifest (O4).
+30 s. That host was then lost for good. The rollback used the older snapshot, although the store had the newer manifest.
 After a reboot that kept the host's disk, the rollback had the write.
 
 **Cause.** `confirm_store_for_adopted_vms` waited while any host was `expired`, which lasts for `--host-lost-timeout`, and

@@ -4,7 +4,7 @@ Found by a model that wrote none of the code, testing the adoption of VMs after 
 
 **How it showed.** After a move and a restore, a client accepted VM 1 of a session, gave up VM 2 on a host that was off, and wrote.
 The next restore had the former bucket. When both hosts returned, a rollback got 503, but VM 1 was destroyed, in either order of
-their reports. After the restore with the right bucket, the session lacked the write that had reached that surviving VM (O4).
+their reports. After the restore with the right bucket, the session lacked the write that had reached that surviving VM.
 
 **Cause.** The adoption prefers the higher VM id, unless the hint of a rollback has discarded that VM. Only the new bucket had the
 hint. [The earlier fix](unconfirmed-store-takes-surviving-vms.md) kept a VM from being retired by its own snapshot, but not by

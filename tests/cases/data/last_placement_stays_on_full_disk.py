@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Once a store outage has ended, a restore must move from a `disk_full` host to a healthy one (R26).
 
-Steps: save 16 MiB in s1. Leave 6 MiB available on the disk of host-4; the three other hosts are healthy, and have no cache
-of s1. Make the store fail every request, and resume s1. When the fourth placement is on host-4, end the outage.
+Steps: save 16 MiB in s1. Leave 6 MiB available on the disk of host-4; the three other hosts are healthy, and have no
+cache of s1. Make the store fail every request, and resume s1. When the fourth placement is on host-4, end the outage.
 Read s1. Needs root.
 Expected: s1 runs on a healthy host and returns its data. With --control the outage ends after 10 s.
 With --retry four hosts are healthy, all reads are corrupt instead, and the fault ends in a second resume.

@@ -3,7 +3,7 @@
 
 Steps: take a backup, move the bucket, and save "new". Restore the backup twice with the former bucket on the replicas,
 which the hosts refuse to confirm, and then with the right bucket.
-Expected: the rollback has the saved write (O4).
+Expected: the rollback has the saved write.
 --control restores once with the former bucket. --remedy restores twice with the right one.
 """
 
