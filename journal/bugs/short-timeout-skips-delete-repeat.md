@@ -1,4 +1,4 @@
-# A delete with a short timeout does not repeat a lost request (open)
+# A delete with a short timeout does not repeat a lost request
 
 Found by a model that wrote none of the code, testing c1055c72. It is a regression of that commit: d8eb9020 and cf048861 pass.
 
@@ -8,6 +8,6 @@ and the session remains. It reports the outcome as unknown, so the answer is not
 **Cause.** With one URL, `HedgePolicies::new` in `crates/core/client/src/failover.rs` delays the first hedge by `attempt_timeout`,
 which is 5 s whatever `timeout` is.
 
-**Open.** Untried: limit that hedge delay to `timeout / 6`, which leaves the default unchanged.
+**Fix.** With one URL, the delay is at most a sixth of the call's timeout.
 
-**Test.** The case `operator/short_timeout_skips_delete_repeat` is an expected failure.
+**Test.** The case `operator/short_timeout_skips_delete_repeat`.

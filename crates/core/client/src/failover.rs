@@ -60,8 +60,9 @@ impl HedgePolicies {
                 hedge_config.max_open_attempts += MAX_OPEN_STORE_REPEATS;
                 // With one URL, every hedge is such a repeat.
                 if coordinator_count == 1 {
-                    hedge_config.min_delay = hedge_config.repeat_delay;
-                    hedge_config.max_delay = hedge_config.repeat_delay;
+                    let interval = config.timeout / (MAX_OPEN_STORE_REPEATS as u32 + 1);
+                    hedge_config.min_delay = hedge_config.repeat_delay.min(interval);
+                    hedge_config.max_delay = hedge_config.min_delay;
                 }
             }
             HedgePolicy::new(hedge_config)
