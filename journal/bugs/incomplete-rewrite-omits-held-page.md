@@ -1,13 +1,13 @@
 # An incomplete rewrite omits a page that its VM holds (open)
 
-Found by `swarm` seed 64015809 on c1055c72, the only failure in 30,000. It fails on 88a2f086 too. It was not tried on real processes.
+Found by `swarm` seed 64015809 on c1055c72, the only failure in 35,000. It fails on 88a2f086 too. It was not tried on real processes.
 
 **How it shows.** A host's disk loses 30% of its VMs' pages, and then every pack is damaged. The host finds the damage and starts a rewrite. It logs
 that the snapshot inherits pages that it cannot read. By the simulator's record the VM holds one of the inherited pages, so the check
 `good_copy_not_saved` fails when that snapshot is recorded. The run stops there, with the VM still present.
 
-**Cause.** Not established. The capture is incremental, so the pages that `complete_capture` adds to it are the place to start. The check itself
-was not ruled out.
+**Cause.** Not established. One guess, from reading: `complete_capture` omits the pages that were lost when `locate_unrepairable_pages` ran, so it would
+also omit one that was repaired before the capture. The check itself was not ruled out.
 
 **Open.** No fix was attempted.
 
