@@ -10,7 +10,7 @@ and the session loses its snapshots without an error. No test opened a file that
 
 | Test | Input | Runs |
 |---|---|---|
-| `cargo test --workspace --test processes upgrade::` | An archive of about 250 KB from each release, 0dd6cdd and 9804ebf: 3 stages, with up to 70 sessions | In CI, 23 to 28 s on a loaded machine |
+| `cargo test --workspace --test processes upgrade::` | An archive of about 250 KB from each release, 0dd6cdd, 9804ebf and e5be025f: 3 stages, with up to 70 sessions | In CI, 23 to 28 s on a loaded machine |
 | `crates/sandplane/tests/upgrade/run` | Live clusters of the release, built from the git history, with stand-in and QEMU guests that hold unsaved writes | On request. The builds take about 26 CPU minutes. |
 
 The archive's test first starts the coordinators without hosts, so that nothing changes the replayed state.

@@ -317,3 +317,4 @@ macro_rules! define_release_tests {
 
 define_release_tests!(release_0dd6cdd, "0dd6cdd");
 define_release_tests!(release_9804ebf, "9804ebf");
+define_release_tests!(release_e5be025f, "e5be025f");
