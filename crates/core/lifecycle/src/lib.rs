@@ -50,5 +50,5 @@ pub use timeouts::{
 };
 pub use vm::{
     Action, AdmissionError, CheckpointPolicy, DestroyPermit, DirtySizes, HostView, KeptSnapshot,
-    Observation, ReadBackPlan, RequestTicket, UploadPlan, UploadPriority, VmMachine,
+    Observation, ReadBackPlan, ReadBackWork, RequestTicket, UploadPlan, UploadPriority, VmMachine,
 };

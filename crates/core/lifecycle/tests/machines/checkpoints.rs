@@ -174,12 +174,14 @@ fn drain_freezes_the_vm_only_for_the_remainder() {
     }
     agent.end_read_back(false);
     agent.perform(Action::Freeze, Observation::Frozen);
-    let (action, freeze_time) = (agent.next_action(), agent.view.now);
+    let action = agent.next_action();
     assert_eq!(agent.machine.get_upload_priority(), UploadPriority::High);
-    assert_eq!(agent.machine.take_pause_start(), None);
+    agent.advance_time(Duration::from_secs(3));
     agent.finish_upload(&action);
     assert_eq!(agent.cluster.get_session().state(), SessionState::Idle);
-    assert_eq!(agent.machine.take_pause_start(), Some(freeze_time));
+    assert!(matches!(agent.next_action(), Action::Destroy(_)));
+    agent.background_actions.retain(|action| matches!(action, Action::RecordPause(_)));
+    assert_eq!(agent.background_actions, [Action::RecordPause(Duration::from_secs(3))]);
 }
 
 #[test]

@@ -19,6 +19,8 @@ pub(crate) struct Agent {
     pub(crate) cluster: Fixture,
     pub(crate) machine: VmMachine,
     pub(crate) view: HostView,
+    /// The background actions so far.
+    pub(crate) background_actions: Vec<Action>,
 }
 
 impl Agent {
@@ -36,7 +38,12 @@ impl Agent {
             checkpoints: CheckpointPolicy::DISABLED,
         };
         let key = VmKey { cluster: parse_name("c"), session: get_session_id(), vm: VmId(1) };
-        let mut agent = Self { cluster, machine: VmMachine::new(key, was_listed, now), view };
+        let mut agent = Self {
+            cluster,
+            machine: VmMachine::new(key, was_listed, now),
+            view,
+            background_actions: Vec::new(),
+        };
         agent.receive_assignment();
         agent
     }
@@ -88,7 +95,16 @@ impl Agent {
     }
 
     pub(crate) fn next_action(&mut self) -> Action {
-        self.machine.next_action(&self.view)
+        self.background_actions.extend(self.machine.next_actions(&self.view));
+        self.background_actions.pop().expect("the last action is an operation")
+    }
+
+    fn get_running_read_back(&mut self) -> Option<ReadBackPlan> {
+        self.background_actions.extend(self.machine.take_background_actions(self.view.now));
+        self.background_actions.iter().rev().find_map(|action| match action {
+            Action::SetReadBack(work) => Some(work.plan.clone()),
+            _ => None,
+        })?
     }
 
     pub(crate) fn observe(&mut self, observation: Observation) {

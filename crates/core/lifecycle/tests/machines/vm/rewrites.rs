@@ -322,11 +322,10 @@ fn checkpoints_of_a_drained_vm_neither_restart_a_read_back_nor_prevent_the_freez
     save_checkpoint(&mut agent);
     let generation = agent.cluster.get_host("a").generation();
     agent.commit(Command::SetDraining { host: parse_name("a"), generation, is_draining: true });
-    let mut plan = None;
     for _ in 0..3 {
-        plan = agent.machine.select_read_back_plan(plan.as_ref());
+        let plan = agent.get_running_read_back();
         save_checkpoint(&mut agent);
-        assert_eq!(agent.machine.select_read_back_plan(plan.as_ref()), plan);
+        assert_eq!(agent.get_running_read_back(), plan);
         agent.observe(Observation::ReadBackEnded(plan.clone().unwrap()));
     }
     assert_eq!(agent.next_action(), Action::Freeze);
@@ -414,10 +413,10 @@ fn returns_to_a_draining_host_neither_await_nor_restart_the_read_back() {
         assert!(matches!(agent.next_action(), Action::Wait(_)));
         assert_eq!(agent.get_pending_event(), None);
         let started = plan.take();
-        plan = agent.machine.select_read_back_plan(started.as_ref());
+        plan = agent.get_running_read_back();
         assert!(started.is_none() || started == plan);
         let saved_id = agent.cluster.get_session().saved_id();
-        assert_eq!(plan.as_ref().unwrap().interrupted_upload, saved_id);
+        assert_eq!(agent.machine.get_read_back_plan().unwrap().interrupted_upload, saved_id);
         agent.commit(Command::Evict(get_session_id(), Epoch(epoch)));
         agent.perform(Action::Freeze, Observation::Frozen);
         assert_eq!(agent.machine.get_eviction_epoch(), Some(Epoch(1)));
