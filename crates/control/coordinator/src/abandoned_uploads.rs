@@ -3,7 +3,7 @@
 //! Nothing distinguishes a failed build from a paused one. An upload that has stopped growing is
 //! therefore first abandoned in the log, which makes its registration fail.
 
-use sandplane_lifecycle::{ClusterState, Command, Refusal, TemplateName};
+use sandplane_lifecycle::{CatalogCommand, ClusterState, Refusal, TemplateName};
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_snapshot::{SnapshotEngine, StallError, TemplateUploads};
 
@@ -47,7 +47,8 @@ async fn delete_unchanged_uploads(
         // A registration that only the store has shows a loss of the log that is not detected yet.
         if previous_uploads.get(upload) == Some(keys)
             && engine.read_template_records(|it| it == name).await?.is_empty()
-            && let Ok(Ok(_)) = node.propose(Command::AbandonUpload(name.clone(), *upload_id)).await
+            && let Ok(Ok(_)) =
+                node.propose(CatalogCommand::AbandonUpload(name.clone(), *upload_id)).await
         {
             tracing::info!(template = %name, upload_id, "deleting an upload that was never registered");
             engine.delete_abandoned_upload(name, *upload_id, keys).await?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use sandplane_lifecycle::{
-    ClusterState, Command, GrantDecision, LeaseState, LeaseTimers, LogIndex, Term,
+    ClusterState, Command, GrantDecision, HostCommand, LeaseState, LeaseTimers, LogIndex, Term,
 };
 use sandplane_protocol::host_stream::{HeartbeatReply, RequestFailure};
 use sandplane_protocol::node::{Fenced, HostIdentity};
@@ -159,18 +159,21 @@ async fn propose_due_commands(node: &Node, interval: Duration) {
 
 /// Returns whether `command` must wait for the log check.
 fn is_degradation_deferred(node: &Node, command: &Command) -> bool {
-    matches!(command, Command::DegradeLease { lease, .. } if has_unchecked_restore(node, &lease.host))
+    matches!(command, Command::Host(HostCommand::DegradeLease { lease, .. }) if has_unchecked_restore(node, &lease.host))
 }
 
 /// A command that does not take effect is due again in the next round.
 async fn propose_command(node: &Node, command: Command) {
-    if matches!(command, Command::DegradeLease { .. }) {
+    if matches!(command, Command::Host(HostCommand::DegradeLease { .. })) {
         tracing::warn!(?command, "host is silent");
     }
     // Commits can stall while confirmations succeed, because only commits wait for disks.
     if buggify("lease_proposal_stalls") {
         node.runtime.sleep(node.config.replica.tuning.request_timeout).await;
-        if matches!(command, Command::DegradeLease { state: LeaseState::Suspect, .. }) {
+        if matches!(
+            command,
+            Command::Host(HostCommand::DegradeLease { state: LeaseState::Suspect, .. })
+        ) {
             return;
         }
     }

@@ -14,8 +14,8 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
 use sandplane_lifecycle::{
-    ClusterState, Command, Host, HostId, LeaseState, Refusal, SessionId, SessionState, SnapshotId,
-    VmEvent, VmReport,
+    ClusterState, Command, Host, HostId, LeaseState, RecoveryCommand, Refusal, SessionId,
+    SessionState, SnapshotId, VmEvent, VmReport,
 };
 use sandplane_protocol::rpc::Rpc;
 use sandplane_protocol::{ApiError, ErrorCode};
@@ -329,7 +329,9 @@ async fn compare_with_log(node: &Node, sessions: &[ListedSession]) -> Result<(),
             state.get_session(&session.id).is_some_and(|it| it.is_capture_unrecorded(capture))
         };
         if let Some(capture) = session.get_newest_capture().filter(is_unrecorded) {
-            node.propose(Command::NoteUnrecordedCapture(session.id.clone(), capture)).await?.ok();
+            node.propose(RecoveryCommand::NoteUnrecordedCapture(session.id.clone(), capture))
+                .await?
+                .ok();
         }
     }
     Ok(())

@@ -58,6 +58,10 @@ impl StateMachine for ReplicatedState {
         self.0.apply(term, index, command)
     }
 
+    fn decode_command(bytes: &[u8]) -> Result<Command, sandplane_encoding::DecodeError> {
+        Command::decode(bytes)
+    }
+
     fn encode_in_parts(self) -> impl Iterator<Item = Vec<u8>> + Send + 'static {
         let (header, groups) = self.0.split_for_encoding(SESSIONS_PER_SNAPSHOT_PART);
         let encode_group = |group: Vec<_>| {
@@ -164,8 +168,8 @@ impl Node {
     }
 
     /// Commits `command`. After an error other than `overloaded` it may still be applied.
-    pub(crate) async fn propose(&self, command: Command) -> Result<Outcome, ApiError> {
-        match self.replica.propose(command).await? {
+    pub(crate) async fn propose(&self, command: impl Into<Command>) -> Result<Outcome, ApiError> {
+        match self.replica.propose(command.into()).await? {
             Err(refusal @ Refusal::Recovering) => Err(ErrorCode::Unavailable.with_message(refusal)),
             outcome => Ok(outcome),
         }

@@ -10,8 +10,8 @@ use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use sandplane_consensus::{Backup, FormatError};
 use sandplane_lifecycle::{
-    ClusterState, Command, HostId, LeaseState, RecoveryPhase, RecoveryStep, Refusal, ResumeOptions,
-    SearchResult, Session, SessionId, StoreId, TemplateName,
+    ClusterState, HostId, LeaseState, RecoveryCommand, RecoveryPhase, RecoveryStep, Refusal,
+    ResumeOptions, SearchResult, Session, SessionId, StoreId, TemplateName,
 };
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::Backoff;
@@ -221,7 +221,7 @@ async fn finish_phase(
         }
         RecoveryPhase::Adopting => RecoveryStep::Finish,
     };
-    node.propose(Command::Recover(step)).await??;
+    node.propose(RecoveryCommand::Recover(step)).await??;
     Ok(())
 }
 
@@ -247,7 +247,8 @@ async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), Recove
         state.list_sessions(None, None, None).map(|session| session.id().clone()).collect();
     let is_missing = |name: &TemplateName| state.templates().all(|it| it.name != *name);
     for template in engine.read_template_records(is_missing).await? {
-        node.propose(Command::Recover(RecoveryStep::RecordTemplate(template.into()))).await??;
+        node.propose(RecoveryCommand::Recover(RecoveryStep::RecordTemplate(template.into())))
+            .await??;
     }
     let floors = &engine.list_counter_floors().await?;
     let hints = engine.read_record_hints().await?.into_iter();
@@ -282,7 +283,7 @@ async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), Recove
     check_marker(engine).await?;
     record_results(node, results).await?;
     for batch in Vec::from_iter(hints.into_values()).chunks(MAX_SESSIONS_PER_COMMAND) {
-        node.propose(Command::Recover(RecoveryStep::ApplyHints(batch.to_vec()))).await??;
+        node.propose(RecoveryCommand::Recover(RecoveryStep::ApplyHints(batch.to_vec()))).await??;
     }
     Ok(())
 }
@@ -294,7 +295,7 @@ async fn record_results(
     let unix_millis = node.runtime.wall_time().as_millisecond();
     for batch in results.chunks(MAX_SESSIONS_PER_COMMAND) {
         let step = RecoveryStep::RecordSearch { unix_millis, sessions: batch.to_vec() };
-        node.propose(Command::Recover(step)).await??;
+        node.propose(RecoveryCommand::Recover(step)).await??;
     }
     Ok(())
 }
@@ -387,7 +388,7 @@ async fn search_recovered_session(node: &Node, session: &Session) -> Result<(), 
         // As with a host's report, the manifest may be in a former bucket, and its record can retire a VM.
         check_host_witnesses(node).await?;
         let (session, unix_millis) = (listed.id, node.runtime.wall_time().as_millisecond());
-        node.propose(Command::RecordLateSearch { session, unix_millis, result }).await??;
+        node.propose(RecoveryCommand::RecordLateSearch { session, unix_millis, result }).await??;
     }
     Ok(())
 }

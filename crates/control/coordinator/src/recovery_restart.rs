@@ -3,7 +3,7 @@
 //! Only another bucket records the floor of a restore into it. The incarnations of that restore look like
 //! lost commands, and the remedy for those is another recovery, with a higher floor.
 
-use sandplane_lifecycle::{BindingBasis, ClusterState, Command};
+use sandplane_lifecycle::{BindingBasis, ClusterState, StoreCommand};
 use sandplane_protocol::node::HostIdentity;
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_snapshot::SnapshotEngine;
@@ -64,7 +64,7 @@ pub(crate) async fn restart_outdated_recovery(
     let addresses = find_replica_witnesses(node, engine).await?;
     let id = generate_store_id(node, &state);
     engine.write_cluster_marker(id).await?;
-    node.propose(Command::BindStore(id, addresses, BindingBasis::Marker)).await??;
+    node.propose(StoreCommand::BindStore(id, addresses, BindingBasis::Marker)).await??;
     tracing::info!(
         "repeating the recovery with a higher counter floor; no further restore is needed"
     );

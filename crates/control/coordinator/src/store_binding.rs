@@ -14,7 +14,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use sandplane_lifecycle::{BindingBasis, ClusterState, Command, SnapshotOrigin, StoreId};
+use sandplane_lifecycle::{
+    BindingBasis, ClusterState, Command, SnapshotOrigin, StoreCommand, StoreId,
+};
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::StoreError;
 use sandplane_snapshot::{SnapshotEngine, StallError};
@@ -148,7 +150,10 @@ async fn ensure_store_binding(
     let state = node.read_linearizable(Clone::clone).await?;
     let end_move_check = || node.is_store_move_checked.store(true, Ordering::Relaxed);
     let record_acceptance = async || {
-        let command = Command::RecordStoreAcceptance(replica_id, config.accept_empty_store.clone());
+        let command = Command::Store(StoreCommand::RecordStoreAcceptance(
+            replica_id,
+            config.accept_empty_store.clone(),
+        ));
         node.propose(command).await.map(drop)
     };
     if config.accept_empty_store.is_none() && !is_acceptance_recorded(&state) {
@@ -234,7 +239,7 @@ async fn bind_store(
             id,
         ));
     }
-    node.propose(Command::BindStore(id, addresses, basis)).await?.map_err(|_| {
+    node.propose(StoreCommand::BindStore(id, addresses, basis)).await?.map_err(|_| {
         ErrorCode::Unavailable.with_message("another replica has replaced the store id first")
     })?;
     if !is_unique {
@@ -332,7 +337,10 @@ mod tests {
             },
         ];
         for (index, step) in (1..).zip(steps) {
-            state.apply(Term(1), LogIndex(index), Command::Recover(step)).0.unwrap();
+            state
+                .apply(Term(1), LogIndex(index), Command::Recovery(RecoveryCommand::Recover(step)))
+                .0
+                .unwrap();
         }
         state.mark_restored();
         state

@@ -11,7 +11,9 @@ use axum::extract::State;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
-use sandplane_lifecycle::{ClusterState, Command, Host, HostId, LeaseState, SessionId, StoreId};
+use sandplane_lifecycle::{
+    ClusterState, Host, HostId, LeaseState, SessionId, StoreCommand, StoreId,
+};
 use sandplane_protocol::node::{FindStoreMarker, GetTrustedStoreId};
 use sandplane_protocol::rpc::{Message, Rpc};
 use sandplane_protocol::{ApiError, ErrorCode};
@@ -120,7 +122,7 @@ pub(crate) async fn check_host_witnesses(node: &Node) -> Result<(), RecoveryErro
         marker_result.and(move_result)
     };
     node.runtime.timeout(STORE_TIMEOUT, check).await.map_err(|_| RecoveryError::Timeout)??;
-    node.propose(Command::ConfirmStore(id)).await??;
+    node.propose(StoreCommand::ConfirmStore(id)).await??;
     Ok(())
 }
 

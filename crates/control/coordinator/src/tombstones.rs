@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::RngExt;
 use sandplane_lifecycle::{
-    ClusterState, Command, DeadReason, HostId, NewSession, Outcome, Refusal, SessionId, VmEvent,
-    VmReport,
+    ClusterState, Command, DeadReason, HostId, NewSession, Outcome, Refusal, SessionCommand,
+    SessionId, VmEvent, VmReport,
 };
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_snapshot::SnapshotEngine;
@@ -61,7 +61,7 @@ pub(crate) async fn remove_deleted_records(node: &Node, engine: &SnapshotEngine)
         let first_batch = has_records.then(|| batches.next().unwrap_or_default());
         for batch in first_batch.into_iter().chain(batches) {
             // After a failure the records are new again in the next round.
-            if node.propose(Command::ScheduleRemovals(batch.to_vec(), time)).await.is_ok() {
+            if node.propose(SessionCommand::ScheduleRemovals(batch.to_vec(), time)).await.is_ok() {
                 previous_time = Some(time);
             }
         }
@@ -86,7 +86,7 @@ async fn remove_records(node: &Node, engine: &SnapshotEngine, ids: &[SessionId])
         // A store that is not this cluster's lists no objects either.
         if !ids.is_empty() && engine.has_cluster_marker().await == Ok(true) {
             record_coverage("deleted_records_removed");
-            if let Err(error) = node.propose(Command::RemoveRecords(ids)).await {
+            if let Err(error) = node.propose(SessionCommand::RemoveRecords(ids)).await {
                 tracing::debug!(%error, "cannot remove the records of deleted sessions");
             }
         }
@@ -172,11 +172,7 @@ pub(crate) async fn propose_creation(
         if is_lookup_needed && has_tombstone(node, id).await? {
             return Ok(Err(Refusal::Dead(DeadReason::Deleted)));
         }
-        let command = match removal_index {
-            None => Command::CreateSession(request.clone()),
-            Some(index) => Command::CreateUnusedSession(request.clone(), index),
-        };
-        match node.propose(command).await? {
+        match node.propose(SessionCommand::Create(request.clone(), removal_index)).await? {
             Err(Refusal::StaleObservation) => {}
             outcome => return Ok(outcome),
         }
@@ -222,7 +218,11 @@ async fn record_lookup(node: &Node, id: &SessionId) -> Result<(), ApiError> {
         return Ok(());
     };
     let has_tombstone = has_tombstone(node, id).await?;
-    let command = Command::RecordLookup { session: id.clone(), removal_index, has_tombstone };
+    let command = Command::Session(SessionCommand::RecordLookup {
+        session: id.clone(),
+        removal_index,
+        has_tombstone,
+    });
     node.propose(command).await?.map_err(|refusal| ErrorCode::Unavailable.with_message(refusal))?;
     Ok(())
 }

@@ -6,7 +6,9 @@ use axum::Json;
 use axum::extract::State;
 use hex::FromHex;
 use http::StatusCode;
-use sandplane_lifecycle::{Command, ManifestDigest, SnapshotOrigin, SnapshotRef, Template, VmSize};
+use sandplane_lifecycle::{
+    CatalogCommand, ManifestDigest, SnapshotOrigin, SnapshotRef, Template, VmSize,
+};
 use sandplane_protocol::json::JsonBody;
 use sandplane_protocol::server::encode_metrics;
 use sandplane_protocol::{ApiError, ErrorCode, api};
@@ -66,7 +68,7 @@ pub(super) async fn add_template(
     };
     check_upload_after_restore(&node, &request.name, request.upload_id).await?;
     check_upload_is_stored(&node, &template).await?;
-    let accepted = commit(&node, Command::AddTemplate(template.clone())).await?;
+    let accepted = commit(&node, CatalogCommand::AddTemplate(template.clone())).await?;
     write_template_record(&node, &template).await?;
     Ok((if accepted.is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(request)))
 }

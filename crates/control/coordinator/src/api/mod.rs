@@ -105,6 +105,6 @@ async fn get_api_document() -> Json<utoipa::openapi::OpenApi> {
 }
 
 /// Commits a client's command. A refusal becomes the matching error response.
-async fn commit(node: &Node, command: Command) -> Result<Accepted, ApiError> {
+async fn commit(node: &Node, command: impl Into<Command>) -> Result<Accepted, ApiError> {
     node.propose(command).await?.map_err(to_api_error)
 }

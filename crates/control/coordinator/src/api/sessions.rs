@@ -6,7 +6,9 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query, RawQuery, State};
 use http::StatusCode;
-use sandplane_lifecycle::{Command, NewSession, Refusal, SessionId, SessionSpec, SessionState};
+use sandplane_lifecycle::{
+    Command, NewSession, Refusal, SessionCommand, SessionId, SessionSpec, SessionState,
+};
 use sandplane_protocol::json::{Checked, JsonBody, MAX_JSON_BYTES, parse_json, read_body};
 use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_runtime::Body;
@@ -145,7 +147,7 @@ pub(super) async fn evict_session(
     Checked(Path(id)): Checked<Path<SessionId>>,
     JsonBody(request): JsonBody<api::ExpectedEpoch>,
 ) -> Result<(StatusCode, Json<api::Session>), ApiError> {
-    commit(&node, Command::Evict(id.clone(), request.epoch)).await?;
+    commit(&node, SessionCommand::Evict(id.clone(), request.epoch)).await?;
     Ok((StatusCode::ACCEPTED, Json(read_after_commit(&node, &id)?)))
 }
 
@@ -164,7 +166,7 @@ pub(super) async fn checkpoint_session(
     JsonBody(request): JsonBody<api::ExpectedEpoch>,
 ) -> Result<Json<api::Session>, ApiError> {
     reserve_wait(&node, &id, Priority::Upload)?;
-    let accepted = commit(&node, Command::Checkpoint(id.clone(), request.epoch)).await?;
+    let accepted = commit(&node, SessionCommand::Checkpoint(id.clone(), request.epoch)).await?;
     wait_for_checkpoint(&node, &id, accepted).await.map(Json)
 }
 
@@ -186,7 +188,11 @@ pub(super) async fn set_idle_timeout(
         }
     };
     let timeout = request.seconds.map(Duration::from_secs);
-    let command = Command::UpdateIdleTimeout { session: id.clone(), generation, timeout };
+    let command = Command::Session(SessionCommand::UpdateIdleTimeout {
+        session: id.clone(),
+        generation,
+        timeout,
+    });
     match node.propose(command).await? {
         // Another update was applied during this request, which is ordered just before it.
         Err(Refusal::StaleGeneration { .. }) if request.generation.is_none() => {}
@@ -216,7 +222,7 @@ pub(super) async fn delete_session(
         )));
     }
     check_restored_store(&node, &id).await?;
-    commit(&node, Command::Delete(id.clone(), query.epoch)).await?;
+    commit(&node, SessionCommand::Delete(id.clone(), query.epoch)).await?;
     let destruction = wait_for_session(
         &node,
         &id,

@@ -91,7 +91,8 @@ pub(crate) fn get_identity(state: &ClusterState, host: &Host) -> Result<HostIden
 }
 
 /// Commits `command` unless it is invalid. Any other refusal shows in the state.
-async fn propose_host_command(node: &Node, command: Command) -> Result<(), ApiError> {
+async fn propose_host_command(node: &Node, command: impl Into<Command>) -> Result<(), ApiError> {
+    let command = command.into();
     command.validate().map_err(|refusal| ErrorCode::InvalidRequest.with_message(refusal))?;
     node.propose(command).await.map(drop)
 }

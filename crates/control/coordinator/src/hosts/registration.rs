@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::State;
-use sandplane_lifecycle::{Command, Host, LogIndex, Registration};
+use sandplane_lifecycle::{Host, HostCommand, LogIndex, Registration};
 use sandplane_protocol::node::{Register, RegisterReply};
 use sandplane_protocol::rpc::Message;
 use sandplane_protocol::{ApiError, AuthenticatedHost, ErrorCode};
@@ -60,14 +60,11 @@ pub(super) async fn register_host(
         capacity,
         platform,
         lease_duration,
-    };
-    let is_disk_full = request.is_disk_full;
-    let command = match has_unassigned_vms || is_disk_full {
-        true => Command::RegisterRestrictedHost { registration, has_unassigned_vms, is_disk_full },
-        false => Command::RegisterHost(registration),
+        has_unassigned_vms,
+        is_disk_full: request.is_disk_full,
     };
     // The state below shows the outcome, also of an earlier copy of this request.
-    propose_host_command(&node, command).await?;
+    propose_host_command(&node, HostCommand::Register(registration)).await?;
     node.read(|state| {
         Ok(Message(match state.get_host(&id) {
             Some(host) if host.start_nonce() == start_nonce => RegisterReply::Registered {

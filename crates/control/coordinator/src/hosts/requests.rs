@@ -7,7 +7,8 @@ use axum::extract::State;
 use futures::future::join_all;
 use futures::{FutureExt, select_biased};
 use sandplane_lifecycle::{
-    ClusterState, Command, DeadReason, LogIndex, RecoveryPhase, Refusal, SessionId, VmReport,
+    ClusterState, Command, DeadReason, HostCommand, LogIndex, RecoveryPhase, Refusal, SessionId,
+    VmReport,
 };
 use sandplane_protocol::host_stream::{
     HeartbeatReply, HostReply, HostRequest, MAX_QUERIED_SESSIONS, RequestFailure,
@@ -73,7 +74,8 @@ pub(super) async fn answer_request(
                 check_log_loss(node, &stream.identity, applied_index).await?;
             }
             let HostIdentity { host, incarnation, .. } = stream.identity.clone();
-            let command = Command::ReportInventory { host, incarnation, inventory };
+            let command =
+                Command::Host(HostCommand::ReportInventory { host, incarnation, inventory });
             commit_for_host(node, &stream.identity, command).await?;
             HostReply::Committed
         }
@@ -129,7 +131,12 @@ async fn commit_reports(
     check_before_reports(node, &reports).await?;
     let (host, incarnation) = (sender.host.clone(), sender.incarnation);
     let unix_millis = node.runtime.wall_time().as_millisecond();
-    commit_for_host(node, sender, Command::Report { host, incarnation, unix_millis, reports }).await
+    commit_for_host(
+        node,
+        sender,
+        Command::Host(HostCommand::Report { host, incarnation, unix_millis, reports }),
+    )
+    .await
 }
 
 async fn commit_for_host(

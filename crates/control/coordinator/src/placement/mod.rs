@@ -13,7 +13,7 @@ mod search;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sandplane_lifecycle::{Command, Host, HostHealth, HostId, SessionId, VmId};
+use sandplane_lifecycle::{Host, HostHealth, HostId, PlacementCommand, SessionId, VmId};
 use sandplane_protocol::node::ProbeHost;
 
 pub(crate) use self::health::list_live_hosts;
@@ -79,5 +79,5 @@ async fn record_health(node: &Node, host: &Host, health: HostHealth) {
     }
     tracing::info!(host = %host.id(), %health, "host health changed");
     let (host, incarnation) = (host.id().clone(), host.incarnation());
-    node.propose(Command::SetHostHealth { host, incarnation, health }).await.ok();
+    node.propose(PlacementCommand::SetHostHealth { host, incarnation, health }).await.ok();
 }

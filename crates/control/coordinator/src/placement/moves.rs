@@ -15,8 +15,8 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, select_biased};
 use parking_lot::Mutex;
 use sandplane_lifecycle::{
-    ClusterState, Command, Host, HostHealth, Instant, MAX_TIMEOUT, Session, SessionId,
-    SessionState, Term, VmId,
+    ClusterState, Command, Host, HostHealth, Instant, MAX_TIMEOUT, PlacementCommand, Session,
+    SessionId, SessionState, Term, VmId,
 };
 use sandplane_testpoint::record_coverage;
 use tokio::sync::Semaphore;
@@ -306,7 +306,11 @@ impl Mover<'_> {
             }
         }
         tracing::warn!(%session, host = %host.id(), %health, "moving a restore to another host");
-        let command = Command::MoveRestore { session: session.clone(), vm: *vm, targets };
+        let command = Command::Placement(PlacementCommand::MoveRestore {
+            session: session.clone(),
+            vm: *vm,
+            targets,
+        });
         // A move that fails is repeated by the next check.
         let (outcome, (), ()) = futures::join!(
             node.propose(command),

@@ -13,8 +13,8 @@ use futures::StreamExt;
 use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
 use sandplane_lifecycle::{
-    ClusterId, Command, Integrity, LogIndex, SessionId, SnapshotId, SnapshotRef, Template,
-    truncate_message,
+    CatalogCommand, ClusterId, Command, Integrity, IntegrityCommand, LogIndex, RecoveryCommand,
+    SessionId, SnapshotId, SnapshotRef, Template, truncate_message,
 };
 use sandplane_protocol::ApiError;
 use sandplane_runtime::ObjectStore;
@@ -138,7 +138,10 @@ impl<'a> Verifier<'a> {
             for (template, report_index) in reports {
                 if self.read_template(&self.retry_engine, &template, report_index).await.is_ok() {
                     // After a failure the report is still there in the next round.
-                    let command = Command::ClearTemplateDamage(template.name, report_index);
+                    let command = Command::Catalog(CatalogCommand::ClearTemplateDamage(
+                        template.name,
+                        report_index,
+                    ));
                     self.node.propose(command).await.ok();
                 }
             }
@@ -178,7 +181,10 @@ impl<'a> Verifier<'a> {
             match engine.reread_manifest(&saved.snapshot).await {
                 // The verification stays pending, and continues with the completed record.
                 Ok(manifest) => {
-                    let command = Command::RecordManifest(id.clone(), Box::new(manifest));
+                    let command = Command::Recovery(RecoveryCommand::RecordManifest(
+                        id.clone(),
+                        Box::new(manifest),
+                    ));
                     return Ok(self.node.propose(command).await.map(drop)?);
                 }
                 Err(error) => Err(error),
@@ -209,12 +215,12 @@ impl<'a> Verifier<'a> {
         examined_index: LogIndex,
         damage: Option<String>,
     ) -> Result<(), VerificationError> {
-        let command = Command::RecordVerification {
+        let command = Command::Integrity(IntegrityCommand::RecordVerification {
             session: id.clone(),
             snapshot,
             examined_index,
             damage: damage.clone(),
-        };
+        });
         // A refusal means that the snapshot was replaced, so its objects may have been collected.
         if let (Ok(_), Some(damage)) = (self.node.propose(command).await?, damage) {
             tracing::error!(session = %id, damage, "the saved snapshot is corrupt");
@@ -282,7 +288,10 @@ impl<'a> Verifier<'a> {
             Ok(_) => _ = intact_templates.insert(template.snapshot.clone(), applied_index),
             Err(RestoreError::Corrupt(_)) if !is_reported => {
                 // The next verification repeats a report that fails.
-                self.node.propose(Command::ReportTemplateDamage(template.name.clone())).await.ok();
+                self.node
+                    .propose(CatalogCommand::ReportTemplateDamage(template.name.clone()))
+                    .await
+                    .ok();
             }
             Err(_) => {}
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sandplane_lifecycle::{
-    Command, Instant, Integrity, LogIndex, Session, SessionId, SessionState, SnapshotId,
+    Instant, Integrity, IntegrityCommand, LogIndex, Session, SessionId, SessionState, SnapshotId,
     TemplateName,
 };
 use sandplane_testpoint::{is_bug_planted, record_coverage};
@@ -113,6 +113,6 @@ impl Verifier<'_> {
             return true;
         }
         record_coverage("outdated_integrity_found");
-        self.node.propose(Command::RequestVerification(id.clone())).await.is_ok()
+        self.node.propose(IntegrityCommand::RequestVerification(id.clone())).await.is_ok()
     }
 }

@@ -25,7 +25,7 @@ fn start_agent() -> Agent {
 fn start_draining_agent() -> Agent {
     let mut agent = start_agent();
     let generation = agent.cluster.get_host("a").generation();
-    agent.commit(Command::SetDraining { host: parse_name("a"), generation, is_draining: true });
+    agent.commit(HostCommand::SetDraining { host: parse_name("a"), generation, is_draining: true });
     agent
 }
 
@@ -199,7 +199,7 @@ fn precopy_ends_when_the_remainder_is_small_or_does_not_halve() {
 fn evict_call_ends_the_precopy_and_makes_its_upload_urgent() {
     let mut agent = start_draining_agent();
     let precopy = agent.measure_sizes(1000, 1000);
-    agent.commit(Command::Evict(get_session_id(), Epoch(1)));
+    agent.commit(SessionCommand::Evict(get_session_id(), Epoch(1)));
     agent.perform(Action::Freeze, Observation::Frozen);
     assert_eq!(agent.machine.get_upload_priority(), UploadPriority::Urgent);
     agent.finish_upload(&precopy);
@@ -238,7 +238,7 @@ fn clean_vm_is_only_measured_and_still_gets_a_final_capture() {
         (vec![5, 10, 15, 20, 25], vec![])
     );
     assert_eq!(agent.machine.get_unsaved_since(), None);
-    agent.commit(Command::Evict(get_session_id(), Epoch(1)));
+    agent.commit(SessionCommand::Evict(get_session_id(), Epoch(1)));
     agent.perform(Action::Freeze, Observation::Frozen);
     assert!(matches!(agent.next_action(), Action::Upload(_)));
 }
