@@ -15,12 +15,13 @@ use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_runtime::Response;
 
 use super::commit;
-use crate::abandoned_uploads::check_upload_after_restore;
+use crate::controllers::recovery::store_records::check_upload_after_restore;
+use crate::controllers::recovery::store_records::{TEMPLATE_STEP_TIMEOUT, write_template_record};
+use crate::controllers::recovery::store_witnesses::check_replica_store;
+use crate::controllers::recovery::wait_for_engine;
+use crate::handle::get_cluster_id;
 use crate::metrics::collect_metrics;
-use crate::node::{Node, get_cluster_id};
-use crate::recovery::wait_for_engine;
-use crate::store_records::{TEMPLATE_STEP_TIMEOUT, write_template_record};
-use crate::store_witnesses::check_replica_store;
+use crate::node::Node;
 
 /// List all templates.
 #[utoipa::path(

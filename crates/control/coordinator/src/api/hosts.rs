@@ -12,7 +12,7 @@ use sandplane_protocol::{ApiError, api};
 
 use super::commit;
 use super::conversions::{to_api_error, to_api_host};
-use crate::log_check::check_before_drain;
+use crate::controllers::recovery::log_check::check_before_drain;
 use crate::node::Node;
 
 type HostResponse = Result<(StatusCode, Json<api::Host>), ApiError>;

@@ -29,11 +29,11 @@ use super::verification::{
 };
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
 use super::waiters::Priority;
+use crate::controllers::recovery::log_check::check_before_start;
+use crate::controllers::recovery::record_hints::store_record_hint;
+use crate::controllers::recovery::{prepare_recovered_session, read_recovered_state};
 use crate::hosts::bindings::BindingWatch;
-use crate::log_check::check_before_start;
 use crate::node::{Node, ReturnedBinding};
-use crate::record_hints::store_record_hint;
-use crate::recovery::{prepare_recovered_session, read_recovered_state};
 
 /// Number of times that one request resumes a session that others keep evicting.
 const MAX_RESUME_ROUNDS: usize = 8;

@@ -11,10 +11,11 @@ use sandplane_protocol::rpc::Message;
 use sandplane_protocol::{ApiError, AuthenticatedHost, ErrorCode};
 
 use super::{check_log_loss, get_host_timeouts, get_identity, propose_host_command};
-use crate::log_check::check_before_registration;
-use crate::node::{Node, get_cluster_id};
-use crate::recovery_restart::check_previous_incarnation;
-use crate::store_binding::wait_for_store_id;
+use crate::controllers::recovery::log_check::check_before_registration;
+use crate::controllers::recovery::restart::check_previous_incarnation;
+use crate::controllers::recovery::store_binding::wait_for_store_id;
+use crate::handle::get_cluster_id;
+use crate::node::Node;
 
 /// A host registers without a store id after this, so that a store outage ends no lease.
 const STORE_ID_TIMEOUT: Duration = Duration::from_millis(250);

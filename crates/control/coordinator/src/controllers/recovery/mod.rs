@@ -1,13 +1,26 @@
 //! Driving the recovery from a backup. [`sandplane_lifecycle::RecoveryPhase`] describes its steps.
 
+mod gate;
+pub(crate) mod host_stores;
+pub(crate) mod log_check;
+pub(crate) mod move_records;
+pub(crate) mod record_hints;
+pub(crate) mod restart;
+pub(crate) mod store_binding;
+pub(crate) mod store_move;
+pub(crate) mod store_records;
+pub(crate) mod store_witnesses;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use sandplane_consensus::{Backup, FormatError};
 use sandplane_lifecycle::{
     ClusterState, HostId, LeaseState, RecoveryCommand, RecoveryPhase, RecoveryStep, Refusal,
@@ -20,21 +33,35 @@ use sandplane_snapshot::{
 };
 use sandplane_testpoint::is_bug_planted;
 
-use crate::node::{Node, ReplicatedState};
-use crate::recovery_restart::restart_outdated_recovery;
-use crate::store_binding::{BindingError, wait_for_store_id};
-use crate::store_witnesses::{check_host_witnesses, check_replica_store};
+use self::host_stores::HostChallenges;
+use self::log_check::LogCheck;
+use self::restart::restart_outdated_recovery;
+use self::store_binding::{BindingError, wait_for_store_id};
+use self::store_witnesses::{check_host_witnesses, check_replica_store};
+pub(crate) use crate::STORE_TIMEOUT;
+use crate::node::Node;
+use crate::state_machine::ReplicatedState;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Covers the retry delay of a host that has yet to register.
 const MIN_ADOPTION_PERIOD: Duration = Duration::from_secs(2);
-/// Limit on a request to the store for which a client waits.
-pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Time for which only the leader performs a step.
 const FOLLOWER_DELAY: Duration = Duration::from_secs(30);
 const MAX_CONCURRENT_SEARCHES: usize = 64;
 const MAX_SESSIONS_PER_COMMAND: usize = 256;
+
+/// What this replica has found out about its log and its object store.
+#[derive(Default)]
+pub(crate) struct RecoveryState {
+    /// Whether this replica has found that its store address begins no move, or has committed that move.
+    is_store_move_checked: AtomicBool,
+    /// Whether this replica's latest two checks of its object store have failed, or one gets no answer.
+    pub(crate) is_store_failing: AtomicBool,
+    host_challenges: HostChallenges,
+    /// Read it with [`Node::get_log_check`].
+    log_check: Mutex<Arc<LogCheck>>,
+}
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum RecoveryError {

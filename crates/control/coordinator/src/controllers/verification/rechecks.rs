@@ -11,7 +11,7 @@ use sandplane_lifecycle::{
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::Verifier;
-use super::confirmation::{delegate_read, has_cluster_store, is_restorable};
+use super::confirmation::{delegate_read, is_restorable};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// The delay between two reads of a dead session doubles from this to `sweep_interval`.
@@ -20,7 +20,7 @@ const INITIAL_DELAY: Duration = Duration::from_secs(10);
 impl Verifier<'_> {
     /// Revives the sessions whose corrupt snapshots read intact again.
     pub(crate) async fn recheck_dead_sessions(&self) {
-        let (node, runtime) = (self.node, &self.node.runtime);
+        let (cluster, runtime) = (self.cluster, &self.cluster.runtime);
         // The time of each snapshot's next read, and the delay that led to it.
         let mut schedule = BTreeMap::<(SessionId, SnapshotId), (Instant, Duration)>::new();
         loop {
@@ -31,7 +31,7 @@ impl Verifier<'_> {
             {
                 continue;
             }
-            let state = node.read(Clone::clone);
+            let state = cluster.read(Clone::clone);
             let sessions = state.list_sessions(Some(SessionState::Dead), None, None);
             let keys: Vec<_> =
                 sessions.filter_map(|it| Some((it.id().clone(), it.saved_id()?))).collect();
@@ -43,7 +43,7 @@ impl Verifier<'_> {
                     previous_schedule.get(&key).copied().unwrap_or(first_read);
                 if due_at <= runtime.now() && self.is_leading() {
                     self.recheck_session(&key.0).await;
-                    delay = (2 * delay).min(node.config.sweep_interval.max(INITIAL_DELAY));
+                    delay = (2 * delay).min(cluster.config.sweep_interval.max(INITIAL_DELAY));
                     due_at = runtime.now() + delay;
                 }
                 schedule.insert(key, (due_at, delay));
@@ -53,11 +53,11 @@ impl Verifier<'_> {
 
     /// Reads the idle sessions of each damaged template, once for each report of the damage.
     pub(crate) async fn recheck_template_sessions(&self) {
-        let node = self.node;
+        let cluster = self.cluster;
         let mut examined_reports = BTreeMap::<TemplateName, LogIndex>::new();
         loop {
-            node.runtime.sleep(POLL_INTERVAL).await;
-            let report = node.read(|state| {
+            cluster.runtime.sleep(POLL_INTERVAL).await;
+            let report = cluster.read(|state| {
                 let (template, damage) =
                     state.list_damaged_templates().find(|(template, damage)| {
                         damage.is_confirmed
@@ -82,13 +82,13 @@ impl Verifier<'_> {
                 && session.saved().is_some_and(|saved| saved.integrity == Integrity::Intact)
         };
         let ids: Vec<_> = {
-            let state = self.node.read(Clone::clone);
+            let state = self.cluster.read(Clone::clone);
             let sessions = state.list_sessions(Some(SessionState::Idle), None, None);
             sessions.filter(|it| is_in_doubt(it)).map(|it| it.id().clone()).collect()
         };
         let mut is_complete = true;
         for id in ids {
-            if !self.is_leading() || !self.node.read(|state| state.is_template_damaged(name)) {
+            if !self.is_leading() || !self.cluster.read(|state| state.is_template_damaged(name)) {
                 return false;
             }
             is_complete &= self.recheck_session(&id).await;
@@ -98,11 +98,11 @@ impl Verifier<'_> {
 
     /// Returns `false` if the store or the log did not answer.
     async fn recheck_session(&self, id: &SessionId) -> bool {
-        let session = self.node.read(|state| state.get_session(id));
+        let session = self.cluster.read(|state| state.get_session(id));
         let session = session.filter(|session| session.pending_verification().is_none());
         let Some(saved) = session.as_deref().and_then(Session::saved) else { return true };
-        let result = if !has_cluster_store(self.node).await {
-            delegate_read(self.node, &saved.snapshot).await
+        let result = if !self.gate.has_cluster_store().await {
+            delegate_read(self.cluster, &saved.snapshot).await
         } else if saved.snapshot.manifest.is_truncated() {
             is_restorable(&self.engine.reread_manifest(&saved.snapshot).await.map(drop))
         } else {
@@ -113,6 +113,6 @@ impl Verifier<'_> {
             return true;
         }
         record_coverage("outdated_integrity_found");
-        self.node.propose(IntegrityCommand::RequestVerification(id.clone())).await.is_ok()
+        self.cluster.propose(IntegrityCommand::RequestVerification(id.clone())).await.is_ok()
     }
 }

@@ -8,10 +8,10 @@ use sandplane_protocol::node::HostIdentity;
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_snapshot::SnapshotEngine;
 
+use super::store_binding::generate_store_id;
+use super::store_witnesses::find_replica_witnesses;
+use super::{RecoveryError, STORE_TIMEOUT, check_marker, wait_for_engine};
 use crate::node::Node;
-use crate::recovery::{RecoveryError, STORE_TIMEOUT, check_marker, wait_for_engine};
-use crate::store_binding::generate_store_id;
-use crate::store_witnesses::find_replica_witnesses;
 
 /// Puts a stored floor above all incarnations of the cluster that issued one. A floor between them would
 /// void that cluster's tombstones.

@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use sandplane_lifecycle::{DeadReason, RecordHint, SessionId};
 
+use super::wait_for_engine;
 use crate::node::Node;
-use crate::recovery::wait_for_engine;
 
 /// Limit on a request's wait. It must not fail, or take long, because the store is down.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(1);

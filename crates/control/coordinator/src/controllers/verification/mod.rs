@@ -21,9 +21,10 @@ use sandplane_runtime::ObjectStore;
 use sandplane_snapshot::{EngineConfig, RestoreError, SnapshotEngine};
 use tokio::sync::Mutex;
 
-use self::confirmation::{delegate_read, has_cluster_store, is_intact_on_peer, is_restorable};
+use self::confirmation::{PeerReader, delegate_read, is_intact_on_peer, is_restorable};
 use self::queue::VerificationQueue;
-use crate::node::Node;
+use crate::gate::RecoveryGate;
+use crate::handle::ClusterHandle;
 
 /// A verification whose reads fail for this long gives up its slot, and is repeated later.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -54,7 +55,8 @@ enum VerificationError {
 }
 
 pub(crate) struct Verifier<'a> {
-    node: &'a Node,
+    cluster: &'a ClusterHandle,
+    gate: &'a dyn RecoveryGate,
     pub(crate) engine: SnapshotEngine,
     /// Outlasts longer outages, so that a long verification which has failed before can finish.
     pub(crate) retry_engine: SnapshotEngine,
@@ -64,32 +66,38 @@ pub(crate) struct Verifier<'a> {
 }
 
 impl<'a> Verifier<'a> {
-    pub(crate) fn new(node: &'a Node, store: Arc<dyn ObjectStore>, cluster: ClusterId) -> Self {
+    pub(crate) fn new(
+        cluster: &'a ClusterHandle,
+        gate: &'a dyn RecoveryGate,
+        peer_reader: &PeerReader,
+        store: Arc<dyn ObjectStore>,
+        cluster_id: ClusterId,
+    ) -> Self {
         let config = EngineConfig {
             max_requests: MAX_STORE_REQUESTS,
             restore_buffer_bytes: READ_BUFFER_BYTES,
             ..EngineConfig::default()
         };
         let retry_engine = SnapshotEngine::new(
-            node.runtime.clone(),
+            cluster.runtime.clone(),
             store.clone(),
-            cluster.clone(),
+            cluster_id.clone(),
             config.clone(),
         );
         let config = EngineConfig { stall_timeout: STALL_TIMEOUT, ..config };
-        let engine = SnapshotEngine::new(node.runtime.clone(), store, cluster, config);
-        let engine = node.verification_engine.get_or_init(|| engine).clone();
-        Self { node, engine, retry_engine, intact_templates: Mutex::default() }
+        let engine = SnapshotEngine::new(cluster.runtime.clone(), store, cluster_id, config);
+        let engine = peer_reader.engine.get_or_init(|| engine).clone();
+        Self { cluster, gate, engine, retry_engine, intact_templates: Mutex::default() }
     }
 
     fn is_leading(&self) -> bool {
-        self.node.replica.leader_term().is_some() && self.node.is_ready()
+        self.cluster.is_leader() && self.cluster.is_ready()
     }
 
     /// Runs the pending verifications while this replica leads. They are part of the replicated
     /// state, so one that fails or loses its leader is run again.
     pub(crate) async fn verify_pending_snapshots(&self) {
-        let (node, runtime) = (self.node, &self.node.runtime);
+        let (cluster, runtime) = (self.cluster, &self.cluster.runtime);
         let verify = async |(id, is_retry): (SessionId, bool)| {
             let result = self.verify_session(&id, is_retry).await;
             if let Err(error) = &result {
@@ -102,7 +110,7 @@ impl<'a> Verifier<'a> {
             (VerificationQueue::default(), FuturesUnordered::new());
         loop {
             if self.is_leading() {
-                let ids = node
+                let ids = cluster
                     .read(|state| queue.start_verifications(state.list_pending_verifications()));
                 verifications
                     .extend(ids.into_iter().map(|id| verify((id.clone(), queue.has_failed(&id)))));
@@ -117,22 +125,22 @@ impl<'a> Verifier<'a> {
 
     /// Reads the templates that are reported as damaged, and confirms or clears each report.
     pub(crate) async fn verify_reported_templates(&self) {
-        let runtime = &self.node.runtime;
+        let runtime = &self.cluster.runtime;
         let mut recheck_time = runtime.now();
         loop {
             runtime.sleep(TEMPLATE_POLL_INTERVAL).await;
-            if self.node.replica.leader_term().is_none() {
+            if self.cluster.replica.leader_term().is_none() {
                 continue;
             }
             let is_recheck_due = recheck_time <= runtime.now();
-            let reports: Vec<_> = self.node.read(|state| {
+            let reports: Vec<_> = self.cluster.read(|state| {
                 let reports = state.list_damaged_templates();
                 reports
                     .filter(|(_, damage)| is_recheck_due || !damage.is_confirmed)
                     .map(|(template, damage)| (template.clone(), damage.report_index))
                     .collect()
             });
-            if reports.is_empty() || !has_cluster_store(self.node).await {
+            if reports.is_empty() || !self.gate.has_cluster_store().await {
                 continue;
             }
             for (template, report_index) in reports {
@@ -142,7 +150,7 @@ impl<'a> Verifier<'a> {
                         template.name,
                         report_index,
                     ));
-                    self.node.propose(command).await.ok();
+                    self.cluster.propose(command).await.ok();
                 }
             }
             if is_recheck_due {
@@ -157,7 +165,7 @@ impl<'a> Verifier<'a> {
         is_retry: bool,
     ) -> Result<(), VerificationError> {
         let engine = if is_retry { &self.retry_engine } else { &self.engine };
-        let request = self.node.read(|state| {
+        let request = self.cluster.read(|state| {
             let session = state.get_session(id)?;
             let template = session.spec().template.clone();
             let saved = session.saved()?.clone();
@@ -170,8 +178,8 @@ impl<'a> Verifier<'a> {
         let Some((examined_index, saved, template, may_reject_unreadable)) = request else {
             return Ok(());
         };
-        if !has_cluster_store(self.node).await {
-            let result = delegate_read(self.node, &saved.snapshot).await;
+        if !self.gate.has_cluster_store().await {
+            let result = delegate_read(self.cluster, &saved.snapshot).await;
             let is_intact = result.ok_or(VerificationError::NoReader)?;
             let damage = (!is_intact).then(|| DELEGATED_DAMAGE.to_owned());
             return self.record_verdict(id, saved.id, examined_index, damage).await;
@@ -185,7 +193,7 @@ impl<'a> Verifier<'a> {
                         id.clone(),
                         Box::new(manifest),
                     ));
-                    return Ok(self.node.propose(command).await.map(drop)?);
+                    return Ok(self.cluster.propose(command).await.map(drop)?);
                 }
                 Err(error) => Err(error),
             }
@@ -222,7 +230,7 @@ impl<'a> Verifier<'a> {
             damage: damage.clone(),
         });
         // A refusal means that the snapshot was replaced, so its objects may have been collected.
-        if let (Ok(_), Some(damage)) = (self.node.propose(command).await?, damage) {
+        if let (Ok(_), Some(damage)) = (self.cluster.propose(command).await?, damage) {
             tracing::error!(session = %id, damage, "the saved snapshot is corrupt");
         }
         Ok(())
@@ -255,7 +263,8 @@ impl<'a> Verifier<'a> {
         snapshot: &SnapshotRef,
         own_read: impl Future<Output = Result<(), RestoreError>>,
     ) -> Result<(), RestoreError> {
-        let (own_read, peer_read) = (pin!(own_read), pin!(is_intact_on_peer(self.node, snapshot)));
+        let (own_read, peer_read) =
+            (pin!(own_read), pin!(is_intact_on_peer(self.cluster, snapshot)));
         match select(own_read, peer_read).await {
             Either::Left((result, peer_read)) if is_restorable(&result) == Some(false) => {
                 if peer_read.await {
@@ -281,14 +290,14 @@ impl<'a> Verifier<'a> {
         if intact_templates.get(&template.snapshot).is_some_and(|&index| index >= request_index) {
             return Ok(());
         }
-        let applied_index = self.node.replica.get_status().applied_index;
+        let applied_index = self.cluster.replica.get_status().applied_index;
         let result = engine.verify_objects(&template.snapshot).await;
-        let is_reported = self.node.read(|state| state.is_template_damaged(&template.name));
+        let is_reported = self.cluster.read(|state| state.is_template_damaged(&template.name));
         match result {
             Ok(_) => _ = intact_templates.insert(template.snapshot.clone(), applied_index),
             Err(RestoreError::Corrupt(_)) if !is_reported => {
                 // The next verification repeats a report that fails.
-                self.node
+                self.cluster
                     .propose(CatalogCommand::ReportTemplateDamage(template.name.clone()))
                     .await
                     .ok();

@@ -4,12 +4,15 @@
 use std::time::Duration;
 
 use futures::{TryStreamExt, stream};
-use sandplane_lifecycle::{ClusterState, DeadReason, SessionId, SessionState, Template};
+use sandplane_lifecycle::{
+    ClusterState, DeadReason, Refusal, SessionId, SessionState, Template, TemplateName,
+};
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_snapshot::{SnapshotEngine, check_listable_name};
 
+use super::{RecoveryError, check_marker, wait_for_engine};
+use crate::api::conversions::to_api_error;
 use crate::node::Node;
-use crate::recovery::{RecoveryError, wait_for_engine};
 use crate::tombstones::{has_tombstone, write_tombstone};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -81,4 +84,32 @@ async fn try_write_missing_records(
     Ok(stream::iter(deleted_ids)
         .try_for_each_concurrent(MAX_CONCURRENT_REQUESTS, ensure_tombstone)
         .await?)
+}
+
+/// Fails if the cluster from whose backup this one was restored has abandoned the upload since.
+pub(crate) async fn check_upload_after_restore(
+    node: &Node,
+    name: &TemplateName,
+    upload_id: u64,
+) -> Result<(), ApiError> {
+    let state = node.read_linearizable(ClusterState::clone).await?;
+    if state.recovery_phase().is_some() {
+        return Err(to_api_error(Refusal::Recovering));
+    }
+    if state.get_counter_floor() == 0 || state.templates().any(|it| it.name == *name) {
+        return Ok(());
+    }
+    let read = async {
+        let engine = wait_for_engine(node).await;
+        check_marker(engine).await?;
+        Ok::<_, RecoveryError>(engine.is_upload_abandoned(name, upload_id).await?)
+    };
+    let result = node.runtime.timeout(TEMPLATE_STEP_TIMEOUT, read).await;
+    match result.map_err(|it| it.to_string()).and_then(|it| it.map_err(|it| it.to_string())) {
+        Ok(false) => Ok(()),
+        Ok(true) => Err(to_api_error(Refusal::UploadAbandoned(name.clone()))),
+        Err(error) => Err(ErrorCode::Unavailable.with_message(format_args!(
+            "cannot check in the object store whether the upload of {name} was deleted: {error}"
+        ))),
+    }
 }

@@ -21,11 +21,11 @@ use sandplane_snapshot::SnapshotEngine;
 use sandplane_testpoint::is_bug_planted;
 use serde::{Deserialize, Serialize};
 
+use super::move_records::check_move_records;
+use super::store_binding::BindingError;
+use super::{RecoveryError, STORE_TIMEOUT, read_recovered_state, wait_for_engine};
 use crate::hosts::get_identity;
-use crate::move_records::check_move_records;
 use crate::node::Node;
-use crate::recovery::{RecoveryError, STORE_TIMEOUT, read_recovered_state, wait_for_engine};
-use crate::store_binding::BindingError;
 
 const MAX_CONCURRENT_HOST_CALLS: usize = 256;
 
@@ -73,7 +73,7 @@ pub(crate) async fn find_replica_witnesses(
     // A challenge that remains is never read again.
     node.runtime.spawn_detached(async move { drop(engine.delete_challenge(nonce).await) });
     if replica_count - denial_count <= replica_count / 2 {
-        node.is_store_move_checked.store(true, Ordering::Relaxed);
+        node.recovery.is_store_move_checked.store(true, Ordering::Relaxed);
     }
     match addresses.len() {
         witness_count if witness_count > replica_count / 2 => Ok(addresses),

@@ -22,10 +22,10 @@ use sandplane_runtime::StoreError;
 use sandplane_snapshot::{SnapshotEngine, StallError};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
-use crate::move_records::record_committed_move;
+use super::move_records::record_committed_move;
+use super::store_move::{is_address_changed, may_majority_have_moved};
+use super::store_witnesses::{find_replica_witnesses, is_address_recorded};
 use crate::node::Node;
-use crate::store_move::{is_address_changed, may_majority_have_moved};
-use crate::store_witnesses::{find_replica_witnesses, is_address_recorded};
 
 const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// A check that lasts this long is reported as a failure while it continues.
@@ -97,7 +97,7 @@ pub(crate) async fn maintain_store_binding(node: &Arc<Node>, engine: &SnapshotEn
         let result = match node.runtime.timeout(SLOW_CHECK_DURATION, &mut check).await {
             Ok(result) => result,
             Err(_) => {
-                node.is_store_failing.store(true, Ordering::Relaxed);
+                node.recovery.is_store_failing.store(true, Ordering::Relaxed);
                 has_failed = true;
                 check.await
             }
@@ -118,7 +118,7 @@ pub(crate) async fn maintain_store_binding(node: &Arc<Node>, engine: &SnapshotEn
         let is_store_fault = result.as_ref().is_err_and(|error| {
             !matches!(error, BindingError::State(_) | BindingError::NoMajority { .. })
         });
-        node.is_store_failing.store(has_failed && is_store_fault, Ordering::Relaxed);
+        node.recovery.is_store_failing.store(has_failed && is_store_fault, Ordering::Relaxed);
         has_failed = result.is_err();
         node.runtime.sleep(delay).await;
     }
@@ -142,13 +142,13 @@ async fn ensure_store_binding(
     };
     // A replica that has not caught up can show an earlier binding.
     if node.replica.has_caught_up() && node.read(|it| is_bound(it) && is_acceptance_recorded(it)) {
-        node.is_store_move_checked.store(true, Ordering::Relaxed);
+        node.recovery.is_store_move_checked.store(true, Ordering::Relaxed);
         if has_marker(node.read(ClusterState::store_id)).await? {
             return Ok(());
         }
     }
     let state = node.read_linearizable(Clone::clone).await?;
-    let end_move_check = || node.is_store_move_checked.store(true, Ordering::Relaxed);
+    let end_move_check = || node.recovery.is_store_move_checked.store(true, Ordering::Relaxed);
     let record_acceptance = async || {
         let command = Command::Store(StoreCommand::RecordStoreAcceptance(
             replica_id,

@@ -13,9 +13,9 @@ use sandplane_lifecycle::{ClusterState, Incarnation, StoreId};
 use sandplane_runtime::{ObjectStore, StoreError};
 use sandplane_snapshot::SnapshotEngine;
 
+use super::RecoveryError;
+use super::store_binding::BindingError;
 use crate::node::Node;
-use crate::recovery::RecoveryError;
-use crate::store_binding::BindingError;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_DELAY: Duration = Duration::from_secs(10);

@@ -17,9 +17,9 @@ use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_testpoint::is_bug_planted;
 use serde::{Deserialize, Serialize};
 
+use super::store_witnesses::is_address_recorded;
+use super::{STORE_TIMEOUT, wait_for_engine};
 use crate::node::Node;
-use crate::recovery::{STORE_TIMEOUT, wait_for_engine};
-use crate::store_witnesses::is_address_recorded;
 
 /// The latest challenge of each host.
 pub(crate) type HostChallenges = Mutex<BTreeMap<HostId, HostChallenge>>;
@@ -56,7 +56,7 @@ pub(crate) fn check_host_store(
         return true;
     }
     let running = HostChallenge { subject: (host.incarnation, store.id), is_found: false };
-    let mut challenges = node.host_challenges.lock();
+    let mut challenges = node.recovery.host_challenges.lock();
     if let Some(latest) = challenges.get(&host.host).filter(|it| it.subject >= running.subject) {
         return latest.subject == running.subject && latest.is_found;
     }
@@ -78,7 +78,7 @@ pub(crate) fn check_host_store(
                 "cannot check the host's object store, so its snapshots are not recorded yet"
             ),
         }
-        let mut challenges = node.host_challenges.lock();
+        let mut challenges = node.recovery.host_challenges.lock();
         if challenges.get(host) == Some(&running) {
             match result {
                 Ok(true) => challenges.insert(host.clone(), HostChallenge { is_found: true, ..running }),

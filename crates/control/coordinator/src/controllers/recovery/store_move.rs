@@ -13,7 +13,7 @@ use sandplane_protocol::rpc::Rpc;
 use sandplane_testpoint::is_bug_planted;
 use serde::{Deserialize, Serialize};
 
-use crate::host_stores::check_host_store;
+use super::host_stores::check_host_store;
 use crate::node::Node;
 use crate::peers::{PeerQuery, query_replicas};
 
@@ -34,7 +34,7 @@ impl PeerQuery for GetStoreAddress {
 /// Returns the store id for hosts, unless this replica may be about to replace it.
 pub(crate) fn get_announced_store_id(node: &Node, state: &ClusterState) -> Option<StoreId> {
     let may_move = is_address_changed(state, node.config.replica.id, &node.config.store_address)
-        && !node.is_store_move_checked.load(Ordering::Relaxed);
+        && !node.recovery.is_store_move_checked.load(Ordering::Relaxed);
     state.store_id().filter(|_| !may_move)
 }
 

@@ -23,11 +23,11 @@ use sandplane_snapshot::{ListedSession, SnapshotEngine, StartHint};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use serde::{Deserialize, Serialize};
 
+use super::store_binding::wait_for_store_id;
+use super::store_witnesses::check_replica_store;
+use super::{RecoveryError, STORE_TIMEOUT, check_marker, list_session};
 use crate::node::Node;
 use crate::peers::{PeerQuery, query_replicas};
-use crate::recovery::{RecoveryError, STORE_TIMEOUT, check_marker, list_session};
-use crate::store_binding::wait_for_store_id;
-use crate::store_witnesses::check_replica_store;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const SEARCH_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -63,7 +63,7 @@ pub(crate) struct LogCheck {
 impl Node {
     /// Returns the check that follows the latest joint recovery.
     pub(crate) fn get_log_check(&self) -> Arc<LogCheck> {
-        let mut check = self.log_check.lock();
+        let mut check = self.recovery.log_check.lock();
         let joint_recovery_count = self.replica.get_joint_recovery_count();
         if check.joint_recovery_count != joint_recovery_count {
             let is_repeated = check.is_repeated || check.is_finished();

@@ -27,6 +27,7 @@ use super::{
     MIN_VERDICT_DELAY, PROBE_TIMEOUT, ProbeScope, SLOWNESS_FACTOR, find_contact, is_stream_working,
     probe_host, record_health,
 };
+use crate::gate::RecoveryGate;
 use crate::node::Node;
 
 /// Minimum age at which the host of an unacknowledged restore is probed.
@@ -286,7 +287,7 @@ impl Mover<'_> {
     async fn move_restore(&self, restore: &Restore, health: HostHealth, search: Search<'_>) {
         let (node, Restore { session, vm, host }) = (self.node, restore);
         if node.read(|state| find_movable(state, session, *vm).is_none())
-            || !node.get_log_check().may_replace_starting_vms()
+            || !node.may_replace_starting_vms()
         {
             return;
         }

@@ -81,7 +81,7 @@ async fn collect_queued_sessions(node: &Node, engine: &SnapshotEngine, queue: &W
         }
         Err(error) => {
             if matches!(error, CollectionError::List(_) | CollectionError::Delete(_)) {
-                node.collection_failure_count.inc();
+                node.collection.failure_count.inc();
             }
             tracing::debug!(session = %id, %error, "collection failed; retrying");
             queue.insert(id);

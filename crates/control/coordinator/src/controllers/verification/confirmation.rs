@@ -2,21 +2,19 @@
 //! store may be what damages its reads. Only a replica that uses the cluster's store gives a result: a
 //! copy of the bucket can lack an intact snapshot, or have one that is damaged since.
 
-use std::sync::Arc;
+use std::sync::OnceLock;
 use std::time::Duration;
 
-use axum::extract::State;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use sandplane_lifecycle::SnapshotRef;
-use sandplane_protocol::rpc::{Message, Rpc, RpcError};
-use sandplane_snapshot::RestoreError;
+use sandplane_protocol::rpc::{Rpc, RpcError};
+use sandplane_snapshot::{RestoreError, SnapshotEngine};
 use sandplane_testpoint::is_bug_planted;
 use serde::{Deserialize, Serialize};
 
-use crate::node::Node;
-use crate::recovery::wait_for_engine;
-use crate::store_witnesses::check_replica_store;
+use crate::gate::RecoveryGate;
+use crate::handle::ClusterHandle;
 
 /// The timeout of each attempt. The first are short, because a message can be lost. After the last the
 /// leader's read decides alone, and a later recheck can correct it.
@@ -34,20 +32,25 @@ impl Rpc for ReadSnapshot {
     type Reply = Option<bool>;
 }
 
-pub(crate) async fn answer_snapshot_read(
-    State(node): State<Arc<Node>>,
-    Message(ReadSnapshot(snapshot)): Message<ReadSnapshot>,
-) -> Message<Option<bool>> {
-    let Some(engine) = node.verification_engine.get() else { return Message(None) };
-    if !has_cluster_store(&node).await {
-        return Message(None);
-    }
-    Message(is_restorable(&engine.verify(&snapshot).await))
+/// Answers [`ReadSnapshot`].
+#[derive(Default)]
+pub(crate) struct PeerReader {
+    /// Set once the cluster has an id. It shares its limits with this replica's own verifications.
+    pub(super) engine: OnceLock<SnapshotEngine>,
 }
 
-/// Returns whether this replica's store is known to be the cluster's.
-pub(super) async fn has_cluster_store(node: &Node) -> bool {
-    check_replica_store(node, wait_for_engine(node).await).await.is_ok()
+impl PeerReader {
+    pub(crate) async fn read_snapshot(
+        &self,
+        gate: &dyn RecoveryGate,
+        ReadSnapshot(snapshot): ReadSnapshot,
+    ) -> Option<bool> {
+        let engine = self.engine.get()?;
+        if !gate.has_cluster_store().await {
+            return None;
+        }
+        is_restorable(&engine.verify(&snapshot).await)
+    }
 }
 
 /// Returns `None` if `result` says nothing about the snapshot.
@@ -62,27 +65,27 @@ pub(super) fn is_restorable(result: &Result<(), RestoreError>) -> Option<bool> {
 }
 
 /// Returns whether the first peer that reaches a result reads `snapshot` intact.
-pub(super) async fn is_intact_on_peer(node: &Node, snapshot: &SnapshotRef) -> bool {
+pub(super) async fn is_intact_on_peer(cluster: &ClusterHandle, snapshot: &SnapshotRef) -> bool {
     !is_bug_planted("r20_leader_read_is_verdict")
-        && read_on_peers(node, snapshot, &PEER_READ_TIMEOUT_SECONDS).await == Some(true)
+        && read_on_peers(cluster, snapshot, &PEER_READ_TIMEOUT_SECONDS).await == Some(true)
 }
 
 /// Replaces the leader's own read of `snapshot`, and returns whether a peer finds it restorable.
-pub(super) async fn delegate_read(node: &Node, snapshot: &SnapshotRef) -> Option<bool> {
+pub(super) async fn delegate_read(cluster: &ClusterHandle, snapshot: &SnapshotRef) -> Option<bool> {
     // A peer can read a manifest only by its whole digest.
     if snapshot.manifest.is_truncated() {
         return None;
     }
-    read_on_peers(node, snapshot, &DELEGATED_READ_TIMEOUT_SECONDS).await
+    read_on_peers(cluster, snapshot, &DELEGATED_READ_TIMEOUT_SECONDS).await
 }
 
 /// Returns the first result that a peer reaches. It makes one attempt for each of `timeout_seconds`.
 async fn read_on_peers(
-    node: &Node,
+    cluster: &ClusterHandle,
     snapshot: &SnapshotRef,
     timeout_seconds: &[u64],
 ) -> Option<bool> {
-    let (config, client) = (&node.config.replica, node.create_replica_client());
+    let (config, client) = (&cluster.config.replica, cluster.create_replica_client());
     let request = ReadSnapshot(snapshot.clone());
     for timeout in timeout_seconds.iter().copied().map(Duration::from_secs) {
         let peers = config.peers.iter().filter(|(id, _)| **id != config.id);
