@@ -10,6 +10,7 @@ mod fleet;
 mod guest_proxy;
 mod hosts;
 mod inspection;
+mod problems;
 mod resume;
 mod sessions;
 mod uploads;

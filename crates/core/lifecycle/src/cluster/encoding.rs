@@ -106,6 +106,7 @@ impl ClusterState {
             sessions_by_state: _,
             idle_count: _,
             deleted_count: _,
+            rollback_required_count: _,
             pending_verifications: _,
             shared_specs: _,
             epoch_alarm_count: _,

@@ -68,6 +68,7 @@ pub struct ClusterState {
     sessions_by_state: [OrdSet<SessionId>; SessionState::ALL.len()],
     idle_count: usize,
     deleted_count: usize,
+    rollback_required_count: usize,
     /// The records that clients cannot see.
     hidden_sessions: OrdSet<SessionId>,
     pending_verifications: OrdSet<VerificationKey>,
@@ -159,6 +160,11 @@ impl ClusterState {
     /// Returns the number of dead sessions that a client has deleted.
     pub fn count_deleted_sessions(&self) -> usize {
         self.deleted_count
+    }
+
+    /// Returns the number of sessions whose resume needs a rollback.
+    pub fn count_rollback_required_sessions(&self) -> usize {
+        self.rollback_required_count
     }
 
     /// Returns the number of sessions with an epoch alarm.

@@ -177,6 +177,9 @@ impl ClusterState {
         }
         self.deleted_count += usize::from(session.counts_as_deleted());
         self.deleted_count -= usize::from(previous.is_some_and(Session::counts_as_deleted));
+        self.rollback_required_count += usize::from(session.is_rollback_required());
+        self.rollback_required_count -=
+            usize::from(previous.is_some_and(Session::is_rollback_required));
         self.template_hosts.update(previous, session);
         if let Some(key) = previous.and_then(Session::get_verification_key) {
             self.pending_verifications.remove(&key);
