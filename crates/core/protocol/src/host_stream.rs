@@ -56,8 +56,8 @@ pub enum HostMessage {
         /// The request.
         request: HostRequest,
     },
-    /// Acknowledges [`ReplicaMessage::Assignments`] with the host's applied index.
-    Applied(LogIndex),
+    /// Acknowledges [`ReplicaMessage::Assignments`].
+    Applied(HostProgress),
     /// The host admits requests under each of these bindings, which the log does not show yet
     /// (rule R25). It replaces the previous list.
     Serving(Vec<(SessionId, Epoch)>),
@@ -65,6 +65,15 @@ pub enum HostMessage {
     Health(HostHealth),
     /// Answers the [`ReplicaMessage::FindChallenge`] with this nonce.
     ChallengeResult(u64, Result<bool, ApiError>),
+}
+
+/// How far a host has followed the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostProgress {
+    /// The index of the latest assignment update that it has applied.
+    pub applied_index: LogIndex,
+    /// The index up to which it knows that the log is archived.
+    pub archived_index: LogIndex,
 }
 
 /// The object store that holds a host's uploads.

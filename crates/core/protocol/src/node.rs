@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use sandplane_lifecycle::{
-    AssignmentUpdate, Capacity, ClusterId, HostHealth, HostId, Incarnation, LogIndex, SessionId,
-    StoreId, Timeouts, VmId, VmKey, VmPlatform,
+    AssignmentUpdate, Capacity, ClusterId, HostHealth, HostId, Incarnation, LogIndex, LogStatus,
+    SessionId, StoreId, TimelineId, Timeouts, VmEvidence, VmId, VmKey, VmPlatform,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,8 @@ pub struct LogPosition {
     pub identity: HostIdentity,
     /// Log index of the latest assignment update that it has applied.
     pub applied_index: LogIndex,
+    /// The latest status of the log that it or its predecessors have received.
+    pub log: LogStatus,
 }
 
 /// Committed state shows that the sender's identity is not valid, and never will be again.
@@ -86,7 +88,7 @@ pub enum RegisterReply {
         /// The cluster's timeouts.
         timeouts: Timeouts,
         /// All of the host's assignments.
-        update: AssignmentUpdate,
+        update: Box<AssignmentUpdate>,
     },
     /// `previous_incarnation` must be this one.
     WrongIncarnation(Incarnation),
@@ -107,6 +109,32 @@ pub struct ListVms {
 impl Rpc for ListVms {
     const PATH: &'static str = "/node/v1/vms";
     type Reply = Vec<VmKey>;
+}
+
+/// Coordinator to host: asks what the host knows of the entries that the archive may lack. Any agent of
+/// the host answers, also one that has not registered.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetHostEvidence {
+    /// The cluster that is being recovered.
+    pub cluster: ClusterId,
+    /// The host that may answer.
+    pub host: HostId,
+    /// Before it answers, the agent stops accepting assignments and grants of earlier timelines.
+    pub timeline: Option<TimelineId>,
+}
+
+/// Reply to [`GetHostEvidence`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostEvidence {
+    /// The position of the host's latest agent in the cluster, unless the host has lost it.
+    pub position: Option<LogPosition>,
+    /// The host's VMs, if the answering process is the agent of `position`.
+    pub vms: Option<Vec<VmEvidence>>,
+}
+
+impl Rpc for GetHostEvidence {
+    const PATH: &'static str = "/node/v5/evidence";
+    type Reply = HostEvidence;
 }
 
 /// Coordinator to host: succeeds only if the host's URL leads to its agent, and that accepts the

@@ -71,7 +71,7 @@ pub(super) async fn register_host(
             Some(host) if host.start_nonce() == start_nonce => RegisterReply::Registered {
                 identity: get_identity(state, host)?,
                 timeouts: get_host_timeouts(&node, host),
-                update: host.get_assignment_update(LogIndex::default()),
+                update: host.get_assignment_update(LogIndex::default()).into(),
             },
             host => {
                 RegisterReply::WrongIncarnation(host.map(Host::incarnation).unwrap_or_default())

@@ -239,8 +239,11 @@ async fn receive_messages(
         };
         is_idle = false;
         stream.caller.check_not_revoked()?;
-        if let HostMessage::Request { applied_index, .. } | HostMessage::Applied(applied_index) =
-            message
+        if let HostMessage::Request { applied_index, .. }
+        | HostMessage::Applied(sandplane_protocol::host_stream::HostProgress {
+            applied_index,
+            ..
+        }) = message
         {
             stream.record_applied_index(applied_index);
         }

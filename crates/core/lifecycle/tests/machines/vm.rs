@@ -33,6 +33,7 @@ impl Agent {
             now,
             incarnation,
             lease,
+            archived_index: LogIndex(u64::MAX),
             idle_timeout: IDLE_TIMEOUT,
             eviction_grace_period: GRACE_PERIOD,
             checkpoints: CheckpointPolicy::DISABLED,
@@ -85,7 +86,18 @@ impl Agent {
         serving_report.or_else(|| self.machine.get_pending_report(&self.view))
     }
 
+    /// Also sends the final report of a snapshot, if its record has made that pending.
     pub(crate) fn send_report(&mut self) {
+        let saved_id = self.cluster.get_session().saved_id();
+        self.send_one_report();
+        if self.cluster.get_session().saved_id() != saved_id
+            && matches!(self.get_pending_event(), Some(VmEvent::SnapshotStored(_)))
+        {
+            self.send_one_report();
+        }
+    }
+
+    fn send_one_report(&mut self) {
         let report = self.get_report().expect("a report is pending");
         self.commit(self.cluster.wrap_report("a", report));
     }

@@ -268,7 +268,12 @@ impl Host {
             }
             assignments.reverse();
         }
-        AssignmentUpdate { since_index, index: self.assignment_index, assignments }
+        AssignmentUpdate {
+            since_index,
+            index: self.assignment_index,
+            assignments,
+            log: Default::default(),
+        }
     }
 
     /// Fails unless `expected` is the current incarnation.

@@ -457,6 +457,8 @@ impl Session {
                 vm_reboot_count: status.map_or(0, |status| status.reboot_count),
                 rollback_hint: activated.and_then(|_| self.get_rollback_hint(placement.vm)),
                 is_rollback_unconfirmed: activated.is_some() && self.is_rollback_unconfirmed(),
+                required_index: LogIndex::default(),
+                is_save_unarchived: false,
             };
             (&placement.host, assignment)
         })
