@@ -32,9 +32,13 @@ impl StoreClient {
         if self.store.is_reachable(&self.machine) {
             return Ok(());
         }
+        Err(self.wait_for_stall().await)
+    }
+
+    async fn wait_for_stall(&self) -> StoreError {
         let stall_timeout = self.store.0.config.stall_timeout;
         self.store.0.executor.sleep(stall_timeout).await;
-        Err(StoreError::Failed(format!("no data transferred for {stall_timeout:?}")))
+        StoreError::Failed(format!("no data transferred for {stall_timeout:?}"))
     }
 
     /// Waits until the store has accepted or rejected a request.
@@ -95,9 +99,19 @@ impl StoreClient {
         self.transfer([&self.outbound, self.store.0.model.upload_link()], cost).await?;
         connection.release();
         for write in mem::take(&mut request.writes) {
-            write.apply(&self.store, &self.machine, false);
+            write.apply(&self.store, &self.machine, false)?;
         }
         Ok(())
+    }
+
+    async fn upload(&self, key: &str, data: Bytes, is_conditional: bool) -> Result<(), StoreError> {
+        self.store.notify_listener(&self.machine, key, StoreEvent::PutStarted);
+        let _guard = PutGuard(self, key);
+        self.store.0.executor.trace_bytes(&data);
+        let (kind, range) = (RequestKind::Write, 0..data.len());
+        let cost = self.compute_cost(&StoreTransfer { kind, key, object: &data, range });
+        self.write(vec![Write { key: key.to_owned(), data: Some(data), is_conditional }], cost)
+            .await
     }
 
     fn damage_read(&self, mut data: Bytes, is_ranged: bool) -> Bytes {
@@ -121,19 +135,25 @@ impl StoreClient {
 struct Write {
     key: String,
     data: Option<Bytes>,
+    /// Whether it applies only while `key` has no object.
+    is_conditional: bool,
 }
 
 impl Write {
-    fn apply(self, store: &SimStore, machine: &Machine, is_late: bool) {
+    fn apply(self, store: &SimStore, machine: &Machine, is_late: bool) -> Result<(), StoreError> {
+        if self.is_conditional && store.get_object(&self.key).is_some() {
+            return Err(StoreError::AlreadyExists);
+        }
         let event = match self.data {
             Some(data) => match store.insert_object(&self.key, data.clone()) {
                 Some(previous) if previous != data => StoreEvent::Overwritten,
                 _ => StoreEvent::Stored { is_late },
             },
             None if store.remove_object(&self.key).is_some() => StoreEvent::Deleted { is_late },
-            None => return,
+            None => return Ok(()),
         };
         store.notify_listener(machine, &self.key, event);
+        Ok(())
     }
 }
 
@@ -155,7 +175,7 @@ impl Drop for WriteRequest<'_> {
                 store
                     .0
                     .executor
-                    .call_after(delay, move || write.apply(&late_store, &machine, true));
+                    .call_after(delay, move || drop(write.apply(&late_store, &machine, true)));
             }
         }
     }
@@ -173,12 +193,22 @@ impl Drop for PutGuard<'_> {
 #[async_trait]
 impl ObjectStore for StoreClient {
     async fn put(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
-        self.store.notify_listener(&self.machine, key, StoreEvent::PutStarted);
-        let _guard = PutGuard(self, key);
-        self.store.0.executor.trace_bytes(&data);
-        let (kind, range) = (RequestKind::Write, 0..data.len());
-        let cost = self.compute_cost(&StoreTransfer { kind, key, object: &data, range });
-        self.write(vec![Write { key: key.to_owned(), data: Some(data) }], cost).await
+        self.upload(key, data, false).await
+    }
+
+    async fn create(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
+        let (has_conflict, is_reply_lost, is_conditional) = {
+            let StoreState { faults, rng, is_condition_ignored, .. } =
+                &mut *self.store.0.state.lock();
+            let has_conflict = rng.random_bool(faults.conflict_probability);
+            (has_conflict, rng.random_bool(faults.lost_reply_probability), !*is_condition_ignored)
+        };
+        if has_conflict {
+            self.admit(RequestKind::Write, key).await?.release();
+            return Err(StoreError::Failed("HTTP status 409 Conflict".to_owned()));
+        }
+        let result = self.upload(key, data, is_conditional).await;
+        if is_reply_lost { Err(self.wait_for_stall().await) } else { result }
     }
 
     async fn start_get(
@@ -221,7 +251,10 @@ impl ObjectStore for StoreClient {
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
-        let writes = keys.iter().map(|key| Write { key: key.clone(), data: None }).collect();
+        let writes = keys
+            .iter()
+            .map(|key| Write { key: key.clone(), data: None, is_conditional: false })
+            .collect();
         self.write(writes, TransferCost::from_bytes(0)).await
     }
 }
