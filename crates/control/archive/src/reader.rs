@@ -1,0 +1,179 @@
+//! Finding the archive's end, and replaying it.
+
+use futures::{StreamExt, stream};
+use sandplane_consensus::{CommittedCommand, FormatError, StateMachine};
+use sandplane_lifecycle::LogIndex;
+use sandplane_runtime::StoreError;
+
+use crate::keys::parse_sequence;
+use crate::segment::{Segment, SegmentKind};
+use crate::{Archive, ArchiveEnd, ArchiveError, Base};
+
+const MAX_CONCURRENT_SEGMENT_READS: usize = 32;
+
+/// The result of applying the archive's commands.
+#[derive(Clone, Debug)]
+pub struct Replay<M> {
+    /// The state at `end`.
+    pub state: M,
+    /// The last segment that was applied.
+    pub end: ArchiveEnd,
+}
+
+type StoredSegment = (ArchiveEnd, Vec<CommittedCommand>);
+
+impl Archive {
+    /// Returns a segment that was the last at some time during the call, or `None` without an archive.
+    pub async fn find_end(&self) -> Result<Option<ArchiveEnd>, ArchiveError> {
+        let keys = self.list_keys(&self.keys.format_segment_prefix()).await?;
+        let mut end = match keys.iter().filter_map(|key| parse_sequence(key)).max() {
+            Some(sequence) => Some(self.read_required_segment(sequence).await?.0),
+            None => None,
+        };
+        // A listing can omit the newest objects. Doubling the step outruns a busy writer.
+        let mut step = 1;
+        loop {
+            let sequence = end.map_or(0, |end| end.position.sequence + step);
+            match self.read_segment(sequence).await? {
+                Some((later_end, _)) => (end, step) = (Some(later_end), step * 2),
+                None if step == 1 => return Ok(end),
+                None => step = 1,
+            }
+        }
+    }
+
+    /// Returns the segment after `end`, if it exists.
+    pub async fn find_successor(
+        &self,
+        end: &ArchiveEnd,
+    ) -> Result<Option<ArchiveEnd>, ArchiveError> {
+        let Some((successor, _)) = self.read_segment(end.position.sequence + 1).await? else {
+            return Ok(None);
+        };
+        check_chain(Some(end), &successor)?;
+        Ok(Some(successor))
+    }
+
+    /// Loads the newest intact base and replays to the end. Returns `None` if the archive has no state.
+    pub async fn load<M: StateMachine>(&self) -> Result<Option<Replay<M>>, ArchiveError> {
+        let Some(end) = self.find_end().await? else { return Ok(None) };
+        let [Some(newest_base), older_base] = end.header.bases else { return Ok(None) };
+        let (base, state) = match (self.read_base(newest_base).await, older_base) {
+            (Ok(state), _) => (newest_base, state),
+            (
+                Err(error @ (ArchiveError::Missing { .. } | ArchiveError::Damaged { .. })),
+                Some(base),
+            ) => {
+                tracing::warn!(%error, "replaying the archived log from its older base");
+                (base, self.read_base(base).await?)
+            }
+            (Err(error), _) => return Err(error),
+        };
+        let first_segment = self.read_required_segment(base.first_sequence).await?;
+        let mut replay = Replay { state, end: first_segment.0 };
+        self.apply_segment(&mut replay, first_segment, Some(base)).await?;
+        self.replay_until(&mut replay, &end, Some(base)).await?;
+        Ok(Some(replay))
+    }
+
+    /// Applies the segments that follow `replay`. After an error it is still the state at its `end`.
+    pub async fn replay_further<M: StateMachine>(
+        &self,
+        replay: &mut Replay<M>,
+    ) -> Result<(), ArchiveError> {
+        let sequence = replay.end.position.sequence;
+        let create_error = || ArchiveError::Missing { key: self.keys.format_segment_key(sequence) };
+        let end = self.find_end().await?.ok_or_else(create_error)?;
+        if end.get_first_retained_sequence() > sequence {
+            *replay = self.load().await?.ok_or_else(create_error)?;
+            return Ok(());
+        }
+        self.replay_until(replay, &end, None).await
+    }
+
+    /// `base` is the origin of the state, if that can include commands after `replay.end`.
+    async fn replay_until<M: StateMachine>(
+        &self,
+        replay: &mut Replay<M>,
+        end: &ArchiveEnd,
+        base: Option<Base>,
+    ) -> Result<(), ArchiveError> {
+        let sequences = stream::iter(replay.end.position.sequence + 1..=end.position.sequence);
+        let reads = sequences.map(|sequence| self.read_required_segment(sequence));
+        let mut segments = reads.buffered(MAX_CONCURRENT_SEGMENT_READS);
+        while let Some(segment) = segments.next().await {
+            let segment = segment?;
+            check_chain(Some(&replay.end), &segment.0)?;
+            self.apply_segment(replay, segment, base).await?;
+        }
+        if replay.end != *end {
+            return Err(ArchiveError::BrokenChain { sequence: end.position.sequence });
+        }
+        Ok(())
+    }
+
+    async fn apply_segment<M: StateMachine>(
+        &self,
+        replay: &mut Replay<M>,
+        (end, commands): StoredSegment,
+        loaded_base: Option<Base>,
+    ) -> Result<(), ArchiveError> {
+        if end.header.kind == SegmentKind::Base
+            && let Some(base) = end.get_newest_base().filter(|&base| Some(base) != loaded_base)
+        {
+            replay.state = self.read_base(base).await?;
+        }
+        let included_index = loaded_base.map_or(LogIndex(0), |base| base.index);
+        let decode_command = |CommittedCommand { term, index, command }| match M::decode_command(
+            &command,
+        ) {
+            Ok(command) => Ok((term, index, command)),
+            Err(error) => Err(ArchiveError::Damaged {
+                key: self.keys.format_segment_key(end.position.sequence),
+                cause: FormatError::Malformed(format!(
+                    "cannot decode the command at index {index}: {error}; a newer release may have written it"
+                )),
+            }),
+        };
+        let commands = commands.into_iter().filter(|command| command.index > included_index);
+        for (term, index, command) in commands.map(decode_command).collect::<Result<Vec<_>, _>>()? {
+            replay.state.apply(term, index, command);
+        }
+        replay.end = end;
+        Ok(())
+    }
+
+    pub(crate) async fn read_required_segment(
+        &self,
+        sequence: u64,
+    ) -> Result<StoredSegment, ArchiveError> {
+        let segment = self.read_segment(sequence).await?;
+        segment.ok_or_else(|| ArchiveError::Missing { key: self.keys.format_segment_key(sequence) })
+    }
+
+    pub(crate) async fn read_segment(
+        &self,
+        sequence: u64,
+    ) -> Result<Option<StoredSegment>, ArchiveError> {
+        let key = &self.keys.format_segment_key(sequence);
+        let read = || async move {
+            let bytes = match self.store.get(key, None).await {
+                Err(StoreError::NotFound) => return Ok(None),
+                result => result?,
+            };
+            let result = Segment::decode(&bytes, sequence);
+            result.map(Some).map_err(|cause| ArchiveError::Damaged { key: key.clone(), cause })
+        };
+        self.send_hedged(&self.read_policy, read).await
+    }
+}
+
+pub(crate) fn check_chain(
+    previous: Option<&ArchiveEnd>,
+    next: &ArchiveEnd,
+) -> Result<(), ArchiveError> {
+    if next.header.previous_hash != previous.map(|previous| previous.hash) {
+        return Err(ArchiveError::BrokenChain { sequence: next.position.sequence });
+    }
+    Ok(())
+}
