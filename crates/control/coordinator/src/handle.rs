@@ -11,6 +11,7 @@ use sandplane_protocol::{ApiError, ErrorCode, Token, TokenSet};
 use sandplane_runtime::{Disk, Runtime};
 
 use crate::CoordinatorConfig;
+use crate::archive_progress::ArchiveProgress;
 use crate::changes::Changes;
 use crate::state_machine::ReplicatedState;
 
@@ -20,6 +21,7 @@ pub(crate) struct ClusterHandle {
     pub(crate) runtime: Runtime,
     pub(crate) replica: Replica<ReplicatedState>,
     pub(crate) changes: Arc<Changes>,
+    pub(crate) archive: ArchiveProgress,
 }
 
 impl ClusterHandle {
@@ -34,7 +36,7 @@ impl ClusterHandle {
         let replica_config =
             ReplicaConfig { backup: config.replica.backup.take(), ..config.replica.clone() };
         let replica = Replica::start(replica_config, runtime.clone(), disk, on_apply).await?;
-        Ok(Self { config, runtime, replica, changes })
+        Ok(Self { config, runtime, replica, changes, archive: ArchiveProgress::default() })
     }
 
     /// Returns whether this replica believes that it leads.

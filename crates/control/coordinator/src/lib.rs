@@ -5,6 +5,7 @@
 //! commands and collects garbage. Only the leader grants leases.
 
 mod api;
+mod archive_progress;
 mod changes;
 mod controllers;
 mod dashboard;
@@ -26,6 +27,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::middleware::from_fn_with_state;
 use parking_lot::Mutex;
+use sandplane_archive::Archive;
 use sandplane_consensus::{ReplicaConfig, ReplicaError};
 use sandplane_lifecycle::{ClusterState, InvalidTimeout, Timeouts};
 use sandplane_protocol::server::finish_router;
@@ -45,6 +47,9 @@ pub const DEFAULT_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 
 /// Default of [`CoordinatorConfig::deleted_retention`].
 pub const DEFAULT_DELETED_RETENTION: Duration = Duration::from_secs(12 * 3600);
+
+/// Default of [`CoordinatorConfig::segments_per_base`]: about three minutes of a busy cluster.
+pub const DEFAULT_SEGMENTS_PER_BASE: u64 = 2048;
 
 /// Default of [`CoordinatorConfig::max_requests`].
 pub const DEFAULT_MAX_REQUESTS: usize = 8192;
@@ -67,6 +72,8 @@ pub struct CoordinatorConfig {
     /// A deleted session keeps its record for 1 to 2 times this after its last VM is destroyed, and
     /// so does a failed create.
     pub deleted_retention: Duration,
+    /// The archived log gets a new base after this many segments.
+    pub segments_per_base: u64,
     /// Accepts an object store that has lost its contents, so that sessions can be saved again and
     /// those whose snapshots are missing become dead. Off by default, since a wrong bucket or an
     /// unmounted volume looks the same; turn it on once the loss is certain. See
@@ -168,6 +175,9 @@ impl Coordinator {
 /// Runs the work that needs the cluster's id.
 async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
     let cluster = initialization::initialize_cluster(&node).await;
+    let archived_log = node
+        .archived_log
+        .get_or_init(|| Archive::new(node.runtime.clone(), store.clone(), &cluster));
     let verifier = verification::Verifier::new(
         &node,
         &*node,
@@ -183,6 +193,11 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
     );
     let engine = node.engine.get_or_init(|| engine).clone();
     let engines = [&engine, &verifier.engine, &verifier.retry_engine];
+    // It wakes at each commit, which would poll every loop below.
+    let _archiver = node.runtime.spawn({
+        let (node, archived_log, engine) = (node.clone(), archived_log.clone(), engine.clone());
+        async move { controllers::archive::run_archiver(&node, &archived_log, &engine).await }
+    });
     futures::join!(
         store_binding::follow_store_id(&node, &engines),
         store_binding::maintain_store_binding(&node, &engine),

@@ -9,12 +9,14 @@ use axum::extract::State;
 use axum::middleware::from_fn_with_state;
 use axum::routing::post;
 use futures::future::join_all;
+use sandplane_archive::ArchiveEnd;
 use sandplane_lifecycle::SessionId;
 use sandplane_protocol::inspection::ReplicaStatus;
 use sandplane_protocol::require_token;
 use sandplane_protocol::rpc::{Message, Rpc, RpcError};
 use serde::{Deserialize, Serialize};
 
+use crate::controllers::archive::exchange::ExchangeArchiveEnd;
 use crate::controllers::placement::relay::GetStreamStates;
 use crate::controllers::recovery::host_stores::{ChallengeHost, answer_host_challenge};
 use crate::controllers::recovery::log_check::GetCheckStage;
@@ -76,6 +78,7 @@ impl PeerQuery for GetStatus {
 pub(crate) fn create_router(node: &Arc<Node>) -> Router {
     Router::new()
         .route(AnnounceDrainWaits::PATH, post(answer_query::<AnnounceDrainWaits>))
+        .route(ExchangeArchiveEnd::PATH, post(exchange_archive_end))
         .route(ListEvents::PATH, post(answer_query::<ListEvents>))
         .route(GetAppliedEpoch::PATH, post(answer_query::<Batch<GetAppliedEpoch>>))
         .route(GetCheckStage::PATH, post(answer_query::<GetCheckStage>))
@@ -88,6 +91,13 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route(ReadSnapshot::PATH, post(answer_snapshot_read))
         .route_layer(from_fn_with_state(node.config.replica.node_tokens.clone(), require_token))
         .with_state(node.clone())
+}
+
+async fn exchange_archive_end(
+    State(node): State<Arc<Node>>,
+    Message(request): Message<ExchangeArchiveEnd>,
+) -> Message<Option<ArchiveEnd>> {
+    Message(request.answer(&node).await)
 }
 
 async fn answer_query<Q: PeerQuery>(

@@ -128,6 +128,7 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
         },
         api_tokens: api_tokens.clone(),
         timeouts: arguments.timeouts.get_timeouts()?,
+        segments_per_base: sandplane_coordinator::DEFAULT_SEGMENTS_PER_BASE,
         sweep_interval: arguments.sweep_interval,
         deleted_retention: arguments.deleted_retention,
         accept_empty_store: arguments.accept_empty_store.filter(|label| label != "false"),

@@ -27,6 +27,8 @@ pub struct ClusterConfig {
     pub tuning: Tuning,
     /// Interval in which each replica examines every session's objects.
     pub sweep_interval: Duration,
+    /// Number of segments between the bases of the archived log.
+    pub segments_per_base: u64,
     /// Minimum time for which a deleted session keeps its record.
     pub deleted_retention: Duration,
     /// Limit on the open API requests of each replica.
@@ -76,6 +78,7 @@ impl Default for ClusterConfig {
             host_count: 3,
             timeouts: Timeouts::default(),
             tuning: Tuning::default(),
+            segments_per_base: sandplane_coordinator::DEFAULT_SEGMENTS_PER_BASE,
             sweep_interval: sandplane_coordinator::DEFAULT_SWEEP_INTERVAL,
             deleted_retention: sandplane_coordinator::DEFAULT_DELETED_RETENTION,
             max_requests: sandplane_coordinator::DEFAULT_MAX_REQUESTS,

@@ -287,6 +287,7 @@ impl Cluster {
             replica: ReplicaConfig { backup, ..self.create_replica_config(node) },
             api_tokens: ApiTokens::new(create_token("api")),
             timeouts: settings.timeouts,
+            segments_per_base: settings.segments_per_base,
             sweep_interval: settings.sweep_interval,
             deleted_retention: settings.deleted_retention,
             accept_empty_store,

@@ -105,8 +105,8 @@ fn check_object_change(
     );
     let is_needed = || match truth {
         Some(truth) => truth.saved.as_ref().is_some_and(|it| it.keys.contains(key)),
-        // A replica deletes its challenge.
-        None => key.split('/').nth(2) != Some("replicas"),
+        // A replica deletes its challenge, and trims the archived log.
+        None => key.split('/').nth(2) != Some("replicas") && !key.starts_with("archive/"),
     };
     require!(
         !matches!(event, StoreEvent::Deleted { .. }) || !is_needed(),

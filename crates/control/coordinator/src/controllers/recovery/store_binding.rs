@@ -14,8 +14,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use sandplane_archive::{Archive, ArchiveEnd, ArchiveError};
 use sandplane_lifecycle::{
-    BindingBasis, ClusterState, Command, SnapshotOrigin, StoreCommand, StoreId,
+    BindingBasis, ClusterState, Command, SnapshotOrigin, StoreCommand, StoreId, TimelineId,
 };
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::StoreError;
@@ -62,6 +63,8 @@ pub(crate) enum BindingError {
          needs a majority; check the endpoint and bucket of each replica"
     )]
     NoMajority { witness_count: usize, replica_count: usize },
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
     #[error(transparent)]
     Read(#[from] StoreError),
     #[error(transparent)]
@@ -212,7 +215,9 @@ async fn bind_store(
     let id = match state.store_id().filter(|_| is_unique) {
         Some(id) => id,
         None => {
-            let id = generate_store_id(node, state);
+            let end = get_archived_log(node).await.find_end().await?;
+            let id =
+                generate_timeline(node, state.store_id().max(end.map(|end| end.position.timeline)));
             // The marker of `id` lets a repeated binding pass `check_store_contents` without an acceptance.
             if basis == BindingBasis::Acceptance
                 && state.recovery_phase().is_some()
@@ -239,7 +244,14 @@ async fn bind_store(
             id,
         ));
     }
-    node.propose(StoreCommand::BindStore(id, addresses, basis)).await?.map_err(|_| {
+    node.propose(StoreCommand::OpenTimeline {
+        former: state.store_id(),
+        timeline: id,
+        addresses,
+        basis,
+    })
+    .await?
+    .map_err(|_| {
         ErrorCode::Unavailable.with_message("another replica has replaced the store id first")
     })?;
     if !is_unique {
@@ -252,8 +264,39 @@ async fn bind_store(
 
 /// Returns a random id that can replace that of `state`.
 pub(crate) fn generate_store_id(node: &Node, state: &ClusterState) -> StoreId {
+    generate_timeline(node, state.store_id())
+}
+
+/// Returns a random timeline that is later than `predecessor`.
+pub(crate) fn generate_timeline(node: &Node, predecessor: Option<TimelineId>) -> TimelineId {
     // 53 bits are exact in every JSON parser.
-    StoreId::replace(state.store_id(), node.runtime.random_u64() >> 11)
+    TimelineId::replace(predecessor, node.runtime.random_u64() >> 11)
+}
+
+/// Returns the archived log in this replica's store, once the cluster has an id.
+pub(crate) async fn get_archived_log(node: &Node) -> &Archive {
+    super::wait_for_engine(node).await;
+    node.archived_log.get().expect("it is set before the engine")
+}
+
+/// Opens `timeline` after `end` in this replica's store, which fences the former writer, and commits that.
+#[allow(dead_code, reason = "the replay follows in its own commit")]
+pub(crate) async fn open_timeline(
+    node: &Node,
+    end: Option<&ArchiveEnd>,
+    timeline: TimelineId,
+    basis: BindingBasis,
+) -> Result<ArchiveEnd, BindingError> {
+    let (former, engine) = (node.read(ClusterState::store_id), super::wait_for_engine(node).await);
+    let addresses = find_replica_witnesses(node, engine).await?;
+    engine.write_cluster_marker(timeline).await?;
+    let opening = get_archived_log(node).await.open_timeline(end, timeline).await?;
+    node.propose(StoreCommand::OpenTimeline { former, timeline, addresses, basis })
+        .await?
+        .map_err(|_| {
+            ErrorCode::Unavailable.with_message("another replica has opened a timeline first")
+        })?;
+    Ok(opening)
 }
 
 /// Fails unless a store that lacks the marker of the id of `state` holds what `state` records.

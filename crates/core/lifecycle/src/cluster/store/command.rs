@@ -6,7 +6,7 @@ use sandplane_encoding::Numbered;
 
 use crate::cluster::command::SubjectCommand;
 use crate::cluster::transaction::Transaction;
-use crate::{BindingBasis, RecoveryPhase, Refusal, RulesVersion, StoreId};
+use crate::{BindingBasis, RecoveryPhase, Refusal, RulesVersion, StoreId, TimelineId};
 
 /// A command on the cluster's binding to its object store.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
@@ -21,6 +21,22 @@ pub enum StoreCommand {
     /// Records that a replica has used its acceptance of an empty store with this label, or has none.
     #[tag(3)]
     RecordStoreAcceptance(u64, Option<String>),
+    /// Replaces the timeline `former` by the later `timeline`, whose marker is in the store at `addresses`.
+    #[tag(4)]
+    OpenTimeline {
+        /// The expected current timeline.
+        #[tag(1)]
+        former: Option<TimelineId>,
+        /// The new timeline.
+        #[tag(2, required)]
+        timeline: TimelineId,
+        /// The address of each replica that has proved that it uses the store.
+        #[tag(3)]
+        addresses: BTreeMap<u64, String>,
+        /// Why that store has the cluster's objects.
+        #[tag(4, required)]
+        basis: BindingBasis,
+    },
 }
 
 impl StoreCommand {
@@ -28,6 +44,9 @@ impl StoreCommand {
         match self {
             Self::BindStore(id, addresses, basis) => {
                 transaction.state.bind_store(id, addresses, basis)
+            }
+            Self::OpenTimeline { former, timeline, addresses, basis } => {
+                transaction.state.open_timeline(former, timeline, addresses, basis)
             }
             Self::ConfirmStore(id) => transaction
                 .state
@@ -45,7 +64,9 @@ impl SubjectCommand for StoreCommand {
     fn is_allowed_in(&self, phase: RecoveryPhase, _: RulesVersion) -> bool {
         match self {
             Self::ConfirmStore(_) => phase != RecoveryPhase::Restored,
-            Self::BindStore(..) | Self::RecordStoreAcceptance(..) => true,
+            Self::BindStore(..) | Self::OpenTimeline { .. } | Self::RecordStoreAcceptance(..) => {
+                true
+            }
         }
     }
 }

@@ -4,6 +4,7 @@ use imbl::{OrdMap, OrdSet};
 use sandplane_encoding::Numbered;
 
 use super::StoreId;
+use crate::LogIndex;
 
 /// Part of the cluster's state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
@@ -31,4 +32,7 @@ pub(crate) struct ClusterFields {
     /// The label of the acceptance of an empty store that each replica has used.
     #[tag(8)]
     pub(crate) used_store_acceptances: OrdMap<u64, String>,
+    /// The index of the command that has sealed the timeline `store_id`.
+    #[tag(9)]
+    pub(crate) seal_index: Option<LogIndex>,
 }

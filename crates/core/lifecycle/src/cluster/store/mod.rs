@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::fields::ClusterFields;
 use super::{ClusterState, RecoveryPhase, Refusal};
-use crate::{Generation, Incarnation};
+use crate::{Generation, Incarnation, LogIndex, TimelineId};
 
 /// Identifies the object store to which a cluster is bound. A later binding compares greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,6 +53,8 @@ pub enum BindingBasis {
     Contents,
     /// The store has neither, and the operator has given up the objects that it lacks.
     Acceptance,
+    /// A recovery has replayed the archived log of the store.
+    Replay,
 }
 
 impl ClusterState {
@@ -60,6 +62,20 @@ impl ClusterState {
     /// format version 2 or 3.
     pub fn store_id(&self) -> Option<StoreId> {
         self.store.store_id
+    }
+
+    /// Returns the timeline whose archive must get the commands, unless the state is not complete yet.
+    pub fn get_archived_timeline(&self) -> Option<TimelineId> {
+        if self.has_version5_rules() && self.recovery_phase.is_none() {
+            self.store_id()
+        } else {
+            None
+        }
+    }
+
+    /// Returns the index of the command that has sealed the current timeline for a bucket move.
+    pub fn get_seal_index(&self) -> Option<LogIndex> {
+        self.store.seal_index
     }
 
     /// Returns whether the store may hold a template, a saved snapshot or a tombstone. A backup does
@@ -123,18 +139,34 @@ impl ClusterState {
         addresses: BTreeMap<u64, String>,
         basis: BindingBasis,
     ) -> Result<(), Refusal> {
-        if self.store_id() != Some(id) {
-            if id != StoreId::replace(self.store_id(), id.nonce) {
+        if self.store_id() != Some(id) && id != StoreId::replace(self.store_id(), id.nonce) {
+            return Err(Refusal::StaleObservation);
+        }
+        self.open_timeline(self.store_id(), id, addresses, basis)
+    }
+
+    pub(crate) fn open_timeline(
+        &mut self,
+        former: Option<TimelineId>,
+        timeline: TimelineId,
+        addresses: BTreeMap<u64, String>,
+        basis: BindingBasis,
+    ) -> Result<(), Refusal> {
+        if self.store_id() != Some(timeline) {
+            if self.store_id() != former || Some(timeline) < former {
                 return Err(Refusal::StaleObservation);
             }
-            self.store.replaced_store_ids.extend(self.store.store_id.replace(id));
+            self.store.replaced_store_ids.extend(self.store.store_id.replace(timeline));
             self.store.store_addresses.clear();
+            self.store.seal_index = None;
             if basis != BindingBasis::Marker {
                 self.store.is_store_accepted = basis == BindingBasis::Acceptance;
             }
-            self.store.is_store_unconfirmed |= self.recovery_phase.is_some();
-            // The steps of a recovery so far may have used another store.
-            self.recovery_phase = self.recovery_phase.map(|_| RecoveryPhase::Restored);
+            if basis != BindingBasis::Replay && self.recovery_phase.is_some() {
+                self.store.is_store_unconfirmed = true;
+                // The steps of a recovery so far may have used another store.
+                self.recovery_phase = Some(RecoveryPhase::Restored);
+            }
         }
         for (replica_id, address) in addresses {
             self.store.store_addresses.entry(replica_id).or_insert(address);
