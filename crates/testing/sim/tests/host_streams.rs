@@ -196,7 +196,7 @@ fn hosts_that_reach_only_slow_followers_keep_their_leases_through_few_requests()
         let recorded = counts.clone();
         network.set_filter(move |message| {
             let (open_count, max_count) = &mut *recorded.lock();
-            if message.path != "/node/v3/forwarded-heartbeat" {
+            if message.path != "/node/v5/forwarded-heartbeat" {
                 return None;
             }
             *open_count += if message.is_response { -1 } else { 1 };
@@ -280,7 +280,7 @@ fn agent_registers_within_seconds_after_a_long_loss_of_its_requests() {
                 || cluster.read_committed_state(|it| it.get_host(&host).unwrap().incarnation());
             let previous = get_incarnation();
             world.network().set_filter(|message| {
-                (message.path == "/node/v3/register").then_some(MessageAction::Drop)
+                (message.path == "/node/v5/register").then_some(MessageAction::Drop)
             });
             cluster.kill_node(HOST);
             cluster.start_node(HOST);

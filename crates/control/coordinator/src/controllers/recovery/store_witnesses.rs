@@ -11,6 +11,7 @@ use axum::extract::State;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
+use sandplane_encoding::Numbered;
 use sandplane_lifecycle::{
     ClusterState, Host, HostId, LeaseState, SessionId, StoreCommand, StoreId,
 };
@@ -19,7 +20,6 @@ use sandplane_protocol::rpc::{Message, Rpc};
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_snapshot::SnapshotEngine;
 use sandplane_testpoint::is_bug_planted;
-use serde::{Deserialize, Serialize};
 
 use super::move_records::check_move_records;
 use super::store_binding::BindingError;
@@ -30,11 +30,11 @@ use crate::node::Node;
 const MAX_CONCURRENT_HOST_CALLS: usize = 256;
 
 /// Asks a replica for its store address, if that store has the challenge with this nonce.
-#[derive(Serialize, Deserialize)]
+#[derive(Numbered)]
 pub(crate) struct FindChallenge(u64);
 
 impl Rpc for FindChallenge {
-    const PATH: &'static str = "/node/v4/store-challenge";
+    const PATH: &'static str = "/node/v5/store-challenge";
     type Reply = Option<String>;
 }
 

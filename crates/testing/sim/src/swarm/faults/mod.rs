@@ -21,7 +21,7 @@ use crate::{ClusterConfig, DiskFault, Fault, FaultKind, MessageFault, Node, Obje
 /// Separates the faults' random stream from that of the settings.
 const FAULT_STREAM: u64 = 1;
 
-const RAFT_APPEND_PATH: &str = "/raft/v1/appends";
+const RAFT_APPEND_PATH: &str = "/raft/v5/appends";
 const IDLE_TIMEOUT_PATH: &str = "/idle-timeout";
 /// Matches drains and undrains.
 const DRAIN_PATH: &str = "drain";
@@ -33,7 +33,7 @@ const PATHS: [&str; 14] = [
     ASSIGNMENTS_PATH,
     "/raft/",
     RAFT_APPEND_PATH,
-    "/raft/v1/forward",
+    "/raft/v5/forward",
     "/v1/sessions",
     "/resume",
     "/evict",
