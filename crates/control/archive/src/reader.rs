@@ -71,8 +71,9 @@ impl Archive {
         };
         let first_segment = self.read_required_segment(base.first_sequence).await?;
         let mut replay = Replay { state, end: first_segment.0 };
-        self.apply_segment(&mut replay, first_segment, Some(base)).await?;
-        self.replay_until(&mut replay, &end, Some(base)).await?;
+        let mut base = Some(base);
+        self.apply_segment(&mut replay, first_segment, &mut base).await?;
+        self.replay_until(&mut replay, &end, base).await?;
         Ok(Some(replay))
     }
 
@@ -96,7 +97,7 @@ impl Archive {
         &self,
         replay: &mut Replay<M>,
         end: &ArchiveEnd,
-        base: Option<Base>,
+        mut base: Option<Base>,
     ) -> Result<(), ArchiveError> {
         let sequences = stream::iter(replay.end.position.sequence + 1..=end.position.sequence);
         let reads = sequences.map(|sequence| self.read_required_segment(sequence));
@@ -104,7 +105,7 @@ impl Archive {
         while let Some(segment) = segments.next().await {
             let segment = segment?;
             check_chain(Some(&replay.end), &segment.0)?;
-            self.apply_segment(replay, segment, base).await?;
+            self.apply_segment(replay, segment, &mut base).await?;
         }
         if replay.end != *end {
             return Err(ArchiveError::BrokenChain { sequence: end.position.sequence });
@@ -116,12 +117,13 @@ impl Archive {
         &self,
         replay: &mut Replay<M>,
         (end, commands): StoredSegment,
-        loaded_base: Option<Base>,
+        loaded_base: &mut Option<Base>,
     ) -> Result<(), ArchiveError> {
         if end.header.kind == SegmentKind::Base
-            && let Some(base) = end.get_newest_base().filter(|&base| Some(base) != loaded_base)
+            && let Some(base) = end.get_newest_base().filter(|&base| Some(base) != *loaded_base)
         {
-            replay.state = self.read_base(base).await?;
+            // The indexes of a recovered cluster can be lower than those of the former base.
+            (replay.state, *loaded_base) = (self.read_base(base).await?, Some(base));
         }
         let included_index = loaded_base.map_or(LogIndex(0), |base| base.index);
         let decode_command = |CommittedCommand { term, index, command }| match M::decode_command(

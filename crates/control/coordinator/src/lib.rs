@@ -29,13 +29,12 @@ use axum::middleware::from_fn_with_state;
 use parking_lot::Mutex;
 use sandplane_archive::Archive;
 use sandplane_consensus::{ReplicaConfig, ReplicaError};
-use sandplane_lifecycle::{ClusterState, InvalidTimeout, Timeouts};
+use sandplane_lifecycle::{ClusterState, InvalidTimeout, TimelineId, Timeouts};
 use sandplane_protocol::server::finish_router;
 use sandplane_runtime::{Disk, ObjectStore, Runtime, Task};
 
 pub use crate::api::access::{ApiTokens, SharedToken};
 pub use crate::controllers::recovery::decode_backup;
-pub use crate::controllers::recovery::move_records::StoreConnector;
 use crate::controllers::recovery::{log_check, record_hints, store_binding, store_records};
 use crate::controllers::{collection, placement, recovery, verification};
 use crate::node::Node;
@@ -74,16 +73,13 @@ pub struct CoordinatorConfig {
     pub deleted_retention: Duration,
     /// The archived log gets a new base after this many segments.
     pub segments_per_base: u64,
-    /// Accepts an object store that has lost its contents, so that sessions can be saved again and
-    /// those whose snapshots are missing become dead. Off by default, since a wrong bucket or an
-    /// unmounted volume looks the same; turn it on once the loss is certain. See
-    /// `journal/fencing.md`. The value is a label. It accepts nothing more once this replica has had
-    /// the cluster's store, until the replica starts with another label or has run without one.
-    pub accept_empty_store: Option<String>,
-    /// The object store's endpoint and bucket. A change replaces the store id.
+    /// Gives up what the object store lacks of this timeline and the earlier ones, so that sessions can
+    /// be saved again and those whose snapshots are missing become dead. Off by default, since a wrong
+    /// bucket or an unmounted volume looks the same; set it once the loss is certain. The next timeline
+    /// is later, so it works once. See `journal/archived-log.md`.
+    pub abandoned_timeline: Option<TimelineId>,
+    /// The object store's endpoint and bucket.
     pub store_address: String,
-    /// Reaches the former bucket after a move. Without it, only the hosts can show that move to a restore.
-    pub store_connector: Option<StoreConnector>,
     /// Limit on API requests that wait for a host. Each class of open API requests is limited to a
     /// fraction of it. Requests of hosts and replicas do not count.
     pub max_requests: usize,

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::c_long;
 use std::net::SocketAddr;
-use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,11 +64,10 @@ pub(crate) struct CoordinatorArguments {
     /// them. Unsafe if this replica's --data-dir was emptied or rolled back
     #[arg(long, env = "SANDPLANE_LOST_PEERS", value_name = "IDS", value_delimiter = ',')]
     lost_peers: Vec<u64>,
-    /// Keep using an object store that has lost its contents; sessions saved in it become dead. It
-    /// works once, until a start without it or with another number N
-    #[arg(long, env = "SANDPLANE_ACCEPT_EMPTY_STORE", value_name = "N", num_args = 0..=1,
-        require_equals = true, default_missing_value = "true", value_parser = parse_acceptance_label)]
-    accept_empty_store: Option<String>,
+    /// Continue although the bucket lacks a part of timeline ID, or all of it; sessions whose
+    /// snapshots it lacks become dead. The replica's log names the ID
+    #[arg(long, env = "SANDPLANE_ABANDON_TIMELINE", value_name = "ID")]
+    abandon_timeline: Option<sandplane_lifecycle::TimelineId>,
     #[command(flatten)]
     timeouts: TimeoutArguments,
     #[command(flatten)]
@@ -81,13 +79,6 @@ pub(crate) struct CoordinatorArguments {
 }
 
 /// Accepts no word that could be meant to turn the setting off, except for `false`.
-fn parse_acceptance_label(text: &str) -> Result<String, &'static str> {
-    match text == "true" || text == "false" || text.parse::<NonZeroU64>().is_ok() {
-        true => Ok(text.to_owned()),
-        false => Err("expected true, false or a positive integer"),
-    }
-}
-
 /// Makes the allocator return freed memory sooner and in smaller parts, which saves a sixth of a large
 /// replica's memory; see `journal/replica-memory.md`. It must be called before any thread starts.
 pub(crate) fn configure_allocator() {
@@ -131,9 +122,9 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
         segments_per_base: sandplane_coordinator::DEFAULT_SEGMENTS_PER_BASE,
         sweep_interval: arguments.sweep_interval,
         deleted_retention: arguments.deleted_retention,
-        accept_empty_store: arguments.accept_empty_store.filter(|label| label != "false"),
+        abandoned_timeline: arguments.abandon_timeline,
         store_address: s3_config.format_address(),
-        store_connector: Some(arguments.s3.create_connector(s3_config.clone())),
+
         max_requests: arguments.max_requests.min(get_connection_limit()),
     };
     let store = Arc::new(S3Store::new(s3_config)?);

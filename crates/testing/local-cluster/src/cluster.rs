@@ -74,8 +74,21 @@ impl LocalCluster {
             cluster.spawn_child(node)?;
         }
         cluster.wait_for_nodes(&nodes).await?;
+        if crate::layout::accepts_empty_store(options, &cluster.data_dir)? {
+            cluster.adopt_store().await.map_err(|error| invalid(&error))?;
+        }
         cluster.description.lock().write(&cluster.data_dir)?;
         Ok(cluster)
+    }
+
+    /// Continues in the configured store, if it has another port than before or has lost its contents.
+    async fn adopt_store(&self) -> Result<(), sandplane_client::ClientError> {
+        let Some(timeline) = self.client.get_cluster().await?.store_id else { return Ok(()) };
+        let status = self.client.get_store_status().await?;
+        if status.is_address_changed || status.has_marker == Some(false) {
+            self.client.abandon_timeline(timeline).await?;
+        }
+        Ok(())
     }
 
     /// Returns a client of all coordinators.

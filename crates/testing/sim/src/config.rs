@@ -33,8 +33,6 @@ pub struct ClusterConfig {
     pub deleted_retention: Duration,
     /// Limit on the open API requests of each replica.
     pub max_requests: usize,
-    /// Whether the replicas can reach the former store after a move.
-    pub records_moves: bool,
     /// Limits of each host.
     pub capacity: Capacity,
     /// How long a forced eviction waits for open guest requests.
@@ -82,7 +80,6 @@ impl Default for ClusterConfig {
             sweep_interval: sandplane_coordinator::DEFAULT_SWEEP_INTERVAL,
             deleted_retention: sandplane_coordinator::DEFAULT_DELETED_RETENTION,
             max_requests: sandplane_coordinator::DEFAULT_MAX_REQUESTS,
-            records_moves: false,
             capacity: Capacity {
                 max_vms,
                 memory_bytes: u64::from(max_vms) * VmSize::DEFAULT.memory_bytes,

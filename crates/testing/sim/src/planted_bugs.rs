@@ -119,7 +119,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("r12_drained_without_inventory", RESTORE_TEST),
     expect_test("r14_adoption_ends_by_timer", ADOPTION_TEST),
     expect_test("r7_removal_skips_fence", "testing/sim/tests/recovery/removals.rs"),
-    expect_test("r15_move_keeps_store_id", BACKUPS_TEST),
+    expect_test("r15_move_keeps_store_id", MOVES_TEST),
     expect_test("r14_rollback_skips_unrecorded_capture", "testing/sim/tests/recovery/lost_log.rs"),
     expect_test("r15_former_store_snapshot_is_recorded", BACKUPS_TEST),
     expect_test("r15_kept_snapshot_is_trusted", MOVES_TEST),

@@ -13,6 +13,7 @@ mod inspection;
 mod problems;
 mod resume;
 mod sessions;
+mod store;
 mod uploads;
 mod verification;
 pub(crate) mod wait;
@@ -46,6 +47,7 @@ use crate::node::Node;
         hosts::confirm_host_lost, cluster::list_templates, cluster::add_template,
         cluster::get_cluster, fleet::export_backup, fleet::compare_vms, fleet::verify_host,
         inspection::get_session_history, inspection::get_overview, uploads::list_uploads,
+        store::get_store_status, store::seal_timeline, store::open_timeline, store::abandon_timeline,
     )
 )]
 struct ApiDocument;
@@ -77,6 +79,10 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/sessions/{id}/verify", post(verification::verify_session))
         .route("/v1/templates/{name}/report-damage", post(verification::report_template_damage))
         .route("/v1/uploads", get(uploads::list_uploads))
+        .route("/v1/store", get(store::get_store_status))
+        .route("/v1/store/seal", post(store::seal_timeline))
+        .route("/v1/store/open", post(store::open_timeline))
+        .route("/v1/store/abandon", post(store::abandon_timeline))
         .route("/v1/hosts", get(hosts::list_hosts))
         .route("/v1/hosts/{id}/drain", post(hosts::drain_host))
         .route("/v1/hosts/{id}/undrain", post(hosts::undrain_host))

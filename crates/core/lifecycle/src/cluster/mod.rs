@@ -51,7 +51,7 @@ use self::session::shared_specs::SharedSpecs;
 use self::session::tombstones::Removals;
 pub use self::session::{SavedSnapshot, Session, SessionSpec, StartFailure};
 pub use self::store::command::StoreCommand;
-pub use self::store::{BindingBasis, StoreId};
+pub use self::store::{BindingBasis, InvalidTimelineId, StoreId};
 use crate::{ClusterId, HostId, LogIndex, SessionId, SessionState, TemplateName};
 
 /// Every session, host and template. The maps are persistent, so a clone takes constant time.

@@ -31,7 +31,7 @@ impl PeerQuery for GetStoreAddress {
     }
 }
 
-/// Returns the store id for hosts, unless this replica may be about to replace it.
+/// Returns the store id for hosts, unless most replicas may use another store.
 pub(crate) fn get_announced_store_id(node: &Node, state: &ClusterState) -> Option<StoreId> {
     let may_move = is_address_changed(state, node.config.replica.id, &node.config.store_address)
         && !node.recovery.is_store_move_checked.load(Ordering::Relaxed);

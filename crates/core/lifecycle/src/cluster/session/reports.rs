@@ -181,6 +181,8 @@ impl Transaction<'_> {
                 record_coverage("idle_eviction_refused");
                 vm.eviction = None;
             }
+            // The copy of a sealed bucket may lack the snapshot. Its host repeats the report.
+            VmEvent::SnapshotStored(_) if self.state.get_seal_index().is_some() => {}
             VmEvent::SnapshotStored(stored) => self.record_snapshot(session, stored, unix_millis),
             _ => {}
         }

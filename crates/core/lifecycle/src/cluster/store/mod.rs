@@ -8,6 +8,7 @@ mod fields;
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +36,31 @@ impl StoreId {
             None => Generation(0),
         };
         Self { generation, nonce }
+    }
+}
+
+/// A text is not a timeline id.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "{0:?} is not a timeline id such as 3-001f4c0a9b7d2e58; `fleet store status` shows the current one"
+)]
+pub struct InvalidTimelineId(String);
+
+impl FromStr for StoreId {
+    type Err = InvalidTimelineId;
+
+    /// `none` names the history of a release without timelines.
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse_id = || {
+            let (generation, nonce) =
+                text.split_once('-').filter(|(_, nonce)| nonce.len() == 16)?;
+            let generation = Generation(generation.parse::<u32>().ok()?.into());
+            Some(Self { generation, nonce: u64::from_str_radix(nonce, 16).ok()? })
+        };
+        if text == "none" {
+            return Ok(Self::FIRST);
+        }
+        parse_id().ok_or_else(|| InvalidTimelineId(text.to_owned()))
     }
 }
 
@@ -105,12 +131,6 @@ impl ClusterState {
             || incarnation.0 <= self.store.acceptance_counter_floor
     }
 
-    /// Returns whether the store, or one that it is a copy of, was bound by [`BindingBasis::Acceptance`] since
-    /// the latest restore.
-    pub fn is_store_accepted(&self) -> bool {
-        self.store.is_store_accepted
-    }
-
     /// Returns whether the id is still that of a restored backup. The lost cluster may have replaced
     /// it, so that several stores hold its marker.
     pub fn is_store_id_from_backup(&self) -> bool {
@@ -128,21 +148,19 @@ impl ClusterState {
         self.store.store_addresses.get(&replica_id).map(String::as_str)
     }
 
-    /// Returns the label of the acceptance of an empty store that `replica_id` has used.
-    pub fn get_used_store_acceptance(&self, replica_id: u64) -> Option<&str> {
-        self.store.used_store_acceptances.get(&replica_id).map(String::as_str)
+    /// Returns whether `timeline` precedes the current one in the history of this state.
+    pub fn is_timeline_replaced(&self, timeline: TimelineId) -> bool {
+        self.store.replaced_store_ids.contains(&timeline)
     }
 
-    pub(crate) fn bind_store(
-        &mut self,
-        id: StoreId,
-        addresses: BTreeMap<u64, String>,
-        basis: BindingBasis,
-    ) -> Result<(), Refusal> {
-        if self.store_id() != Some(id) && id != StoreId::replace(self.store_id(), id.nonce) {
-            return Err(Refusal::StaleObservation);
-        }
-        self.open_timeline(self.store_id(), id, addresses, basis)
+    /// Returns the latest timeline that an operator has given up during a recovery.
+    pub fn get_abandoned_timeline(&self) -> Option<TimelineId> {
+        self.store.abandoned_timeline
+    }
+
+    /// Returns whether a recovery may continue although its bucket lacks a part of `timeline`.
+    pub fn is_timeline_abandoned(&self, timeline: TimelineId) -> bool {
+        Some(timeline) <= self.store.abandoned_timeline
     }
 
     pub(crate) fn open_timeline(
@@ -168,24 +186,15 @@ impl ClusterState {
                 self.recovery_phase = Some(RecoveryPhase::Restored);
             }
         }
-        for (replica_id, address) in addresses {
-            self.store.store_addresses.entry(replica_id).or_insert(address);
-        }
+        self.store.store_addresses.extend(addresses);
         Ok(())
     }
 
-    pub(crate) fn confirm_store(&mut self, id: StoreId) -> Result<(), Refusal> {
-        if self.store_id() != Some(id) {
+    /// Returns the fields of `timeline`, if it is the current one.
+    fn get_timeline_fields(&mut self, timeline: TimelineId) -> Result<&mut ClusterFields, Refusal> {
+        if self.store_id() != Some(timeline) {
             return Err(Refusal::StaleObservation);
         }
-        self.store.is_store_unconfirmed = false;
-        Ok(())
-    }
-
-    pub(crate) fn record_store_acceptance(&mut self, replica_id: u64, label: Option<String>) {
-        match label {
-            Some(label) => self.store.used_store_acceptances.insert(replica_id, label),
-            None => self.store.used_store_acceptances.remove(&replica_id),
-        };
+        Ok(&mut self.store)
     }
 }
