@@ -9,7 +9,7 @@ use futures::stream::BoxStream;
 use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 use sandplane_lifecycle::{LogIndex, Term};
-use sandplane_runtime::{CpuWork, Disk, Runtime};
+use sandplane_runtime::{Disk, Runtime};
 
 use crate::applier::AppliedState;
 use crate::executor::{call_in_scope, run_in_scope};
@@ -94,11 +94,9 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// Returns the encoded [`Backup`] of a state that includes every acknowledged command.
-    pub async fn export_backup(&self) -> Result<Bytes, ReplicaError> {
+    pub async fn export_backup(&self) -> Result<BoxStream<'static, Bytes>, ReplicaError> {
         self.read_barrier().await?;
-        let backup = self.clone_state();
-        let work = CpuWork::Serialize(self.node.snapshots.estimate_encoded_length());
-        Ok(self.node.runtime.compute(work, move || backup.encode()).await)
+        Ok(self.encode_backup(self.clone_state()))
     }
 
     /// Returns the local state with its position. It can be stale, as for [`Self::read`].
