@@ -68,6 +68,8 @@ impl PeerQuery for GetStatus {
             is_leader: node.replica.leader_term().is_some(),
             is_ready: node.can_commit(),
             is_store_failing: node.recovery.is_store_failing.load(Ordering::Relaxed),
+            archive_lag_millis: node.archive.get_lag(node.runtime.now()).as_millis() as u64,
+            is_store_sealed: node.read(|state| state.get_seal_index().is_some()),
             term: progress.term.0,
             applied_index: progress.applied_index.0,
         };
