@@ -17,7 +17,7 @@ use sandplane_local_cluster::{
 use sandplane_protocol::{Token, TokenSet};
 use sandplane_runtime::{ObjectStore, Runtime, StoreError};
 use sandplane_runtime_tokio::{
-    S3Config, S3Credentials, S3Store, create_runtime_with_transport, is_plaintext_off_loopback,
+    S3Config, S3Credentials, create_runtime_with_transport, is_plaintext_off_loopback,
 };
 use sandplane_throttle::{Latency, StoreProfile};
 

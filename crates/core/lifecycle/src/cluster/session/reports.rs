@@ -182,7 +182,9 @@ impl Transaction<'_> {
                 vm.eviction = None;
             }
             // The copy of a sealed bucket may lack the snapshot. Its host repeats the report.
-            VmEvent::SnapshotStored(_) if self.state.get_seal_index().is_some() => {}
+            VmEvent::SnapshotStored(_)
+                if self.state.get_seal_index().is_some()
+                    && !is_bug_planted("r15_former_store_snapshot_is_recorded") => {}
             VmEvent::SnapshotStored(stored) => self.record_snapshot(session, stored, unix_millis),
             _ => {}
         }
