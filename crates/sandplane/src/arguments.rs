@@ -15,7 +15,7 @@ use sandplane_local_cluster::{
     BUCKET, ClusterDescription, ClusterError, REGION, STORE_ACCESS_KEY_ID, read_secret_file,
 };
 use sandplane_protocol::{Token, TokenSet};
-use sandplane_runtime::{ObjectStore, Runtime, StoreError};
+use sandplane_runtime::Runtime;
 use sandplane_runtime_tokio::{
     S3Config, S3Credentials, create_runtime_with_transport, is_plaintext_off_loopback,
 };

@@ -231,8 +231,12 @@ fn check_snapshot_stored_after_copy(is_sealed: bool) {
             cluster.set_wrong_store(node, true);
             cluster.start_node(node);
         }
-        if is_sealed {
-            cluster.open_timeline().await;
+        if is_sealed
+            && let Err(error) =
+                script.client.open_timeline_after(cluster.get_timeline().unwrap()).await
+        {
+            assert!(error.to_string().contains("lacks the saved snapshot"), "{error}");
+            return false;
         }
         cluster.world().sleep(Duration::from_secs(30)).await;
         cluster

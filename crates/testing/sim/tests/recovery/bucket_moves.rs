@@ -280,10 +280,10 @@ fn hosts_that_a_move_has_overlooked_do_not_confirm_the_former_bucket() {
     }
 }
 
-/// Returns the timeline that the first move has opened in the new store.
+/// Returns the latest timeline that an attempt of the first move has marked in the new store.
 fn find_moved_timeline(cluster: &Cluster) -> Option<StoreId> {
     let keys = cluster.get_wrong_store().list_keys();
-    let key = keys.iter().find(|key| key.contains("/stores/1-"))?;
+    let key = keys.iter().rfind(|key| key.contains("/stores/1-"))?;
     key.rsplit('/').nth(1)?.parse().ok()
 }
 
