@@ -115,6 +115,17 @@ fn replay_applies_each_command_once_despite_store_faults() {
 }
 
 #[test]
+fn base_that_later_segments_have_passed_does_not_lower_the_index() {
+    run_test(0, async |archive, _| {
+        let ends = fill_archive(&archive).await;
+        let base = write_base(&archive, Some(&ends[9]), 28).await;
+        let end = append_commands(&archive, &ends[9], 30, None).await.unwrap();
+        append_commands(&archive, &end, 30, Some(base)).await.unwrap();
+        assert_replay(&archive, 30).await;
+    });
+}
+
+#[test]
 fn second_writer_gets_the_segment_of_the_first() {
     for is_condition_ignored in [false, true] {
         run_test(0, async |archive, store| {

@@ -68,7 +68,10 @@ impl Archive {
             SegmentContents::Base(base) => (SegmentKind::Base, Vec::new(), Some(base)),
         };
         let last_entry = commands.last().map(|last| (last.index, last.term));
-        if let Some(last_entry) = last_entry.max(base.map(|base| (base.index, base.term))) {
+        if let Some(last_entry) = last_entry.max(base.map(|base| (base.index, base.term)))
+ // Other segments can have passed a base while it was stored.
+ && (kind == SegmentKind::Base || last_entry.0 > segment.position.index)
+        {
             (segment.position.index, segment.term) = last_entry;
         }
         let Header { previous_hash, mut bases, .. } = segment.header;
