@@ -7,7 +7,7 @@ use sandplane_encoding::Numbered;
 
 use crate::cluster::command::SubjectCommand;
 use crate::cluster::transaction::Transaction;
-use crate::{BindingBasis, Refusal, SessionId, StoreId};
+use crate::{BindingBasis, RecoveryPhase, Refusal, RulesVersion, SessionId, StoreId};
 
 /// A command that only the logs of earlier releases have.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
@@ -35,4 +35,8 @@ impl LegacyCommand {
     }
 }
 
-impl SubjectCommand for LegacyCommand {}
+impl SubjectCommand for LegacyCommand {
+    fn is_allowed_in(&self, _: RecoveryPhase, _: RulesVersion) -> bool {
+        matches!(self, Self::BindStore(..) | Self::RecordStoreAcceptance(..))
+    }
+}
