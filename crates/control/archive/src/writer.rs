@@ -4,7 +4,7 @@ use futures::TryFutureExt;
 use sandplane_consensus::{CommandId, CommittedCommand};
 use sandplane_lifecycle::{ArchivePosition, TimelineId};
 use sandplane_runtime::StoreError;
-use sandplane_testpoint::record_coverage;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use crate::reader::check_chain;
 use crate::segment::{Header, Segment, SegmentKind};
@@ -140,9 +140,9 @@ impl Archive {
     ) -> Result<ArchiveEnd, ArchiveError> {
         let (sequence, (mut end, bytes)) = (segment.position.sequence, segment.encode());
         let may_create = self.probe_condition().await? || self.is_end(previous).await?;
-        if !may_create
-            || !self.create_object(&self.keys.format_segment_key(sequence), bytes).await?
-        {
+        let is_created = may_create
+            && self.create_object(&self.keys.format_segment_key(sequence), bytes).await?;
+        if !is_created && !is_bug_planted("r29_writer_ignores_existing_segment") {
             record_coverage("archive_segment_exists");
             end = self.read_segment(sequence).await?.ok_or(ArchiveError::Conflict)?.0;
             check_chain(previous, &end)?;

@@ -29,7 +29,7 @@ use axum::middleware::from_fn_with_state;
 use parking_lot::Mutex;
 use sandplane_archive::Archive;
 use sandplane_consensus::{ReplicaConfig, ReplicaError};
-use sandplane_lifecycle::{ClusterState, InvalidTimeout, TimelineId, Timeouts};
+use sandplane_lifecycle::{ArchivePosition, ClusterState, InvalidTimeout, TimelineId, Timeouts};
 use sandplane_protocol::server::finish_router;
 use sandplane_runtime::{Disk, ObjectStore, Runtime, Task};
 
@@ -148,6 +148,11 @@ impl Coordinator {
     /// Returns whether the replica has caught up and is in contact with a quorum.
     pub fn is_ready(&self) -> bool {
         self.node.is_ready()
+    }
+
+    /// Returns the end of the archived log, as far as this replica knows.
+    pub fn get_archive_position(&self) -> Option<ArchivePosition> {
+        self.node.archive.get_end().map(|end| end.position)
     }
 
     /// Returns whether the replica believes that it is the leader.

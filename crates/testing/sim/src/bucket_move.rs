@@ -1,6 +1,7 @@
 //! The operator's steps of a move to the other store.
 
 use sandplane_lifecycle::{ClusterState, TimelineId};
+use sandplane_protocol::ErrorCode;
 
 use crate::Cluster;
 
@@ -20,10 +21,15 @@ impl Cluster {
 
     /// Runs `fleet store seal` until it succeeds.
     pub async fn seal_timeline(&self) {
-        let (client, timeline) =
-            (self.create_client(self.operator_runtime()), self.wait_for_store_id().await);
-        while let Err(error) = client.seal_timeline(timeline).await {
-            assert!(error.code().is_none_or(|code| code.is_transient()), "{error}");
+        let client = self.create_client(self.operator_runtime());
+        while let Err(error) = client.seal_timeline(self.wait_for_store_id().await).await {
+            // A recovery can replace the timeline meanwhile.
+            assert!(
+                error
+                    .code()
+                    .is_none_or(|code| code.is_transient() || code == ErrorCode::StaleEpoch),
+                "{error}"
+            );
         }
     }
 

@@ -182,4 +182,5 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("raft_log_skips_fsync", CONSENSUS_TEST),
     expect_swarm("raft_log_trusts_page_cache", Process, "unexpected_exit", 1000),
     expect_test("waiting_request_keeps_permit", "testing/sim/tests/admission.rs"),
+    expect_swarm("r29_writer_ignores_existing_segment", P1, "archive_not_replayable", 100),
 ];

@@ -9,7 +9,6 @@ use sandplane_lifecycle::{
     RecoveryCommand, RecoveryPhase, SavedSnapshot, Session, SessionCommand, SessionId,
     SessionState, SnapshotBasis, VmEvent, VmId,
 };
-use sandplane_protocol::rpc::encode_message;
 use sandplane_testpoint::record_coverage;
 use sandplane_vm::Geometry;
 
@@ -28,7 +27,7 @@ impl Monitor {
         let AppliedCommand { term, index, command } = applied;
         let state = &mut *self.state.lock();
         let MonitorState { committed, log, completed_resumes, .. } = state;
-        let checksum = crc32fast::hash(&encode_message(&(term, &command)));
+        let checksum = crate::archive_check::compute_command_checksum(term, &command);
         if log.last_key_value().is_some_and(|(last_index, _)| index <= *last_index) {
             if log.get(&index) != Some(&checksum) {
                 let message = format!("index {index} was applied before, but not as {command:?}");

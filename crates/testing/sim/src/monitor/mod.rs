@@ -111,7 +111,7 @@ pub(crate) struct MonitorState {
     /// The drain or undrain that each host has applied last.
     drain_requests: BTreeMap<HostId, hosts::DrainRequest>,
     /// Checksum of each applied command.
-    log: BTreeMap<LogIndex, u32>,
+    pub(crate) log: BTreeMap<LogIndex, u32>,
 }
 
 struct Waiter {

@@ -1,5 +1,6 @@
 //! Drawing a fault list from a seed.
 
+mod archive;
 mod late_resumes;
 mod lost_pages;
 mod sequences;
@@ -136,6 +137,7 @@ pub(super) fn generate_faults(seed: u64, config: &ClusterConfig, phase: Duration
         faults.extend(generator.draw_late_resumes(phase));
         faults.extend(generator.draw_slow_restores(phase));
         faults.extend(generator.draw_page_losses(phase, &faults));
+        faults.extend(generator.draw_archive_faults(phase, &faults));
     }
     faults.retain(|fault| fault.start < phase);
     faults.sort_by_key(|fault| fault.start);
