@@ -6,16 +6,16 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use sandplane_archive::ArchiveEnd;
+use sandplane_encoding::Numbered;
 use sandplane_lifecycle::ClusterState;
 use sandplane_protocol::rpc::Rpc;
-use serde::{Deserialize, Serialize};
 
 use crate::handle::ClusterHandle;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Tells a replica the end that the sender has stored, if any, and asks for the end that it knows.
-#[derive(Serialize, Deserialize)]
+#[derive(Numbered)]
 pub(crate) struct ExchangeArchiveEnd(Option<ArchiveEnd>);
 
 impl Rpc for ExchangeArchiveEnd {
