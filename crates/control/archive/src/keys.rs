@@ -3,6 +3,7 @@
 use sandplane_lifecycle::ClusterId;
 
 use crate::Base;
+use crate::segment::Hash;
 
 /// Returns the prefix of the keys of all objects of the archived log of `cluster`.
 pub fn format_archive_prefix(cluster: &ClusterId) -> String {
@@ -27,6 +28,15 @@ impl KeySpace {
         format!("{}{sequence:020}", self.format_segment_prefix())
     }
 
+    pub(crate) fn format_copy_prefix(&self) -> String {
+        format!("{}copies/", self.root)
+    }
+
+    /// Returns the key of a segment's copy, which no other segment can replace.
+    pub(crate) fn format_copy_key(&self, sequence: u64, hash: Hash) -> String {
+        format!("{}{sequence:020}-{}", self.format_copy_prefix(), blake3::Hash::from(hash))
+    }
+
     pub(crate) fn format_base_prefix(&self) -> String {
         format!("{}base/", self.root)
     }
@@ -41,7 +51,7 @@ impl KeySpace {
     }
 }
 
-/// Returns the sequence number in the key of a segment, or of a part of a base.
+/// Returns the sequence number in the key of a segment, of its copy, or of a part of a base.
 pub(crate) fn parse_sequence(key: &str) -> Option<u64> {
     key.rsplit('/').next()?.split('-').next().filter(|number| number.len() == 20)?.parse().ok()
 }

@@ -69,11 +69,10 @@ impl Archive {
             }
             (Err(error), _) => return Err(error),
         };
-        let first_segment = self.read_required_segment(base.first_sequence).await?;
-        let mut replay = Replay { state, end: first_segment.0 };
-        let mut base = Some(base);
-        self.apply_segment(&mut replay, first_segment, &mut base).await?;
-        self.replay_until(&mut replay, &end, base).await?;
+        let (mut replay, mut loaded_base) = (Replay { state, end }, Some(base));
+        for segment in self.read_chain(base.first_sequence, &end).await? {
+            self.apply_segment(&mut replay, segment, &mut loaded_base).await?;
+        }
         Ok(Some(replay))
     }
 
@@ -89,28 +88,42 @@ impl Archive {
             *replay = self.load().await?.ok_or_else(create_error)?;
             return Ok(());
         }
-        self.replay_until(replay, &end, None).await
-    }
-
-    /// `base` is the origin of the state, if that can include commands after `replay.end`.
-    async fn replay_until<M: StateMachine>(
-        &self,
-        replay: &mut Replay<M>,
-        end: &ArchiveEnd,
-        mut base: Option<Base>,
-    ) -> Result<(), ArchiveError> {
-        let sequences = stream::iter(replay.end.position.sequence + 1..=end.position.sequence);
-        let reads = sequences.map(|sequence| self.read_required_segment(sequence));
-        let mut segments = reads.buffered(MAX_CONCURRENT_SEGMENT_READS);
-        while let Some(segment) = segments.next().await {
-            let segment = segment?;
+        for segment in self.read_chain(sequence + 1, &end).await? {
             check_chain(Some(&replay.end), &segment.0)?;
-            self.apply_segment(replay, segment, &mut base).await?;
+            self.apply_segment(replay, segment, &mut None).await?;
         }
-        if replay.end != *end {
+        if replay.end != end {
             return Err(ArchiveError::BrokenChain { sequence: end.position.sequence });
         }
         Ok(())
+    }
+
+    /// Returns the segments from `first_sequence` on whose hashes lead to `end`, in ascending order.
+    async fn read_chain(
+        &self,
+        first_sequence: u64,
+        end: &ArchiveEnd,
+    ) -> Result<Vec<StoredSegment>, ArchiveError> {
+        let sequences = stream::iter((first_sequence..=end.position.sequence).rev());
+        let reads = sequences.map(|sequence| self.read_required_segment(sequence));
+        let mut reads = reads.buffered(MAX_CONCURRENT_SEGMENT_READS);
+        let (mut segments, mut expected_hash) = (Vec::new(), Some(end.hash));
+        while let Some(segment) = reads.next().await {
+            let mut segment = segment?;
+            if Some(segment.0.hash) != expected_hash {
+                let sequence = segment.0.position.sequence;
+                let key = self.keys.format_copy_key(sequence, expected_hash.unwrap_or_default());
+                let copy = self
+                    .read_segment_at(&key, sequence)
+                    .await?
+                    .filter(|copy| Some(copy.0.hash) == expected_hash);
+                segment = copy.ok_or(ArchiveError::BrokenChain { sequence: sequence + 1 })?;
+            }
+            expected_hash = segment.0.header.previous_hash;
+            segments.push(segment);
+        }
+        segments.reverse();
+        Ok(segments)
     }
 
     async fn apply_segment<M: StateMachine>(
@@ -122,7 +135,6 @@ impl Archive {
         if end.header.kind == SegmentKind::Base
             && let Some(base) = end.get_newest_base().filter(|&base| Some(base) != *loaded_base)
         {
-            // The indexes of a recovered cluster can be lower than those of the former base.
             (replay.state, *loaded_base) = (self.read_base(base).await?, Some(base));
         }
         let included_index = loaded_base.map_or(LogIndex(0), |base| base.index);
@@ -157,14 +169,21 @@ impl Archive {
         &self,
         sequence: u64,
     ) -> Result<Option<StoredSegment>, ArchiveError> {
-        let key = &self.keys.format_segment_key(sequence);
+        self.read_segment_at(&self.keys.format_segment_key(sequence), sequence).await
+    }
+
+    async fn read_segment_at(
+        &self,
+        key: &str,
+        sequence: u64,
+    ) -> Result<Option<StoredSegment>, ArchiveError> {
         let read = || async move {
             let bytes = match self.store.get(key, None).await {
                 Err(StoreError::NotFound) => return Ok(None),
                 result => result?,
             };
             let result = Segment::decode(&bytes, sequence);
-            result.map(Some).map_err(|cause| ArchiveError::Damaged { key: key.clone(), cause })
+            result.map(Some).map_err(|cause| ArchiveError::Damaged { key: key.to_owned(), cause })
         };
         self.send_hedged(&self.read_policy, read).await
     }

@@ -9,7 +9,7 @@ use crate::Base;
 
 pub(crate) const SEGMENT_FORMAT: Format = Format { magic: b"SPARCHIV", version: 1 };
 
-type Hash = [u8; blake3::OUT_LEN];
+pub(crate) type Hash = [u8; blake3::OUT_LEN];
 
 /// How a segment changes the state of its predecessor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -139,6 +139,20 @@ fn second_writer_gets_the_segment_of_the_first() {
 }
 
 #[test]
+fn replay_survives_a_late_put_on_a_store_that_ignores_the_condition() {
+    run_test(0, async |archive, store| {
+        store.set_condition_ignored(true);
+        let (ends, key) = (fill_archive(&archive).await, archive.keys.format_segment_key(10));
+        append_commands(&archive, &ends[9], 28, None).await.unwrap();
+        let late_segment = store.remove_object(&key).unwrap();
+        let end = append_commands(&archive, &ends[9], 30, None).await.unwrap();
+        append_commands(&archive, &end, 33, None).await.unwrap();
+        store.insert_object(&key, late_segment);
+        assert_replay(&archive, 33).await;
+    });
+}
+
+#[test]
 fn opened_timeline_fences_the_former_writer_and_keeps_its_commands() {
     run_test(0, async |archive, _| {
         let ends = fill_archive(&archive).await;

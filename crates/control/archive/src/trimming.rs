@@ -13,7 +13,11 @@ impl Archive {
     /// The bases are deleted first. So a writer that still finds its base has recreated no deleted segment.
     pub async fn trim(&self, end: &ArchiveEnd) -> Result<(), ArchiveError> {
         let first_sequence = end.get_first_retained_sequence();
-        for prefix in [self.keys.format_base_prefix(), self.keys.format_segment_prefix()] {
+        for prefix in [
+            self.keys.format_base_prefix(),
+            self.keys.format_segment_prefix(),
+            self.keys.format_copy_prefix(),
+        ] {
             let mut keys = self.list_keys(&prefix).await?;
             keys.retain(|key| {
                 parse_sequence(key).is_some_and(|sequence| sequence < first_sequence)

@@ -110,7 +110,7 @@ impl Archive {
     }
 
     /// Replaces the condition on a store that ignores it. Concurrent writers can still overwrite each
-    /// other's segments, which the next call detects.
+    /// other's segments. The next call detects that for the last one, and a replay reads the copy of any other.
     async fn is_end(&self, end: Option<&ArchiveEnd>) -> Result<bool, ArchiveError> {
         let Some(end) = end else { return Ok(self.read_segment(0).await?.is_none()) };
         let sequence = end.position.sequence;
@@ -139,7 +139,10 @@ impl Archive {
         segment: &Segment,
     ) -> Result<ArchiveEnd, ArchiveError> {
         let (sequence, (mut end, bytes)) = (segment.position.sequence, segment.encode());
-        let may_create = self.probe_condition().await? || self.is_end(previous).await?;
+        let may_create = self.probe_condition().await? || {
+            let key = self.keys.format_copy_key(sequence, end.hash);
+            futures::try_join!(self.is_end(previous), self.create_object(&key, bytes.clone()))?.0
+        };
         let is_created = may_create
             && self.create_object(&self.keys.format_segment_key(sequence), bytes).await?;
         if !is_created && !is_bug_planted("r29_writer_ignores_existing_segment") {

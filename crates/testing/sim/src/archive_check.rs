@@ -58,6 +58,11 @@ impl Cluster {
         }
     }
 
+    /// Returns the index of the last committed command.
+    pub fn get_commit_index(&self) -> LogIndex {
+        self.monitor().state.lock().log.keys().next_back().copied().unwrap_or_default()
+    }
+
     /// Compares the replay of the archived log with the committed commands.
     pub async fn check_archive(&self) -> Result<(), String> {
         let coordinators = self.list_replicas().filter_map(|node| self.get_coordinator(node));

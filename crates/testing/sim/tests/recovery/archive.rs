@@ -6,6 +6,7 @@ use std::time::Duration;
 use sandplane_archive::Archive;
 use sandplane_lifecycle::{ArchivePosition, TimelineId};
 use sandplane_sim::{Cluster, ClusterConfig, Node};
+use sandplane_throttle::Latency;
 
 use crate::support::{Script, assert_result, run_script_with_config};
 
@@ -127,4 +128,46 @@ fn later_timeline_stops_the_former_cluster() {
         };
         assert_result(None, has_replica_exited, true);
     }
+}
+
+/// The latencies are those of `workloads/resume/wave.toml`.
+#[test]
+fn command_is_archived_within_two_writes_under_a_steady_load() {
+    const COMMAND_COUNT: u32 = 3000;
+    let is_lag_bounded = async |script: &Script| {
+        let (cluster, world) = (&script.cluster, script.cluster.world());
+        script.create_idle_session(1).await;
+        let create_latency = |p50, p99| Latency::LogNormal {
+            p50: Duration::from_millis(p50),
+            p99: Duration::from_millis(p99),
+        };
+        let mut profile = cluster.store().model().get_profile();
+        (profile.get_latency, profile.put_latency) =
+            (create_latency(26, 90), create_latency(70, 140));
+        cluster.store().model().set_profile(profile).unwrap();
+        let measure_lag = async |number: u32| {
+            world.sleep(number * SECOND / 50).await;
+            let index = cluster.get_commit_index();
+            let measure = async {
+                while cluster.get_commit_index() == index {
+                    world.sleep(SECOND / 1000).await;
+                }
+                let start_time = world.now();
+                while list_positions(cluster)
+                    .iter()
+                    .any(|position| position.is_none_or(|position| position.index <= index))
+                {
+                    world.sleep(SECOND / 1000).await;
+                }
+                world.now() - start_time
+            };
+            futures::join!(measure, cluster.set_draining(2, number.is_multiple_of(2))).0
+        };
+        let mut lags = futures::future::join_all((0..COMMAND_COUNT).map(measure_lag)).await;
+        lags.sort();
+        let [p50, p99] = [50, 99].map(|percent| lags[lags.len() * percent / 100]);
+        println!("p50 {p50:?}, p99 {p99:?}, {:?}", list_positions(cluster)[0]);
+        p50 < Duration::from_millis(2 * (70 + 26)) && p99 < Duration::from_millis(2 * (140 + 90))
+    };
+    assert_result(None, is_lag_bounded, true);
 }
