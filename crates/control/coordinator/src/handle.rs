@@ -2,10 +2,13 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future;
 use sandplane_consensus::{Replica, ReplicaConfig, StartError};
-use sandplane_lifecycle::{ClusterId, ClusterState, Command, HostId, Outcome, Refusal, Term};
+use sandplane_lifecycle::{
+    ClusterId, ClusterState, Command, HostId, LogIndex, LogStatus, Outcome, Refusal, Term,
+};
 use sandplane_protocol::rpc::RpcClient;
 use sandplane_protocol::{ApiError, ErrorCode, Token, TokenSet};
 use sandplane_runtime::{Disk, Runtime};
@@ -14,6 +17,9 @@ use crate::CoordinatorConfig;
 use crate::archive_progress::ArchiveProgress;
 use crate::changes::Changes;
 use crate::state_machine::ReplicatedState;
+
+/// Limit on a request's wait for the archived log.
+pub(crate) const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Reads the replicated state, commits commands to it, and follows its changes.
 pub(crate) struct ClusterHandle {
@@ -92,11 +98,51 @@ impl ClusterHandle {
         Ok(self.read(reader))
     }
 
-    /// Commits `command`. After an error other than `overloaded` it may still be applied.
+    /// Commits `command`, and waits until it is archived unless [`Command::get_archive_wait`] exempts
+    /// it (R29). After an error other than `overloaded` it may still be applied.
     pub(crate) async fn propose(&self, command: impl Into<Command>) -> Result<Outcome, ApiError> {
-        match self.replica.propose(command.into()).await? {
+        self.propose_with_hook(command.into(), || {}).await
+    }
+
+    /// Like [`Self::propose`], and calls `before_wait` between the commit and a wait for the archive.
+    pub(crate) async fn propose_with_hook(
+        &self,
+        command: Command,
+        before_wait: impl FnOnce(),
+    ) -> Result<Outcome, ApiError> {
+        let delays_reply = command.get_archive_wait().delays_reply;
+        // A recovery archives its result before the cluster serves.
+        let is_archiving =
+            |state: &ClusterState| state.has_version5_rules() && state.recovery_phase().is_none();
+        match self.replica.propose(command).await? {
             Err(refusal @ Refusal::Recovering) => Err(ErrorCode::Unavailable.with_message(refusal)),
+            Ok(accepted) if delays_reply && self.read(is_archiving) => {
+                before_wait();
+                self.wait_for_archive(accepted.index).await.map(|()| Ok(accepted))
+            }
             outcome => Ok(outcome),
+        }
+    }
+
+    /// Waits for at most [`ARCHIVE_TIMEOUT`] until the command at `index` is archived.
+    pub(crate) async fn wait_for_archive(&self, index: LogIndex) -> Result<(), ApiError> {
+        let result =
+            self.runtime.timeout(ARCHIVE_TIMEOUT, self.archive.wait_until_archived(index)).await;
+        result.map_err(|_| {
+            ErrorCode::Unavailable.with_message(format_args!(
+                "the request is committed at index {index}, but after {ARCHIVE_TIMEOUT:?} the object store has \
+                 archived the log only up to index {}; repeat the request",
+                self.archive.get_index()
+            ))
+        })
+    }
+
+    /// Returns what an assignment update tells its host about the log.
+    pub(crate) fn get_log_status(&self) -> LogStatus {
+        LogStatus {
+            timeline: self.read(ClusterState::get_archived_timeline),
+            archived: self.archive.get_position(),
+            commit_index: self.replica.get_status().applied_index,
         }
     }
 

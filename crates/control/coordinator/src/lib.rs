@@ -80,6 +80,12 @@ pub struct CoordinatorConfig {
     pub abandoned_timeline: Option<TimelineId>,
     /// The object store's endpoint and bucket.
     pub store_address: String,
+    /// Makes every cold resume wait until its activation is archived. Then no resume is stale even if all
+    /// replicas' disks go back unnoticed while the VM's host is silent. Off by default, because it adds
+    /// the archive's lag to each cold resume, and stops cached resumes in an outage of the store. Turn it
+    /// on if the replicas' disks can be reverted together, as by a hypervisor. The leader's value applies.
+    /// See `journal/archive-waits.md`.
+    pub awaits_activations: bool,
     /// Limit on API requests that wait for a host. Each class of open API requests is limited to a
     /// fraction of it. Requests of hosts and replicas do not count.
     pub max_requests: usize,
@@ -213,6 +219,7 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         collection::records::sweep_removed_sessions(&node, &engine),
         store_records::write_missing_records(&node, &engine),
         record_hints::retry_record_hints(&node),
+        controllers::waits::run_wait_controller(&node),
         tombstones::look_up_reported_sessions(&node),
         collection::template_sweep::sweep_templates(&node, &engine),
         collection::abandoned_uploads::sweep_unregistered_uploads(&node, &engine),

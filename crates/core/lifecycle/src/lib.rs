@@ -29,7 +29,7 @@ mod vm;
 pub use archive_position::{ArchivePosition, TimelineId};
 pub use assignment::{Assignment, AssignmentUpdate, Intent};
 pub use cluster::{
-    Accepted, BindingBasis, CallId, CatalogCommand, ClusterState, Command, Effect, FoundManifest,
+    Accepted, ArchiveCommand, ArchiveWait, BindingBasis, CallId, CatalogCommand, ClusterState, Command, Effect, FoundManifest,
     FoundSnapshot, Host, HostCommand, Integrity, IntegrityCommand, InvalidTimelineId, Lease,
     LeaseId, LeaseState, NewSession, Outcome, PlacementCommand, RecordHint, RecoveryCommand,
     RecoveryPhase, RecoveryStep, Refusal, Registration, ResumeFence, ResumeOptions, ResumeStage,

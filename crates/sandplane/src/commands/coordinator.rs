@@ -51,6 +51,9 @@ pub(crate) struct CoordinatorArguments {
     #[arg(long, env = "SANDPLANE_DELETED_RETENTION", value_name = "DURATION", value_parser = parse_positive_duration,
         default_value = format_duration(DEFAULT_DELETED_RETENTION))]
     deleted_retention: Duration,
+    /// Make every cold resume wait for the archived log; use it if all replicas' disks can be reverted together
+    #[arg(long, env = "SANDPLANE_ARCHIVE_ACTIVATIONS")]
+    archive_activations: bool,
     /// Limit on API requests that wait for a host, of which each class of open requests gets a
     /// fraction; at most a quarter of the open-file limit
     #[arg(long, env = "SANDPLANE_MAX_REQUESTS", value_name = "N", default_value_t = DEFAULT_MAX_REQUESTS,
@@ -122,6 +125,7 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
         segments_per_base: sandplane_coordinator::DEFAULT_SEGMENTS_PER_BASE,
         sweep_interval: arguments.sweep_interval,
         deleted_retention: arguments.deleted_retention,
+        awaits_activations: arguments.archive_activations,
         abandoned_timeline: arguments.abandon_timeline,
         store_address: s3_config.format_address(),
 

@@ -145,6 +145,7 @@ fn create_event(assignment: &Assignment, incarnation: Incarnation) -> Option<VmE
         Intent::Retire => VmEvent::Destroyed { was_found: true },
         Intent::Hold => VmEvent::Present,
         _ if assignment.incarnation != incarnation => VmEvent::Present,
+        _ if assignment.is_save_unarchived => return None,
         Intent::Serve { .. } => {
             assignment.pending_checkpoint?;
             create_stored_event(assignment, SnapshotPurpose::Checkpoint)

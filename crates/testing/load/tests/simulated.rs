@@ -56,6 +56,7 @@ impl Fixture {
                 segments_per_base: sandplane_coordinator::DEFAULT_SEGMENTS_PER_BASE,
                 sweep_interval: sandplane_coordinator::DEFAULT_SWEEP_INTERVAL,
                 deleted_retention: sandplane_coordinator::DEFAULT_DELETED_RETENTION,
+                awaits_activations: false,
                 abandoned_timeline: None,
                 store_address: "store".to_owned(),
                 max_requests: sandplane_coordinator::DEFAULT_MAX_REQUESTS,

@@ -31,6 +31,8 @@ pub struct ClusterConfig {
     pub segments_per_base: u64,
     /// Minimum time for which a deleted session keeps its record.
     pub deleted_retention: Duration,
+    /// See [`sandplane_coordinator::CoordinatorConfig::awaits_activations`].
+    pub awaits_activations: bool,
     /// Limit on the open API requests of each replica.
     pub max_requests: usize,
     /// Limits of each host.
@@ -79,6 +81,7 @@ impl Default for ClusterConfig {
             segments_per_base: sandplane_coordinator::DEFAULT_SEGMENTS_PER_BASE,
             sweep_interval: sandplane_coordinator::DEFAULT_SWEEP_INTERVAL,
             deleted_retention: sandplane_coordinator::DEFAULT_DELETED_RETENTION,
+            awaits_activations: false,
             max_requests: sandplane_coordinator::DEFAULT_MAX_REQUESTS,
             capacity: Capacity {
                 max_vms,

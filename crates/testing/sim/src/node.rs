@@ -282,6 +282,7 @@ impl Cluster {
             segments_per_base: settings.segments_per_base,
             sweep_interval: settings.sweep_interval,
             deleted_retention: settings.deleted_retention,
+            awaits_activations: settings.awaits_activations,
             abandoned_timeline,
             store_address: self.format_store_address(node, node),
             max_requests: settings.max_requests,

@@ -9,3 +9,4 @@ pub(crate) mod leases;
 pub(crate) mod placement;
 pub(crate) mod recovery;
 pub(crate) mod verification;
+pub(crate) mod waits;

@@ -4,6 +4,7 @@
 //! `fields.rs` has its part of the records. Each of those types has its own tags, so a new command or
 //! field changes one subject's files.
 
+pub(crate) mod archive;
 pub(crate) mod catalog;
 pub(crate) mod command;
 pub(crate) mod encoding;
@@ -23,6 +24,8 @@ use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
 
+pub use self::archive::command::ArchiveCommand;
+pub use self::archive::exceptions::ArchiveWait;
 pub use self::catalog::Template;
 pub use self::catalog::command::CatalogCommand;
 pub use self::catalog::template_damage::TemplateDamage;
@@ -93,6 +96,7 @@ pub struct ClusterState {
     catalog: catalog::ClusterFields,
     recovery: recovery::ClusterFields,
     store: store::ClusterFields,
+    archive: archive::ClusterFields,
 }
 
 impl ClusterState {

@@ -37,6 +37,8 @@ pub enum RulesVersion {
     /// - Retired VMs do not keep a restore from moving, and a resume without a host unpins it.
     Version4,
     /// The rules of the first release after e5be025f.
+    ///
+    /// - Assignments name the archived index for which their effects wait.
     Version5,
 }
 

@@ -1,5 +1,6 @@
 //! The host's VM state machine, driven by the coordinator's real assignments.
 
+mod archive;
 mod reports;
 mod rewrites;
 
@@ -78,6 +79,14 @@ impl Agent {
 
     pub(crate) fn commit(&mut self, command: impl Into<Command>) {
         self.cluster.commit(command);
+        if self
+            .cluster
+            .state
+            .get_first_unarchived_save()
+            .is_some_and(|index| index <= self.view.archived_index)
+        {
+            self.cluster.commit(ArchiveCommand::ConfirmSaves(self.view.archived_index));
+        }
         self.receive_assignment();
     }
 

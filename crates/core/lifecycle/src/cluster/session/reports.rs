@@ -34,6 +34,7 @@ impl Transaction<'_> {
             let is_stale = epoch < session.epoch || attempt.is_some_and(|it| it != session.attempt);
             let change_count = self.effect.sessions.len();
             self.cause = report.event.get_cause();
+            self.delays_vms = report.event.delays_vms();
             if report.epoch > session.epoch {
                 self.raise_epoch_alarm(&mut session, report.epoch);
             } else if self.state.is_log_lost() {
