@@ -52,6 +52,11 @@ pub struct ArchiveEnd {
 }
 
 impl ArchiveEnd {
+    /// Describes the object at `key`, if it is an intact segment.
+    pub fn from_segment(key: &str, bytes: &[u8]) -> Option<Self> {
+        Some(Segment::decode(bytes, crate::keys::parse_sequence(key)?).ok()?.0)
+    }
+
     /// Returns whether the timeline ends here, because the cluster is moving to another bucket.
     pub fn is_sealed(&self) -> bool {
         self.header.is_sealed

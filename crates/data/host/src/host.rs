@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use sandplane_lifecycle::{
     AssignmentUpdate, HostLease, HostView, Instant, Intent, LogIndex, LogStatus, Observation,
-    SessionId, Timeouts, VmId, VmKey, VmMachine, VmSize,
+    SessionId, TimelineId, Timeouts, VmId, VmKey, VmMachine, VmSize,
 };
 use sandplane_protocol::RequestLimit;
 use sandplane_protocol::node::{HostIdentity, LogPosition};
@@ -53,6 +53,8 @@ pub(crate) struct Host {
     pub(crate) lease_signal: Notify,
     /// Signals a change of what the file `log-position` holds.
     pub(crate) assignment_signal: Notify,
+    /// Signals each completed write of that file.
+    pub(crate) position_signal: Notify,
     pub(crate) latest_starts: LatestStarts,
     pub(crate) eviction_pauses: Histogram,
     pub(crate) health_monitor: HealthMonitor,
@@ -73,6 +75,10 @@ pub(crate) struct HostState {
     pub(crate) log: LogStatus,
     /// The archived index for which the VMs wait. Unlike `log`, it has nothing from before a recovery.
     pub(crate) archived_index: LogIndex,
+    /// Whether a recovery has replaced the log whose indexes the assignments name.
+    pub(crate) is_log_replaced: bool,
+    /// The timeline in the file `log-position`.
+    pub(crate) stored_timeline: Option<TimelineId>,
     /// The answer to a `GetTrustedStoreId`.
     pub(crate) trusted_store_id: Option<TrustedId>,
     /// Whether no read of the previous agent's `log-position` has completed yet.
@@ -129,6 +135,8 @@ impl Host {
             applied_index: LogIndex::default(),
             log: LogStatus::default(),
             archived_index: LogIndex::default(),
+            is_log_replaced: false,
+            stored_timeline: None,
             trusted_store_id: None,
             is_position_unread: true,
             foreign_store_ids: Vec::new(),
@@ -143,6 +151,7 @@ impl Host {
             changed_vms: ChangedVms::default(),
             lease_signal: Notify::new(),
             assignment_signal: Notify::new(),
+            position_signal: Notify::new(),
             latest_starts: LatestStarts::default(),
             eviction_pauses: create_pause_histogram(),
             agent_record: runtime
@@ -203,7 +212,7 @@ impl Host {
         if state.log != previous_log {
             self.assignment_signal.notify_one();
         }
-        if log.get_archived_index() <= previous_index {
+        if log.get_archived_index() <= previous_index || state.is_log_replaced {
             return;
         }
         state.archived_index = log.get_archived_index();

@@ -1,9 +1,10 @@
 //! Telling a recovery what the host knows of the entries that the archive may lack.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use axum::extract::State;
-use sandplane_lifecycle::{HostId, LogStatus};
+use sandplane_lifecycle::{HostId, LogStatus, TimelineId};
 use sandplane_protocol::node::{GetHostEvidence, HostEvidence};
 use sandplane_protocol::rpc::Message;
 use sandplane_protocol::{ApiError, ErrorCode};
@@ -11,6 +12,8 @@ use sandplane_runtime::Disk;
 
 use super::log_position::read_log_position;
 use crate::host::Host;
+
+const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What the agent can consult, before and after its registration.
 #[derive(Clone)]
@@ -37,13 +40,29 @@ pub(crate) async fn get_host_evidence(
             .filter(|position| position.identity.cluster == request.cluster);
         return Ok(Message(HostEvidence { position, vms: None }));
     };
+    let evidence = collect_evidence(host, request.timeline);
+    // A disk that cannot store the timeline must not block the recovery.
+    host.runtime.timeout(WRITE_TIMEOUT, wait_until_stored(host, request.timeline)).await.ok();
+    Ok(Message(evidence))
+}
+
+/// Adopts `timeline` under the same lock, so that no assignment can outdate the result.
+fn collect_evidence(host: &Host, timeline: Option<TimelineId>) -> HostEvidence {
     let mut state = host.state.lock();
     let position = host.get_log_position(&state);
-    host.record_log_status(
-        &mut state,
-        &LogStatus { timeline: request.timeline, ..LogStatus::default() },
-    );
+    state.is_log_replaced |= timeline > state.log.timeline;
+    host.record_log_status(&mut state, &LogStatus { timeline, ..LogStatus::default() });
     let view = host.create_view(&state);
     let vms = state.vms.values().filter_map(|slot| slot.machine.lock().get_evidence(&view));
-    Ok(Message(HostEvidence { position: Some(position), vms: Some(vms.collect()) }))
+    HostEvidence { position: Some(position), vms: Some(vms.collect()) }
+}
+
+async fn wait_until_stored(host: &Host, timeline: Option<TimelineId>) {
+    loop {
+        let write = host.position_signal.notified();
+        if host.state.lock().stored_timeline >= timeline {
+            return;
+        }
+        write.await;
+    }
 }

@@ -162,9 +162,11 @@ pub(crate) async fn write_log_positions(host: Arc<Host>, disk: Arc<dyn Disk>) {
             file = Some(replace_position_file(&*disk, &position).await?);
             Ok(())
         };
-        if let Err(error) = write.await {
-            tracing::debug!(%error, "cannot write {FILE_NAME}");
+        match write.await {
+            Ok(()) => host.state.lock().stored_timeline = position.0.log.timeline,
+            Err(error) => tracing::debug!(%error, "cannot write {FILE_NAME}"),
         }
+        host.position_signal.notify_waiters();
         host.runtime.sleep(MIN_WRITE_INTERVAL).await;
     }
 }

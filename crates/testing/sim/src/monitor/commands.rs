@@ -67,6 +67,10 @@ impl Monitor {
             let text = format_args!("commits {index}: {text}{}", refusal.unwrap_or_default());
             self.timeline.record(session.as_ref(), text);
         }
+        state.archived_states.add_state(index, &state.committed);
+        for id in &effect.sessions {
+            self.report_result(Some(id), state.check_shown_snapshot(id));
+        }
         let host_result = match &host_command {
             Some(command) => self.check_host_command(state, &previous_state, command, &outcome),
             None => (effect.sessions.iter())

@@ -24,6 +24,7 @@ pub(crate) fn parse_writer(key: &str) -> Option<SnapshotId> {
 
 impl Monitor {
     pub(super) fn observe_store_event(&self, machine: &Machine, key: &str, event: StoreEvent) {
+        self.observe_archive_event(key, event);
         // No promise within the fault model depends on a hint, and each is overwritten in place.
         if key.split('/').nth(2) == Some("hints") {
             return;

@@ -65,7 +65,7 @@ struct Generator<'a> {
 type GenerateKind = fn(&mut Generator<'_>) -> FaultKind;
 
 /// A run uses a random subset of these, because some faults mask others.
-const FAULT_FAMILIES: [GenerateKind; 33] = [
+const FAULT_FAMILIES: [GenerateKind; 34] = [
     |it| FaultKind::MessageLoss(it.draw_probability()),
     |it| FaultKind::MessageDuplication(it.draw_probability()),
     |it| FaultKind::LateMessages(it.draw_probability()),
@@ -98,6 +98,8 @@ const FAULT_FAMILIES: [GenerateKind; 33] = [
     },
     |_| FaultKind::StoreOutage,
     |it| FaultKind::StorePartition(vec![it.draw_server()]),
+    // Hosts can still upload, and nothing is archived.
+    |_| FaultKind::StorePartition((1..=3).map(Node::Replica).collect()),
     |it| FaultKind::CorruptHostReads(it.draw_host_number()),
     |it| it.draw_object_damage(),
     |it| FaultKind::Latency(it.draw_server(), it.rng.draw_millis(20..=2000)),
