@@ -151,6 +151,7 @@ pub(crate) struct StoreState {
     is_available: bool,
     /// Indexes of the machines that are partitioned from the store.
     blocked: BTreeSet<usize>,
+    unblocked_prefix: Option<&'static str>,
     /// Indexes of the machines on which every ranged read is corrupt.
     pub(crate) corrupt_readers: BTreeSet<usize>,
     /// Indexes of the machines whose writes are denied.
@@ -174,6 +175,7 @@ impl SimStore {
             rng: world.create_rng("store"),
             is_available: true,
             blocked: BTreeSet::new(),
+unblocked_prefix: None,
             corrupt_readers: BTreeSet::new(),
             denied_writers: BTreeSet::new(),
             is_condition_ignored: false,
@@ -241,6 +243,16 @@ impl SimStore {
     /// Starts or ends an outage for the clients on `machine` only.
     pub fn set_blocked(&self, machine: &Machine, is_blocked: bool) {
         set_membership(&mut self.0.state.lock().blocked, machine.0.index, is_blocked);
+    }
+
+    /// Exempts the keys that begin with `prefix` from [`Self::set_blocked`].
+    pub fn set_unblocked_prefix(&self, prefix: &'static str) {
+        self.0.state.lock().unblocked_prefix = Some(prefix);
+    }
+
+    pub(crate) fn is_unblocked(&self, key: &str) -> bool {
+        let state = self.0.state.lock();
+        state.is_available && state.unblocked_prefix.is_some_and(|prefix| key.starts_with(prefix))
     }
 
     /// Starts or ends the inversion of the first byte of every ranged read on `machine`.

@@ -28,8 +28,8 @@ pub(crate) struct StoreClient {
 }
 
 impl StoreClient {
-    async fn check_reachable(&self) -> Result<(), StoreError> {
-        if self.store.is_reachable(&self.machine) {
+    async fn check_reachable(&self, key: &str) -> Result<(), StoreError> {
+        if self.store.is_reachable(&self.machine) || self.store.is_unblocked(key) {
             return Ok(());
         }
         Err(self.wait_for_stall().await)
@@ -47,7 +47,7 @@ impl StoreClient {
         let (connection, connect_delay) = self.connections.take_connection();
         let queue_delay = self.machine.0.network.get_queue_delay(&self.machine);
         self.store.0.executor.sleep(connect_delay + ROUND_TRIP_TIME + queue_delay).await;
-        self.check_reachable().await?;
+        self.check_reachable(key).await?;
         let Err(rejection) = self.store.0.model.admit(kind, key).await else {
             return Ok(connection);
         };
@@ -63,13 +63,13 @@ impl StoreClient {
     }
 
     /// Moves a body through both links, and decides whether the request succeeds.
-    async fn transfer(&self, links: [&Link; 2], cost: TransferCost) -> Result<(), StoreError> {
+    async fn transfer(&self, key: &str, links: [&Link; 2], cost: TransferCost) -> Result<(), StoreError> {
         if cost.byte_count > 0 {
             let [first, second] =
                 links.map(|link| link.transfer_in_parallel(cost.byte_count, cost.connection_count));
             future::join(first, second).await;
         }
-        self.check_reachable().await?;
+        self.check_reachable(key).await?;
         let StoreState { faults, rng, .. } = &mut *self.store.0.state.lock();
         if rng.random_bool(faults.failure_probability) {
             return Err(StoreError::Failed("connection reset".to_owned()));
@@ -96,7 +96,7 @@ impl StoreClient {
         }
         let connection = admission?;
         self.store.0.executor.sleep(cost.delay).await;
-        self.transfer([&self.outbound, self.store.0.model.upload_link()], cost).await?;
+        self.transfer(&key, [&self.outbound, self.store.0.model.upload_link()], cost).await?;
         connection.release();
         for write in mem::take(&mut request.writes) {
             write.apply(&self.store, &self.machine, false)?;
@@ -231,7 +231,7 @@ impl ObjectStore for StoreClient {
         self.store.0.executor.sleep(cost.delay).await;
         let (client, key) = (self.clone(), key.to_owned());
         Ok(Box::pin(async move {
-            client.transfer([&client.inbound, client.store.0.model.download_link()], cost).await?;
+            client.transfer(&key, [&client.inbound, client.store.0.model.download_link()], cost).await?;
             client.store.record_read_if_damaged(&client.machine, &key);
             connection.release();
             Ok(client.damage_read(data, is_ranged))
@@ -241,7 +241,7 @@ impl ObjectStore for StoreClient {
     async fn list(&self, prefix: &str, token: Option<String>) -> Result<ObjectPage, StoreError> {
         let connection = self.admit(RequestKind::Read, prefix).await?;
         let page = self.store.list_page(prefix, token);
-        self.transfer(
+        self.transfer(prefix,
             [&self.inbound, self.store.0.model.download_link()],
             TransferCost::from_bytes(0),
         )

@@ -78,7 +78,7 @@ fn a_failed_deletion_of_the_old_snapshot_does_not_block_the_new_one() {
         let has_old_objects =
             || cluster.store().list_keys().iter().any(|key| key.contains("/1-1-1"));
         script.save_checkpoint().await;
-        cluster.list_replicas().for_each(|node| script.set_store_blocked(node, true));
+        script.set_replica_snapshot_access_blocked(true);
         script.write_page(0).await;
         script.start_eviction().await;
         script.check_saved_contents().await;
@@ -86,7 +86,7 @@ fn a_failed_deletion_of_the_old_snapshot_does_not_block_the_new_one() {
         assert!(has_old_objects());
 
         script.record_step("the store returns");
-        cluster.list_replicas().for_each(|node| script.set_store_blocked(node, false));
+        script.set_replica_snapshot_access_blocked(false);
         script.wait_until("the old snapshot's deletion", || !has_old_objects()).await;
     });
 }

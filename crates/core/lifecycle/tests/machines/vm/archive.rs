@@ -115,9 +115,10 @@ fn cold_resume_waits_only_on_a_host_without_an_archived_lease() {
     cluster.register_host("b");
     assert!(activate_session(&mut cluster, "b") <= archived_index);
 
-    let (mut cluster, archived_index) = create_idle_session();
+    let (mut cluster, _) = create_idle_session();
+    let registration_index = cluster.index.next();
     cluster.register_host("new");
-    assert_eq!(activate_session(&mut cluster, "new"), archived_index.next());
+    assert_eq!(activate_session(&mut cluster, "new"), registration_index);
 
     let (mut cluster, _) = create_idle_session();
     cluster.degrade_lease("b", LeaseState::Expired);
