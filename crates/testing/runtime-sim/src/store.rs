@@ -175,7 +175,7 @@ impl SimStore {
             rng: world.create_rng("store"),
             is_available: true,
             blocked: BTreeSet::new(),
-unblocked_prefix: None,
+            unblocked_prefix: None,
             corrupt_readers: BTreeSet::new(),
             denied_writers: BTreeSet::new(),
             is_condition_ignored: false,

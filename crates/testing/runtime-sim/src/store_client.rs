@@ -63,7 +63,12 @@ impl StoreClient {
     }
 
     /// Moves a body through both links, and decides whether the request succeeds.
-    async fn transfer(&self, key: &str, links: [&Link; 2], cost: TransferCost) -> Result<(), StoreError> {
+    async fn transfer(
+        &self,
+        key: &str,
+        links: [&Link; 2],
+        cost: TransferCost,
+    ) -> Result<(), StoreError> {
         if cost.byte_count > 0 {
             let [first, second] =
                 links.map(|link| link.transfer_in_parallel(cost.byte_count, cost.connection_count));
@@ -231,7 +236,9 @@ impl ObjectStore for StoreClient {
         self.store.0.executor.sleep(cost.delay).await;
         let (client, key) = (self.clone(), key.to_owned());
         Ok(Box::pin(async move {
-            client.transfer(&key, [&client.inbound, client.store.0.model.download_link()], cost).await?;
+            client
+                .transfer(&key, [&client.inbound, client.store.0.model.download_link()], cost)
+                .await?;
             client.store.record_read_if_damaged(&client.machine, &key);
             connection.release();
             Ok(client.damage_read(data, is_ranged))
@@ -241,7 +248,8 @@ impl ObjectStore for StoreClient {
     async fn list(&self, prefix: &str, token: Option<String>) -> Result<ObjectPage, StoreError> {
         let connection = self.admit(RequestKind::Read, prefix).await?;
         let page = self.store.list_page(prefix, token);
-        self.transfer(prefix,
+        self.transfer(
+            prefix,
             [&self.inbound, self.store.0.model.download_link()],
             TransferCost::from_bytes(0),
         )
