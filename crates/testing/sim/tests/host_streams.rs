@@ -114,7 +114,12 @@ fn each_assignment_of_a_cycle_is_sent_once() {
                 ReplicaMessage::Reply(_, Ok(HostReply::Heartbeat(reply))) => reply.update,
                 _ => return None,
             };
-            recorded.lock().extend(update.assignments.iter().map(|it| (it.intent, it.saved_id())));
+            recorded.lock().extend(
+                update
+                    .assignments
+                    .iter()
+                    .map(|it| (it.intent, (it.saved_id(), it.is_save_unarchived))),
+            );
             None
         });
         let client = create_client(cluster, Node::Follower(1));
@@ -123,11 +128,11 @@ fn each_assignment_of_a_cycle_is_sent_once() {
         cluster.world().sleep(20 * SECOND).await;
         let intents = intents.lock();
         use Intent::{Evict, Restore, Retire, Serve};
-        // The snapshot is saved before its read-back ends, which changes the assignment.
+        // The snapshot is recorded and archived before it is final, and each changes the assignment.
         assert!(
             matches!(
                 intents[..],
-                [(Restore, _), (Serve { .. }, _), (Evict { .. }, parent), (Evict { .. }, saved), (Retire, _)]
+                [(Restore, _), (Serve { .. }, _), (Evict { .. }, parent), (Evict { .. }, saved), (Evict { .. }, archived), (Retire, _)]
                     if parent < saved
             ),
             "{intents:?}"
