@@ -18,8 +18,10 @@ use crate::archive_progress::ArchiveProgress;
 use crate::changes::Changes;
 use crate::state_machine::ReplicatedState;
 
-/// Limit on a request's wait for the archived log.
+/// A request's wait for the archived log fails after this long without a new segment.
 pub(crate) const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same for work that must complete on a slow store too. Its repeat would wait for a new entry.
+const SLOW_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Reads the replicated state, commits commands to it, and follows its changes.
 pub(crate) struct ClusterHandle {
@@ -101,13 +103,14 @@ impl ClusterHandle {
     /// Commits `command`, and waits until it is archived unless [`Command::get_archive_wait`] exempts
     /// it (R29). After an error other than `overloaded` it may still be applied.
     pub(crate) async fn propose(&self, command: impl Into<Command>) -> Result<Outcome, ApiError> {
-        self.propose_with_hook(command.into(), || {}).await
+        self.propose_with_timeout(command.into(), SLOW_ARCHIVE_TIMEOUT, || {}).await
     }
 
     /// Like [`Self::propose`], and calls `before_wait` between the commit and a wait for the archive.
-    pub(crate) async fn propose_with_hook(
+    pub(crate) async fn propose_with_timeout(
         &self,
         command: Command,
+        archive_timeout: Duration,
         before_wait: impl FnOnce(),
     ) -> Result<Outcome, ApiError> {
         let delays_reply = command.get_archive_wait().delays_reply;
@@ -118,23 +121,31 @@ impl ClusterHandle {
             Err(refusal @ Refusal::Recovering) => Err(ErrorCode::Unavailable.with_message(refusal)),
             Ok(accepted) if delays_reply && self.read(is_archiving) => {
                 before_wait();
-                self.wait_for_archive(accepted.index).await.map(|()| Ok(accepted))
+                self.wait_for_archive(accepted.index, archive_timeout).await.map(|()| Ok(accepted))
             }
             outcome => Ok(outcome),
         }
     }
 
-    /// Waits for at most [`ARCHIVE_TIMEOUT`] until the command at `index` is archived.
-    pub(crate) async fn wait_for_archive(&self, index: LogIndex) -> Result<(), ApiError> {
-        let result =
-            self.runtime.timeout(ARCHIVE_TIMEOUT, self.archive.wait_until_archived(index)).await;
-        result.map_err(|_| {
-            ErrorCode::Unavailable.with_message(format_args!(
-                "the request is committed at index {index}, but after {ARCHIVE_TIMEOUT:?} the object store has \
-                 archived the log only up to index {}; repeat the request",
-                self.archive.get_index()
-            ))
-        })
+    /// Waits until the command at `index` is archived. Fails after `timeout` without a new segment.
+    pub(crate) async fn wait_for_archive(
+        &self,
+        index: LogIndex,
+        timeout: Duration,
+    ) -> Result<(), ApiError> {
+        loop {
+            let archived_index = self.archive.get_index();
+            if archived_index >= index {
+                return Ok(());
+            }
+            let progress = self.archive.wait_until_archived(archived_index.next());
+            self.runtime.timeout(timeout, progress).await.map_err(|_| {
+                ErrorCode::Unavailable.with_message(format_args!(
+                    "the request is committed at index {index}, but the archived log in the object store has \
+                     stayed at index {archived_index} for {timeout:?}; repeat the request"
+                ))
+            })?;
+        }
     }
 
     /// Returns what an assignment update tells its host about the log.

@@ -133,7 +133,7 @@ fn each_assignment_of_a_cycle_is_sent_once() {
             matches!(
                 intents[..],
                 [(Restore, _), (Serve { .. }, _), (Evict { .. }, parent), (Evict { .. }, saved), (Evict { .. }, archived), (Retire, _)]
-                    if parent < saved
+                    if parent.0 < saved.0 && saved != archived
             ),
             "{intents:?}"
         );

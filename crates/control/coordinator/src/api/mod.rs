@@ -32,6 +32,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use self::access::{Role, require_role};
 use self::admission::{RequestClass, require_permit};
 use self::conversions::to_api_error;
+use crate::handle::ARCHIVE_TIMEOUT;
 use crate::node::Node;
 
 #[derive(OpenApi)]
@@ -113,5 +114,5 @@ async fn get_api_document() -> Json<utoipa::openapi::OpenApi> {
 
 /// Commits a client's command. A refusal becomes the matching error response.
 async fn commit(node: &Node, command: impl Into<Command>) -> Result<Accepted, ApiError> {
-    node.propose(command).await?.map_err(to_api_error)
+    node.propose_with_timeout(command.into(), ARCHIVE_TIMEOUT, || {}).await?.map_err(to_api_error)
 }

@@ -26,6 +26,7 @@ use crate::controllers::recovery::log_check::check_before_start;
 use crate::controllers::recovery::read_recovered_state;
 use crate::controllers::recovery::record_hints::store_record_hint;
 use crate::controllers::recovery::store_witnesses::check_restored_store;
+use crate::handle::ARCHIVE_TIMEOUT;
 use crate::node::Node;
 use crate::tombstones::{has_tombstone, write_tombstone};
 
@@ -85,7 +86,7 @@ pub(super) async fn create_session(
             // Only a VM that has served shows that the create is archived.
             if session.state != SessionState::Active {
                 let run_index = node.read(|state| Some(state.get_session(&id)?.get_run_index()));
-                node.wait_for_archive(run_index.unwrap_or_default()).await?;
+                node.wait_for_archive(run_index.unwrap_or_default(), ARCHIVE_TIMEOUT).await?;
             }
             session
         }
@@ -258,8 +259,9 @@ pub(super) async fn delete_session(
     }
     check_restored_store(&node, &id).await?;
     let command = SessionCommand::Delete(id.clone(), query.epoch).into();
-    let outcome =
-        node.propose_with_hook(command, || begin_wait(&node, &id, Priority::Upload)).await?;
+    let outcome = node
+        .propose_with_timeout(command, ARCHIVE_TIMEOUT, || begin_wait(&node, &id, Priority::Upload))
+        .await?;
     outcome.map_err(to_api_error)?;
     let destruction = wait_for_session(
         &node,
