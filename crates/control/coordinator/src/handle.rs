@@ -150,8 +150,13 @@ impl ClusterHandle {
 
     /// Returns what an assignment update tells its host about the log.
     pub(crate) fn get_log_status(&self) -> LogStatus {
+        // Hosts must register to confirm or reject the store of an imported backup.
+        let get_timeline = |state: &ClusterState| match state.get_unconfirmed_store_id() {
+            Some(_) => None,
+            None => state.get_archived_timeline(),
+        };
         LogStatus {
-            timeline: self.read(ClusterState::get_archived_timeline),
+            timeline: self.read(get_timeline),
             archived: self.archive.get_position(),
             commit_index: self.replica.get_status().applied_index,
         }
