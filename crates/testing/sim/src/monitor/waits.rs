@@ -6,13 +6,13 @@
 use std::collections::VecDeque;
 
 use sandplane_archive::ArchiveEnd;
-use sandplane_lifecycle::{ClusterState, DeadReason, Intent, LogIndex, Session, SessionId, VmId};
+use sandplane_lifecycle::{
+    ClusterState, DeadReason, Intent, LogIndex, SavedSnapshot, Session, SessionId, VmId,
+};
 use sandplane_runtime_sim::StoreEvent;
 use sandplane_vm_sim::VmEvent;
 
-use super::{
-    Finding, Monitor, MonitorState, find_intent, parse_session_key, parse_writer, require,
-};
+use super::{Finding, Monitor, MonitorState, find_intent, parse_session_key, require};
 
 #[derive(Default)]
 pub(super) struct ArchivedStates {
@@ -139,9 +139,17 @@ impl MonitorState {
             );
         }
         if let (StoreEvent::Deleted { .. }, Some((id, _))) = (event, parse_session_key(key)) {
-            let archived_id = archived.get_record(&id).and_then(|record| record.saved_id());
+            // A restarted upload can abandon another manifest with the same id.
+            let is_manifest_of = |saved: &SavedSnapshot| {
+                let hash_prefix = u128::from_be_bytes(std::array::from_fn(|index| {
+                    saved.snapshot.manifest.hash[index]
+                }));
+                key.ends_with(&format!("/{}/{hash_prefix:032x}.manifest", saved.id))
+            };
             require!(
-                !key.ends_with(".manifest") || archived_id != parse_writer(key),
+                !archived
+                    .get_record(&id)
+                    .is_some_and(|record| record.saved().is_some_and(is_manifest_of)),
                 P1,
                 "collected_before_archive",
                 "{key} was deleted while the archive names it as saved"
