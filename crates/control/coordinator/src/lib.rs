@@ -214,14 +214,10 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         verifier.verify_reported_templates(),
         verifier.recheck_dead_sessions(),
         verifier.recheck_template_sessions(),
-        collection::sessions::run_collector(&node, &engine),
-        collection::records::remove_deleted_records(&node, &engine),
-        collection::records::sweep_removed_sessions(&node, &engine),
+        collection::run_collector(&node, &engine),
         store_records::write_missing_records(&node, &engine),
         record_hints::retry_record_hints(&node),
         controllers::waits::run_wait_controller(&node),
         tombstones::look_up_reported_sessions(&node),
-        collection::template_sweep::sweep_templates(&node, &engine),
-        collection::abandoned_uploads::sweep_unregistered_uploads(&node, &engine),
     );
 }

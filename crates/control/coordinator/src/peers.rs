@@ -17,6 +17,7 @@ use sandplane_protocol::rpc::{Message, Rpc, RpcError};
 use serde::{Deserialize, Serialize};
 
 use crate::controllers::archive::exchange::ExchangeArchiveEnd;
+use crate::controllers::collection::GetCollectionProgress;
 use crate::controllers::placement::relay::GetStreamStates;
 use crate::controllers::recovery::host_stores::{ChallengeHost, answer_host_challenge};
 use crate::controllers::recovery::log_check::GetCheckStage;
@@ -70,6 +71,7 @@ impl PeerQuery for GetStatus {
             is_store_failing: node.recovery.is_store_failing.load(Ordering::Relaxed),
             archive_lag_millis: node.archive.get_lag(node.runtime.now()).as_millis() as u64,
             is_store_sealed: node.read(|state| state.get_seal_index().is_some()),
+            is_collection_failing: node.collection.is_failing(),
             term: progress.term.0,
             applied_index: progress.applied_index.0,
         };
@@ -84,6 +86,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route(ListEvents::PATH, post(answer_query::<ListEvents>))
         .route(GetAppliedEpoch::PATH, post(answer_query::<Batch<GetAppliedEpoch>>))
         .route(GetCheckStage::PATH, post(answer_query::<GetCheckStage>))
+        .route(GetCollectionProgress::PATH, post(answer_query::<GetCollectionProgress>))
         .route(GetStatus::PATH, post(answer_query::<GetStatus>))
         .route(GetStoreAddress::PATH, post(answer_query::<GetStoreAddress>))
         .route(GetStreamStates::PATH, post(answer_query::<GetStreamStates>))

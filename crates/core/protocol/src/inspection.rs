@@ -150,6 +150,9 @@ pub struct ReplicaStatus {
     /// Whether its timeline is sealed for a bucket move.
     #[serde(default)]
     pub is_store_sealed: bool,
+    /// Whether its listings or deletes of unreferenced objects keep failing.
+    #[serde(default)]
+    pub is_collection_failing: bool,
     /// The highest Raft term that it has seen.
     pub term: u64,
     /// The last log index that it has applied.

@@ -158,6 +158,8 @@ pub(crate) struct StoreState {
     pub(crate) denied_writers: BTreeSet<usize>,
     /// Whether a create replaces an existing object.
     pub(crate) is_condition_ignored: bool,
+    /// Indexes of the machines whose deletes are denied.
+    pub(crate) denied_deleters: BTreeSet<usize>,
     /// Every PUT of at least this many bytes fails.
     pub(crate) min_failing_put_length: Option<usize>,
     /// For each machine's index, the true times at which a read of a damaged object began or ended.
@@ -179,6 +181,7 @@ impl SimStore {
             corrupt_readers: BTreeSet::new(),
             denied_writers: BTreeSet::new(),
             is_condition_ignored: false,
+            denied_deleters: BTreeSet::new(),
             min_failing_put_length: None,
             damaged_read_times: BTreeMap::new(),
             interfaces: BTreeMap::new(),
@@ -268,6 +271,11 @@ impl SimStore {
     /// Sets whether a client's create replaces an existing object, as on some real stores.
     pub fn set_condition_ignored(&self, is_ignored: bool) {
         self.0.state.lock().is_condition_ignored = is_ignored;
+    }
+
+    /// Starts or ends the denial of every delete from `machine`.
+    pub fn set_deletes_denied(&self, machine: &Machine, is_denied: bool) {
+        set_membership(&mut self.0.state.lock().denied_deleters, machine.0.index, is_denied);
     }
 
     /// Makes every PUT of at least `min_length` bytes fail at once. `None` ends that.

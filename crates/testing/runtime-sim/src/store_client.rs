@@ -88,6 +88,12 @@ impl StoreClient {
             self.admit(RequestKind::Write, &key).await?.release();
             return Err(StoreError::Denied("the key may not write".to_owned()));
         }
+        if writes[0].data.is_none()
+            && self.store.0.state.lock().denied_deleters.contains(&self.machine.0.index)
+        {
+            self.admit(RequestKind::Write, &key).await?.release();
+            return Err(StoreError::Denied("the key may not delete".to_owned()));
+        }
         let min_failing_length = self.store.0.state.lock().min_failing_put_length;
         if writes[0].data.as_ref().zip(min_failing_length).is_some_and(|(it, min)| it.len() >= min)
         {

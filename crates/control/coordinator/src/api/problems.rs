@@ -78,6 +78,15 @@ fn list_cluster_problems(overview: &Overview) -> Vec<Problem> {
             ),
         ));
     }
+    if let count @ 1.. = count_replicas(|status| status.is_collection_failing) {
+        problems.push(Problem::error(
+            "collection_failing",
+            format!(
+                "{count} replicas cannot list or delete objects, so the data of deleted sessions stays \
+                 in the object store; their logs give the cause"
+            ),
+        ));
+    }
     if let count @ 1.. = overview.rollback_required_count {
         problems.push(Problem::warning(
             "rollback_required",
