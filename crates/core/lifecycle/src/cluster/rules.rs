@@ -39,6 +39,8 @@ pub enum RulesVersion {
     /// The rules of the first release after e5be025f.
     ///
     /// - Assignments name the archived index for which their effects wait.
+    /// - A rollback that gives up a VM makes its host verify the snapshot, and its activation waits for
+    ///   a pending verification.
     Version5,
 }
 
