@@ -35,7 +35,7 @@ use sandplane_runtime::{Disk, ObjectStore, Runtime, Task};
 
 pub use crate::api::access::{ApiTokens, SharedToken};
 pub use crate::controllers::recovery::decode_backup;
-use crate::controllers::recovery::{log_check, record_hints, store_binding, store_records};
+use crate::controllers::recovery::{log_check, store_binding, store_records};
 use crate::controllers::{collection, placement, recovery, verification};
 use crate::node::Node;
 pub use crate::node::ReturnedBinding;
@@ -218,7 +218,6 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         collection::records::remove_deleted_records(&node, &engine),
         collection::records::sweep_removed_sessions(&node, &engine),
         store_records::write_missing_records(&node, &engine),
-        record_hints::retry_record_hints(&node),
         controllers::waits::run_wait_controller(&node),
         tombstones::look_up_reported_sessions(&node),
         collection::template_sweep::sweep_templates(&node, &engine),

@@ -24,7 +24,6 @@ use super::wait::{HOST_TIMEOUT, describe_removal, wait_for_archived_save, wait_f
 use super::waiters::Priority;
 use crate::controllers::recovery::log_check::check_before_start;
 use crate::controllers::recovery::read_recovered_state;
-use crate::controllers::recovery::record_hints::store_record_hint;
 use crate::controllers::recovery::store_witnesses::check_restored_store;
 use crate::handle::ARCHIVE_TIMEOUT;
 use crate::node::Node;
@@ -234,9 +233,7 @@ pub(super) async fn set_idle_timeout(
         Err(Refusal::StaleGeneration { .. }) if request.generation.is_none() => {}
         outcome => _ = outcome.map_err(to_api_error)?,
     }
-    let session = read_after_commit(&node, &id)?;
-    store_record_hint(&node, id).await;
-    Ok(Json(session))
+    read_after_commit(&node, &id).map(Json)
 }
 
 /// Delete a session for good. Returns once its VM can no longer answer.

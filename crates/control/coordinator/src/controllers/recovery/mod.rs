@@ -3,7 +3,6 @@
 mod gate;
 pub(crate) mod host_stores;
 pub(crate) mod log_check;
-pub(crate) mod record_hints;
 pub(crate) mod restart;
 pub(crate) mod store_binding;
 pub(crate) mod store_move;
