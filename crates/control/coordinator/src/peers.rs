@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::controllers::archive::exchange::ExchangeArchiveEnd;
 use crate::controllers::placement::relay::GetStreamStates;
 use crate::controllers::recovery::host_stores::{ChallengeHost, answer_host_challenge};
-use crate::controllers::recovery::log_check::GetCheckStage;
+use crate::controllers::recovery::joint_restart::GetComparisonStage;
 use crate::controllers::recovery::store_move::GetStoreAddress;
 use crate::controllers::recovery::store_witnesses::{FindChallenge, answer_challenge};
 use crate::controllers::verification::confirmation::ReadSnapshot;
@@ -83,7 +83,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route(ExchangeArchiveEnd::PATH, post(exchange_archive_end))
         .route(ListEvents::PATH, post(answer_query::<ListEvents>))
         .route(GetAppliedEpoch::PATH, post(answer_query::<Batch<GetAppliedEpoch>>))
-        .route(GetCheckStage::PATH, post(answer_query::<GetCheckStage>))
+        .route(GetComparisonStage::PATH, post(answer_query::<GetComparisonStage>))
         .route(GetStatus::PATH, post(answer_query::<GetStatus>))
         .route(GetStoreAddress::PATH, post(answer_query::<GetStoreAddress>))
         .route(GetStreamStates::PATH, post(answer_query::<GetStreamStates>))

@@ -40,14 +40,12 @@ async fn delete_unchanged_uploads(
     let previous_uploads = std::mem::replace(uploads, engine.list_template_uploads().await?);
     uploads.retain(|(name, _), _| node.read(|state| state.templates().all(|it| it.name != *name)));
     for (upload @ (name, upload_id), keys) in uploads.iter() {
-        // A registration that only the store has shows a loss of the log that is not detected yet.
         if previous_uploads.get(upload) == Some(keys)
-            && engine.read_template_records(|it| it == name).await?.is_empty()
             && let Ok(Ok(_)) =
                 node.propose(CatalogCommand::AbandonUpload(name.clone(), *upload_id)).await
         {
             tracing::info!(template = %name, upload_id, "deleting an upload that was never registered");
-            engine.delete_abandoned_upload(name, *upload_id, keys).await?;
+            engine.delete_abandoned_upload(keys).await?;
         }
     }
     Ok(())
