@@ -61,7 +61,14 @@ pub(super) async fn create_session(
     {
         return Err(ErrorCode::InvalidRequest.with_message(error));
     }
-    let request = NewSession { id: id.clone(), template, memory_bytes, disk_bytes, metadata };
+    let request = NewSession {
+        id: id.clone(),
+        template,
+        memory_bytes,
+        disk_bytes,
+        metadata,
+        candidates: Vec::new(),
+    };
     if node.read(|state| state.get_session(&id).is_none_or(|it| it.is_being_created())) {
         reserve_wait(&node, &id, Priority::Restore)?;
     }

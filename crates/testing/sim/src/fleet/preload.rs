@@ -184,6 +184,7 @@ impl Preloader {
                 memory_bytes: Some(size.memory_bytes),
                 disk_bytes: Some(size.disk_bytes),
                 metadata: Default::default(),
+                candidates: Vec::new(),
             },
             None,
         ))?;
@@ -234,6 +235,7 @@ impl Preloader {
             incarnation: INCARNATION,
             unix_millis: 0,
             reports: events.map(|event| VmReport { session: id.clone(), vm, epoch, event }).into(),
+            candidates: Default::default(),
         })
     }
 

@@ -8,8 +8,8 @@ use sandplane_encoding::Numbered;
 use crate::cluster::command::SubjectCommand;
 use crate::cluster::transaction::Transaction;
 use crate::{
-    ClusterState, Epoch, EventCause, Generation, HostId, LogIndex, RecoveryPhase, Refusal,
-    ResumeFence, RulesVersion, SessionId, SnapshotId, TemplateName,
+    Candidate, ClusterState, Epoch, EventCause, Generation, HostId, LogIndex, RecoveryPhase,
+    Refusal, ResumeFence, RulesVersion, SessionId, SnapshotId, TemplateName,
 };
 
 /// A command on sessions and their records.
@@ -174,6 +174,9 @@ pub struct NewSession {
     /// The client's labels.
     #[tag(5)]
     pub metadata: BTreeMap<String, String>,
+    /// The hosts for a new VM, as ranked by the proposer.
+    #[tag(10)]
+    pub candidates: Vec<Candidate>,
 }
 
 /// Parameters of [`SessionCommand::Resume`].
@@ -188,4 +191,7 @@ pub struct ResumeOptions {
     /// The only host on which a new VM may start.
     #[tag(3)]
     pub host: Option<HostId>,
+    /// The hosts for a new VM, as ranked by the proposer.
+    #[tag(10)]
+    pub candidates: Vec<Candidate>,
 }
