@@ -11,6 +11,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const POLICY: CheckpointPolicy = CheckpointPolicy {
     idle_delay: SECOND,
     interval: Duration::from_secs(20),
+    max_unsaved_age: Duration::ZERO,
     precopy_rounds: 2,
     precopy_min_bytes: 10,
 };

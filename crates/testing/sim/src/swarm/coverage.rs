@@ -95,6 +95,7 @@ pub const EXPECTED_COVERAGE: &[&str] = &[
     "newest_capture_missing",
     "node_exited_after_error",
     "objects_collected",
+    "max_unsaved_age_checkpoint_started",
     "obsolete_upload_stopped",
     "open_request_aborted",
     "pack_damaged",
