@@ -8,7 +8,7 @@ mod pages;
 mod paging;
 mod storage_needs;
 
-pub use driver::{AgentKey, Vm, VmDriver, VmError, VmLookup};
+pub use driver::{AgentKey, Vm, VmDriver, VmError, VmLookup, VmSpec};
 pub use pages::{Capture, CaptureInfo, Device, Geometry, PAGE_BYTES, PageSets, PageWriter};
 pub use paging::{AccessedPages, MissingPages, PageFault, Pager};
 pub use roaring::RoaringBitmap;

@@ -88,6 +88,13 @@ async fn apply_command(
             lock_control()?.freeze();
             apply_run_state(server).await;
         }
+        Command::ProbeNetwork => {}
+        Command::SetNetworkPolicy(policy) => {
+            drop(lock_control()?);
+            if let Some(monitor) = &server.monitor {
+                monitor.set_network_policy(policy).await;
+            }
+        }
         Command::HasRun => {
             return Ok(Frame::new(Reply::HasRun(lock_control()?.has_run()), Bytes::new()));
         }

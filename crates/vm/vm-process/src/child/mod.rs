@@ -28,7 +28,9 @@ use self::storage::{FileStorage, MemoryBacking};
 use crate::directory::VmDirectory;
 use crate::identity::{Service, VmName, require_same_user};
 use crate::shared_page::SharedPage;
-use crate::wire::{AGENT_REVISION, CommandMessage, Reply, receive_frame, send_frame};
+use crate::wire::{
+    AGENT_REVISION, CommandMessage, PLATFORM_VARIABLE, Reply, receive_frame, send_frame,
+};
 
 const BACKGROUND_WRITE_INTERVAL: Duration = Duration::from_millis(100);
 /// Without it, background installs would take most of the thread from a long request.
@@ -193,7 +195,9 @@ fn start_server(
     let storage =
         FileStorage::create(&directory, geometry, memory_backing, change_counter.clone())?;
     let guest = Arc::new(Guest::new(ProcessPlatform::default(), storage, geometry));
-    let monitor = start_monitor(MonitoredVm { guest: guest.clone(), directory: directory.path })?;
+    let platform = std::env::var(PLATFORM_VARIABLE).ok().and_then(|text| text.parse().ok());
+    let monitor =
+        start_monitor(MonitoredVm { guest: guest.clone(), directory: directory.path, platform })?;
     let server = Arc::new(VmServer { guest, monitor, change_counter, activity: Notify::new() });
     tokio::spawn(accept_connections(control_listener, server.clone(), control::serve_connection));
     tokio::spawn(accept_connections(guest_listener, server.clone(), http::serve_connection));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use sandplane_lifecycle::{NetworkPolicy, VmPlatform};
 use sandplane_vm::VmError;
 use sandplane_vm_stand_in::Guest;
 use tokio::net::UnixStream;
@@ -20,6 +21,8 @@ pub struct MonitoredVm {
     pub guest: Arc<ProcessGuest>,
     /// The VM's directory.
     pub directory: PathBuf,
+    /// The platform of the guest that it will load, if the driver knows that.
+    pub platform: Option<VmPlatform>,
 }
 
 /// A guest that changes no page until this is dropped.
@@ -41,6 +44,9 @@ pub trait Monitor: Send + Sync {
     fn unload_guest(&self);
     /// Returns the guest, if it is loaded.
     fn get_guest(&self) -> Option<Arc<dyn MonitoredGuest>>;
+    /// Implements [`Vm::set_network_policy`](sandplane_vm::Vm::set_network_policy), for this guest and
+    /// later ones. Calls take effect in their order.
+    async fn set_network_policy(&self, policy: NetworkPolicy);
     /// Implements [`Vm::wait_for_reboot`](sandplane_vm::Vm::wait_for_reboot).
     async fn wait_for_reboot(&self, known_count: u64) -> u64;
 }
