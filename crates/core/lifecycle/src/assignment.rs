@@ -9,7 +9,7 @@ use sandplane_testpoint::is_bug_planted;
 
 use crate::{
     Attempt, Epoch, Generation, Incarnation, LogIndex, LogStatus, RecordHint, SessionId,
-    SessionLineage, SnapshotId, SnapshotRef, VmId, VmPlatform, VmSize,
+    SessionLineage, SessionNetwork, SnapshotId, SnapshotRef, VmId, VmPlatform, VmSize,
 };
 
 /// The state toward which a host drives a VM.
@@ -127,6 +127,9 @@ pub struct Assignment {
     /// Whether the entry that recorded `saved` is not known to be archived.
     #[tag(26)]
     pub is_save_unarchived: bool,
+    /// What the guest may reach.
+    #[tag(32)]
+    pub network: SessionNetwork,
 }
 
 impl Assignment {

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use sandplane_lifecycle::{
     ClusterId, DeadReason, Epoch, Generation, HostHealth, HostId, HostState, Incarnation,
-    Integrity, SessionId, SessionState, SnapshotOrigin, SnapshotRef, TemplateName, VmId,
-    VmPlatform, VmSize,
+    Integrity, NetworkPolicy, SessionId, SessionState, SnapshotOrigin, SnapshotRef, TemplateName,
+    VmId, VmPlatform, VmSize,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -64,6 +64,14 @@ pub struct Session {
     #[schema(value_type = u64)]
     #[serde(default)]
     pub idle_timeout_version: Generation,
+    /// What the guest may reach.
+    #[schema(value_type = NetworkPolicySchema)]
+    #[serde(default)]
+    pub network: NetworkPolicy,
+    /// Rises with every change of `network`.
+    #[schema(value_type = u64)]
+    #[serde(default)]
+    pub network_generation: Generation,
     /// The client's labels.
     pub metadata: BTreeMap<String, String>,
 }
@@ -113,12 +121,23 @@ pub struct CreateSession {
     pub disk_bytes: Option<u64>,
     /// Labels of at most 4,096 bytes in total.
     pub metadata: Option<BTreeMap<String, String>>,
+    /// What the guest may reach. Default: every public address.
+    #[schema(value_type = Option<NetworkPolicySchema>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub network: Option<NetworkPolicy>,
 }
 
 impl CreateSession {
     /// Returns a request for session `id` with every default.
     pub fn new(id: SessionId) -> Self {
-        Self { id, template: None, memory_bytes: None, disk_bytes: None, metadata: None }
+        Self {
+            id,
+            template: None,
+            memory_bytes: None,
+            disk_bytes: None,
+            metadata: None,
+            network: None,
+        }
     }
 }
 
@@ -144,6 +163,36 @@ pub struct SetIdleTimeout {
     /// From 1 second to 365 days. Default: the cluster's timeout.
     pub seconds: Option<u64>,
     /// The session's `idle_timeout_generation`, which makes a late duplicate of the request void.
+    /// Default: its value when the request arrives.
+    #[schema(value_type = Option<u64>)]
+    pub generation: Option<Generation>,
+}
+
+/// Limits on a guest's outbound connections. A destination is an IP address, a CIDR range, a domain or
+/// `*.DOMAIN`.
+#[derive(ToSchema)]
+#[schema(as = NetworkPolicy)]
+#[expect(dead_code, reason = "only describes the JSON of `NetworkPolicy`")]
+struct NetworkPolicySchema {
+    /// Whether a destination that neither list matches is allowed. Default: true.
+    #[schema(required = false)]
+    allow_internet_access: bool,
+    /// At most 256 allowed destinations. They take precedence over `deny_out`.
+    #[schema(required = false)]
+    allow_out: Vec<String>,
+    /// At most 256 refused destinations.
+    #[schema(required = false)]
+    deny_out: Vec<String>,
+}
+
+/// Body of `PUT /v1/sessions/{id}/network`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SetNetworkPolicy {
+    /// Replaces the whole policy.
+    #[schema(value_type = NetworkPolicySchema)]
+    pub network: NetworkPolicy,
+    /// The session's `network_generation`, which makes a late duplicate of the request void.
     /// Default: its value when the request arrives.
     #[schema(value_type = Option<u64>)]
     pub generation: Option<Generation>,

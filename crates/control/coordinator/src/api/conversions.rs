@@ -106,6 +106,8 @@ pub(super) fn to_api_session(node: &Node, state: &ClusterState, session: &Sessio
         idle_timeout_seconds: session.idle_timeout().map(|timeout| timeout.as_secs()),
         idle_timeout_generation: session.idle_timeout_generation(),
         idle_timeout_version: session.idle_timeout_version(),
+        network: session.network().get_policy().clone(),
+        network_generation: session.network().generation,
         metadata: spec.metadata.clone(),
     }
 }

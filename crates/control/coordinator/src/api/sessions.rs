@@ -48,7 +48,8 @@ pub(super) async fn create_session(
     State(node): State<Arc<Node>>,
     JsonBody(request): JsonBody<api::CreateSession>,
 ) -> Result<(StatusCode, Json<api::Session>), ApiError> {
-    let api::CreateSession { id, template, memory_bytes, disk_bytes, metadata } = request;
+    let api::CreateSession { id, template, memory_bytes, disk_bytes, metadata, network } = request;
+    let network = network.unwrap_or_default();
     let metadata = metadata.unwrap_or_default();
     let metadata_bytes = SessionSpec::count_metadata_bytes(&metadata);
     if metadata_bytes > MAX_METADATA_BYTES {
@@ -61,7 +62,8 @@ pub(super) async fn create_session(
     {
         return Err(ErrorCode::InvalidRequest.with_message(error));
     }
-    let request = NewSession { id: id.clone(), template, memory_bytes, disk_bytes, metadata };
+    let request =
+        NewSession { id: id.clone(), template, memory_bytes, disk_bytes, metadata, network };
     if node.read(|state| state.get_session(&id).is_none_or(|it| it.is_being_created())) {
         reserve_wait(&node, &id, Priority::Restore)?;
     }

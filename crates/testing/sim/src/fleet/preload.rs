@@ -179,6 +179,7 @@ impl Preloader {
         let (id, size) = (&session.id, session.geometry.size);
         self.apply(SessionCommand::Create(
             NewSession {
+                network: Default::default(),
                 id: id.clone(),
                 template: session.template.as_ref().map(|template| template.name.clone()),
                 memory_bytes: Some(size.memory_bytes),

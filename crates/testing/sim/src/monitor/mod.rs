@@ -10,6 +10,7 @@ mod commands;
 mod hosts;
 mod integrity;
 mod leases;
+mod network;
 mod objects;
 mod paging;
 mod preloaded;
@@ -102,6 +103,7 @@ pub(crate) struct MonitorState {
     /// By the number of the host.
     pub(crate) host_puts: BTreeMap<usize, truth::HostPuts>,
     served_bindings: bindings::ServedBindings,
+    confirmed_policies: network::ConfirmedPolicies,
     completed_resumes: resumes::CompletedResumes,
     preloaded: preloaded::PreloadedSnapshots,
     pub(crate) undisturbed: undisturbed::Undisturbed,
@@ -138,7 +140,7 @@ impl Monitor {
             latencies: config.vm_latencies.clone(),
             guest_time_per_mib: config.guest_time_per_mib,
             counts_dirty_pages: config.counts_dirty_pages,
-            guest_send_interval: None,
+            guest_send_interval: config.guest_send_interval,
         };
         Arc::new_cyclic(|weak: &Weak<Self>| {
             let listener = weak.clone();

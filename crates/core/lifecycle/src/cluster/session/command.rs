@@ -8,8 +8,8 @@ use sandplane_encoding::Numbered;
 use crate::cluster::command::SubjectCommand;
 use crate::cluster::transaction::Transaction;
 use crate::{
-    ClusterState, Epoch, EventCause, Generation, HostId, LogIndex, RecoveryPhase, Refusal,
-    ResumeFence, RulesVersion, SessionId, SnapshotId, TemplateName,
+    ClusterState, Epoch, EventCause, Generation, HostId, LogIndex, NetworkPolicy, RecoveryPhase,
+    Refusal, ResumeFence, RulesVersion, SessionId, SnapshotId, TemplateName,
 };
 
 /// A command on sessions and their records.
@@ -80,6 +80,19 @@ pub enum SessionCommand {
         #[tag(3)]
         has_tombstone: bool,
     },
+    /// Replaces what a session's guest may reach.
+    #[tag(20)]
+    UpdateNetworkPolicy {
+        /// The session.
+        #[tag(1, required)]
+        session: SessionId,
+        /// The expected version of its policy.
+        #[tag(2)]
+        generation: Generation,
+        /// The new policy.
+        #[tag(3)]
+        policy: NetworkPolicy,
+    },
 }
 
 impl SessionCommand {
@@ -95,6 +108,9 @@ impl SessionCommand {
             Self::Checkpoint(id, epoch) => transaction.checkpoint(&id, epoch),
             Self::UpdateIdleTimeout { session, generation, timeout } => {
                 transaction.set_idle_timeout(&session, Some(generation), timeout)
+            }
+            Self::UpdateNetworkPolicy { session, generation, policy } => {
+                transaction.set_network_policy(&session, generation, policy)
             }
             Self::Delete(id, epoch) => transaction.delete(&id, epoch),
             Self::ApproveCollection { session, epoch, saved } => {
@@ -174,6 +190,9 @@ pub struct NewSession {
     /// The client's labels.
     #[tag(5)]
     pub metadata: BTreeMap<String, String>,
+    /// What its guest may reach.
+    #[tag(20)]
+    pub network: NetworkPolicy,
 }
 
 /// Parameters of [`SessionCommand::Resume`].

@@ -6,6 +6,7 @@ use std::time::Duration;
 use sandplane_encoding::Numbered;
 
 use super::drain::DeferredDrain;
+use super::network::SessionNetwork;
 use crate::cluster::{archive, integrity, placement, recovery};
 use crate::{CallId, ExitReason, Generation, Incarnation, Session};
 
@@ -38,6 +39,8 @@ pub(crate) struct SessionExtension {
     pub(crate) deferred_drain: Option<DeferredDrain>,
     #[tag(11)]
     pub(crate) archive: archive::SessionFields,
+    #[tag(20)]
+    pub(crate) network: SessionNetwork,
 }
 
 /// What hosts reported about the latest activated VM.

@@ -16,6 +16,7 @@ pub(crate) mod command;
 pub(crate) mod drain;
 pub(crate) mod fields;
 pub(crate) mod history;
+pub(crate) mod network;
 pub(crate) mod records;
 pub(crate) mod reports;
 pub(crate) mod resume;
@@ -450,6 +451,7 @@ impl Session {
                 is_rewrite_required: self.has_suspect_parent()
                     || (self.saved.is_none() && (self.is_unverified || self.has_adopted_vm())),
                 pending_checkpoint: activated.and_then(|vm| vm.pending_checkpoint),
+                network: self.network().clone(),
                 idle_timeout: self.idle_timeout,
                 idle_timeout_version: self.extension().idle_timeout_version,
                 resume_index: activated.map(|vm| vm.resume_index).unwrap_or_default(),

@@ -25,10 +25,11 @@ impl Transaction<'_> {
         {
             return deleted.check_not_dead();
         }
+        let policy = request.network.clone();
         let spec = self.resolve_spec(request)?;
         let mut session = match record {
             Some(existing) if existing.exists() => {
-                if *existing.spec != spec {
+                if *existing.spec != spec || !existing.may_have_initial_policy(&policy) {
                     return Err(Refusal::SessionExists(id));
                 }
                 self.accepted.is_new = false;
@@ -50,6 +51,7 @@ impl Transaction<'_> {
             // The lost cluster of a restore may have had a session with this id.
             session.attempt = session.attempt.max(Attempt(self.state.counter_floor));
         }
+        session.set_initial_policy(policy);
         self.start_vm(&mut session, None, None)?;
         session.spec = self.state.shared_specs.share_spec(session.spec, &self.state.templates);
         self.store_session(session);
