@@ -98,7 +98,7 @@ impl ServerArguments {
                 .map(|(chain, key)| ServerCertificate::load(chain, key))
                 .transpose()?,
             client_timeout: self.client_timeout,
-            ..ServerOptions::default()
+            client_runtime: None,
         })
     }
 }

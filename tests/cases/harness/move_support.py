@@ -1,4 +1,4 @@
-"""The move to another bucket of the manual."""
+"""The move to another bucket of docs/snapshot-format.md, "Store identity"."""
 
 import shutil
 import signal
@@ -53,30 +53,8 @@ def get_recovery_error(cluster):
     return max((it for it in lines if "recovery step failed" in it), default="")[-300:]
 
 
-def run_store_command(cluster: Cluster, *arguments: str) -> None:
-    """Run `fleet store` with arguments once the replicas are ready."""
-    assert all(node.wait_until_ready() for node in cluster.coordinators), "a replica is not ready"
-    result = cluster.run_cli("fleet", "store", *arguments)
-    assert result.returncode == 0, f"fleet store {arguments}: {result.stderr}"
-
-
-def get_timeline(cluster: Cluster) -> str:
-    store_id = wait_until(lambda: get_store_id(cluster), 30)
-    return f"{store_id['generation']}-{store_id['nonce']:016x}"
-
-
-def open_timeline(cluster: Cluster, is_sealed: bool = True) -> None:
-    """Continue in the bucket of the replicas. Without a seal that abandons the current timeline."""
-    run_store_command(cluster, "open", *(() if is_sealed else ("--abandon-timeline", get_timeline(cluster))))
-
-
-def move_bucket(cluster, overlooked_names=(), is_sealed=True):
-    """Seal, stop all nodes, copy, start the nodes with the new store except for overlooked_names, and open.
-
-    Without the seal, only the hosts know of the move.
-    """
-    if is_sealed:
-        run_store_command(cluster, "seal")
+def move_bucket(cluster, overlooked_names=()):
+    """Stop all nodes, copy all objects, and start the nodes with the new store, except for overlooked_names."""
     for node in cluster.nodes[1:]:
         node.stop_process(signal.SIGTERM)
     store = start_store_copy(cluster)
@@ -84,7 +62,6 @@ def move_bucket(cluster, overlooked_names=(), is_sealed=True):
         if node.name not in overlooked_names:
             node.set_flag("--s3-endpoint", store.url)
         node.start_process()
-    open_timeline(cluster, is_sealed)
     for node in cluster.nodes[1:]:
         assert node.name in overlooked_names or node.wait_until_ready(), f"{node.name} is not ready after the move"
     time.sleep(5)
@@ -99,7 +76,7 @@ def delete_move_records(cluster):
         path.unlink()
 
 
-def prepare_former_bucket_restore(is_sealed=True):
+def prepare_former_bucket_restore():
     """Save "old" in the session "work", take a backup, move the bucket, and save "new" at 1 MiB and the session "late".
 
     Return the cluster, the new store and the backup's path. The replicas' next start has the former endpoint.
@@ -107,7 +84,7 @@ def prepare_former_bucket_restore(is_sealed=True):
     cluster = Cluster(1, SHORT_LEASE_FLAGS)
     cluster.create_idle_session("work", b"old")
     backup_path = write_backup(cluster)
-    store = move_bucket(cluster, is_sealed=is_sealed)
+    store = move_bucket(cluster)
     cluster.write_disk(cluster.resume_session("work"), b"new", MIB)
     cluster.evict_session("work")
     cluster.create_idle_session("late", b"late")

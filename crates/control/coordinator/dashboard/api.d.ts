@@ -21,10 +21,11 @@ export interface Replica {
   } | null;
 }
 export interface Overview {
-  problems: { severity: "error" | "warning"; message: string }[];
+  is_stale: boolean;
+  is_log_lost: boolean;
+  is_recovering: boolean;
   sessions: Record<string, number>;
   deleted_count: number;
-  rollback_required_count: number;
   are_resumes_partial: boolean;
   hosts: Host[];
   replicas: Replica[];

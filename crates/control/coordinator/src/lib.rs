@@ -4,22 +4,34 @@
 //! replicas need no coordination beyond the log. Each serves the API, turns host reports into
 //! commands and collects garbage. Only the leader grants leases.
 
+mod abandoned_uploads;
 mod api;
-mod archive_progress;
 mod changes;
-mod controllers;
+mod collector;
 mod dashboard;
-mod gate;
-mod handle;
 mod history;
+mod host_stores;
+mod host_verification;
 mod hosts;
 mod initialization;
+mod leases;
+mod log_check;
 mod metrics;
+mod move_records;
 mod node;
 mod peers;
+mod placement;
+mod record_hints;
+mod recovery;
+mod recovery_restart;
 mod resume_times;
-mod state_machine;
+mod store_binding;
+mod store_move;
+mod store_records;
+mod store_witnesses;
+mod template_sweep;
 mod tombstones;
+mod verification;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,19 +39,16 @@ use std::time::Duration;
 use axum::Router;
 use axum::middleware::from_fn_with_state;
 use parking_lot::Mutex;
-use sandplane_archive::Archive;
 use sandplane_consensus::{ReplicaConfig, ReplicaError};
-use sandplane_lifecycle::{ArchivePosition, ClusterState, InvalidTimeout, TimelineId, Timeouts};
+use sandplane_lifecycle::{ClusterState, InvalidTimeout, Timeouts};
 use sandplane_protocol::server::finish_router;
 use sandplane_runtime::{Disk, ObjectStore, Runtime, Task};
 
 pub use crate::api::access::{ApiTokens, SharedToken};
-pub use crate::controllers::recovery::decode_backup;
-use crate::controllers::recovery::{log_check, record_hints, store_binding, store_records};
-use crate::controllers::{collection, placement, recovery, verification};
+pub use crate::move_records::StoreConnector;
 use crate::node::Node;
-pub use crate::node::ReturnedBinding;
-pub use crate::state_machine::AppliedCommand;
+pub use crate::node::{AppliedCommand, ReturnedBinding};
+pub use crate::recovery::decode_backup;
 
 /// Default of [`CoordinatorConfig::sweep_interval`].
 pub const DEFAULT_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
@@ -47,14 +56,8 @@ pub const DEFAULT_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 /// Default of [`CoordinatorConfig::deleted_retention`].
 pub const DEFAULT_DELETED_RETENTION: Duration = Duration::from_secs(12 * 3600);
 
-/// Default of [`CoordinatorConfig::segments_per_base`]: about three minutes of a busy cluster.
-pub const DEFAULT_SEGMENTS_PER_BASE: u64 = 2048;
-
 /// Default of [`CoordinatorConfig::max_requests`].
 pub const DEFAULT_MAX_REQUESTS: usize = 8192;
-
-/// Limit on a request to the store for which a client waits.
-const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Settings of a coordinator.
 #[derive(Clone, Debug)]
@@ -71,21 +74,16 @@ pub struct CoordinatorConfig {
     /// A deleted session keeps its record for 1 to 2 times this after its last VM is destroyed, and
     /// so does a failed create.
     pub deleted_retention: Duration,
-    /// The archived log gets a new base after this many segments.
-    pub segments_per_base: u64,
-    /// Gives up what the object store lacks of this timeline and the earlier ones, so that sessions can
-    /// be saved again and those whose snapshots are missing become dead. Off by default, since a wrong
-    /// bucket or an unmounted volume looks the same; set it once the loss is certain. The next timeline
-    /// is later, so it works once. See `journal/archived-log.md`.
-    pub abandoned_timeline: Option<TimelineId>,
-    /// The object store's endpoint and bucket.
+    /// Accepts an object store that has lost its contents, so that sessions can be saved again and
+    /// those whose snapshots are missing become dead. Off by default, since a wrong bucket or an
+    /// unmounted volume looks the same; turn it on once the loss is certain. See
+    /// `journal/fencing.md`. The value is a label. It accepts nothing more once this replica has had
+    /// the cluster's store, until the replica starts with another label or has run without one.
+    pub accept_empty_store: Option<String>,
+    /// The object store's endpoint and bucket. A change replaces the store id.
     pub store_address: String,
-    /// Makes every cold resume wait until its activation is archived. Then no resume is stale even if all
-    /// replicas' disks go back unnoticed while the VM's host is silent. Off by default, because it adds
-    /// the archive's lag to each cold resume, and stops cached resumes in an outage of the store. Turn it
-    /// on if the replicas' disks can be reverted together, as by a hypervisor. The leader's value applies.
-    /// See `journal/archive-waits.md`.
-    pub awaits_activations: bool,
+    /// Reaches the former bucket after a move. Without it, only the hosts can show that move to a restore.
+    pub store_connector: Option<StoreConnector>,
     /// Limit on API requests that wait for a host. Each class of open API requests is limited to a
     /// fraction of it. Requests of hosts and replicas do not count.
     pub max_requests: usize,
@@ -123,9 +121,8 @@ impl Coordinator {
         config.timeouts.validate()?;
         config.api_tokens.check_distinct(&config.replica.node_tokens)?;
         let node = Arc::new(Node::start(config, runtime.clone(), disk).await?);
-        let lease_node = node.clone();
         let tasks = vec![
-            runtime.spawn(async move { lease_node.get_lease_controller().expire_leases().await }),
+            runtime.spawn(leases::expire_leases(node.clone())),
             runtime.spawn(api::wait::watch_quorum(node.clone())),
             runtime.spawn(resume_times::record_resume_times(node.clone())),
             runtime.spawn(hosts::push::push_assignments(node.clone())),
@@ -156,14 +153,9 @@ impl Coordinator {
         self.node.is_ready()
     }
 
-    /// Returns the end of the archived log, as far as this replica knows.
-    pub fn get_archive_position(&self) -> Option<ArchivePosition> {
-        self.node.archive.get_end().map(|end| end.position)
-    }
-
     /// Returns whether the replica believes that it is the leader.
     pub fn is_leader(&self) -> bool {
-        self.node.is_leader()
+        self.node.replica.leader_term().is_some()
     }
 
     /// Completes when the replica has stopped because of an error. The process should then exit.
@@ -182,16 +174,7 @@ impl Coordinator {
 /// Runs the work that needs the cluster's id.
 async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
     let cluster = initialization::initialize_cluster(&node).await;
-    let archived_log = node
-        .archived_log
-        .get_or_init(|| Archive::new(node.runtime.clone(), store.clone(), &cluster));
-    let verifier = verification::Verifier::new(
-        &node,
-        &*node,
-        &node.peer_reader,
-        store.clone(),
-        cluster.clone(),
-    );
+    let verifier = verification::Verifier::new(&node, store.clone(), cluster.clone());
     let engine = sandplane_snapshot::SnapshotEngine::new(
         node.runtime.clone(),
         store,
@@ -200,11 +183,6 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
     );
     let engine = node.engine.get_or_init(|| engine).clone();
     let engines = [&engine, &verifier.engine, &verifier.retry_engine];
-    // It wakes at each commit, which would poll every loop below.
-    let _archiver = node.runtime.spawn({
-        let (node, archived_log, engine) = (node.clone(), archived_log.clone(), engine.clone());
-        async move { controllers::archive::run_archiver(&node, &archived_log, &engine).await }
-    });
     futures::join!(
         store_binding::follow_store_id(&node, &engines),
         store_binding::maintain_store_binding(&node, &engine),
@@ -214,10 +192,13 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         verifier.verify_reported_templates(),
         verifier.recheck_dead_sessions(),
         verifier.recheck_template_sessions(),
-        collection::run_collector(&node, &engine),
+        collector::run_collector(&node, &engine),
+        tombstones::remove_deleted_records(&node, &engine),
+        tombstones::sweep_removed_sessions(&node, &engine),
         store_records::write_missing_records(&node, &engine),
         record_hints::retry_record_hints(&node),
-        controllers::waits::run_wait_controller(&node),
         tombstones::look_up_reported_sessions(&node),
+        template_sweep::sweep_templates(&node, &engine),
+        abandoned_uploads::sweep_unregistered_uploads(&node, &engine),
     );
 }

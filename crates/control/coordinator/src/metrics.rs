@@ -7,8 +7,8 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use sandplane_lifecycle::{Host, HostHealth, HostState, SessionState};
 
-use crate::controllers::placement::list_live_hosts;
 use crate::node::Node;
+use crate::placement::list_live_hosts;
 use crate::resume_times::ResumeTimes;
 
 type StateGauges = Family<[(&'static str, &'static str); 1], Gauge>;
@@ -48,17 +48,12 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
     registry.register(
         "collection_failures",
         "Collections of a session's objects whose listing or delete kept failing",
-        node.collection.failure_count.clone(),
+        node.collection_failure_count.clone(),
     );
     registry.register(
         "refused_requests",
         "API requests that were refused at the limit of their class",
         node.admission.refusal_counts.clone(),
-    );
-    registry.register(
-        "archive_lag_seconds",
-        "Time for which the archived log has not advanced although a command waits for it",
-        ConstGauge::new(node.archive.get_lag(node.runtime.now()).as_secs_f64()),
     );
     let list_lost_hosts = || cluster.hosts().filter(|host| host.state() == HostState::Lost);
     let count_sessions_on_host = |host: &Host| {
@@ -105,7 +100,7 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
         (
             "replica_store_is_failing",
             "1 while this replica cannot read the cluster's marker in its object store",
-            node.recovery.is_store_failing.load(Ordering::Relaxed).into(),
+            node.is_store_failing.load(Ordering::Relaxed).into(),
         ),
         (
             "unhealthy_hosts",
@@ -118,11 +113,6 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
             node.admission.waiters.count_waiters() as u64,
         ),
         ("host_streams", "Open streams from hosts", node.host_streams.count_streams() as u64),
-        (
-            "archive_sequence",
-            "The sequence number of the last segment of the archived log",
-            node.archive.get_end().map_or(0, |end| end.position.sequence),
-        ),
         ("replica_term", "The highest Raft term that this replica has seen", status.term.0),
         (
             "replica_applied_index",

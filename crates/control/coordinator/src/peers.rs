@@ -9,27 +9,24 @@ use axum::extract::State;
 use axum::middleware::from_fn_with_state;
 use axum::routing::post;
 use futures::future::join_all;
-use sandplane_archive::ArchiveEnd;
 use sandplane_lifecycle::SessionId;
 use sandplane_protocol::inspection::ReplicaStatus;
 use sandplane_protocol::require_token;
 use sandplane_protocol::rpc::{Message, Rpc, RpcError};
 use serde::{Deserialize, Serialize};
 
-use crate::controllers::archive::exchange::ExchangeArchiveEnd;
-use crate::controllers::collection::GetCollectionProgress;
-use crate::controllers::placement::relay::GetStreamStates;
-use crate::controllers::recovery::host_stores::{ChallengeHost, answer_host_challenge};
-use crate::controllers::recovery::log_check::GetCheckStage;
-use crate::controllers::recovery::store_move::GetStoreAddress;
-use crate::controllers::recovery::store_witnesses::{FindChallenge, answer_challenge};
-use crate::controllers::verification::confirmation::ReadSnapshot;
 use crate::history::TimedEvent;
+use crate::host_stores::{ChallengeHost, answer_host_challenge};
+use crate::host_verification::{RelayVerification, relay_verification};
 use crate::hosts::batches::Batch;
 use crate::hosts::bindings::GetAppliedEpoch;
-use crate::hosts::verification::{RelayVerification, relay_verification};
+use crate::log_check::GetCheckStage;
 use crate::node::Node;
+use crate::placement::relay::GetStreamStates;
 use crate::resume_times::{AnnounceDrainWaits, RecentResumes};
+use crate::store_move::GetStoreAddress;
+use crate::store_witnesses::{FindChallenge, answer_challenge};
+use crate::verification::confirmation::{ReadSnapshot, answer_snapshot_read};
 
 /// Time after which a node counts as silent in an answer that covers many nodes.
 pub(crate) const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -68,10 +65,7 @@ impl PeerQuery for GetStatus {
         let status = ReplicaStatus {
             is_leader: node.replica.leader_term().is_some(),
             is_ready: node.can_commit(),
-            is_store_failing: node.recovery.is_store_failing.load(Ordering::Relaxed),
-            archive_lag_millis: node.archive.get_lag(node.runtime.now()).as_millis() as u64,
-            is_store_sealed: node.read(|state| state.get_seal_index().is_some()),
-            is_collection_failing: node.collection.is_failing(),
+            is_store_failing: node.is_store_failing.load(Ordering::Relaxed),
             term: progress.term.0,
             applied_index: progress.applied_index.0,
         };
@@ -82,11 +76,9 @@ impl PeerQuery for GetStatus {
 pub(crate) fn create_router(node: &Arc<Node>) -> Router {
     Router::new()
         .route(AnnounceDrainWaits::PATH, post(answer_query::<AnnounceDrainWaits>))
-        .route(ExchangeArchiveEnd::PATH, post(exchange_archive_end))
         .route(ListEvents::PATH, post(answer_query::<ListEvents>))
         .route(GetAppliedEpoch::PATH, post(answer_query::<Batch<GetAppliedEpoch>>))
         .route(GetCheckStage::PATH, post(answer_query::<GetCheckStage>))
-        .route(GetCollectionProgress::PATH, post(answer_query::<GetCollectionProgress>))
         .route(GetStatus::PATH, post(answer_query::<GetStatus>))
         .route(GetStoreAddress::PATH, post(answer_query::<GetStoreAddress>))
         .route(GetStreamStates::PATH, post(answer_query::<GetStreamStates>))
@@ -98,25 +90,11 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .with_state(node.clone())
 }
 
-async fn exchange_archive_end(
-    State(node): State<Arc<Node>>,
-    Message(request): Message<ExchangeArchiveEnd>,
-) -> Message<Option<ArchiveEnd>> {
-    Message(request.answer(&node).await)
-}
-
 async fn answer_query<Q: PeerQuery>(
     State(node): State<Arc<Node>>,
     Message(query): Message<Q>,
 ) -> Message<Q::Reply> {
     Message(query.answer(&node))
-}
-
-async fn answer_snapshot_read(
-    State(node): State<Arc<Node>>,
-    Message(request): Message<ReadSnapshot>,
-) -> Message<Option<bool>> {
-    Message(node.peer_reader.read_snapshot(&*node, request).await)
 }
 
 /// Returns each replica's id and reply, this one's included.

@@ -60,8 +60,7 @@ pub struct ClusterOptions {
     /// Leaves the VM processes when the cluster stops or fails to start, for the next one to adopt.
     pub keeps_vms: bool,
     /// Accepts an empty store at this start, also if the directory has used an external one.
-    /// The default is `true` while the cluster has only used its local store.
-    pub accepts_empty_store: Option<bool>,
+    pub accepts_empty_store: bool,
 }
 
 impl ClusterOptions {
@@ -84,7 +83,7 @@ impl ClusterOptions {
                 .collect(),
             proxy_factory: None,
             keeps_vms: false,
-            accepts_empty_store: None,
+            accepts_empty_store: false,
         }
     }
 

@@ -74,12 +74,11 @@ impl Fixture {
             now: runtime.now(),
             incarnation: Incarnation(1),
             lease: HostLease::default(),
-            archived_index: sandplane_lifecycle::LogIndex(u64::MAX),
             idle_timeout: SECOND,
             eviction_grace_period: SECOND,
             checkpoints: sandplane_lifecycle::CheckpointPolicy::DISABLED,
         };
-        let Some(Action::Destroy(permit)) = machine.next_actions(&view).pop() else {
+        let Action::Destroy(permit) = machine.next_action(&view) else {
             panic!("expected Destroy")
         };
         self.cluster.get_vms(1).create_driver(runtime).destroy_vm(&permit).await.unwrap();

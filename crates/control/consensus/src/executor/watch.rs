@@ -13,7 +13,7 @@ use super::channels::Channels;
 
 /// A value whose changes can be awaited.
 #[derive(Default)]
-pub struct Watched<T> {
+pub(crate) struct Watched<T> {
     value: RwLock<T>,
     /// Incremented while the write lock is held.
     version: AtomicU64,
@@ -21,21 +21,18 @@ pub struct Watched<T> {
 }
 
 impl<T> Watched<T> {
-    /// Wraps `value`.
-    pub fn new(value: T) -> Self {
+    pub(crate) fn new(value: T) -> Self {
         Self { value: RwLock::new(value), version: AtomicU64::new(0), changed: Notify::new() }
     }
 
-    /// Returns the current value.
-    pub fn get(&self) -> T
+    pub(crate) fn get(&self) -> T
     where
         T: Clone,
     {
         self.value.read().clone()
     }
 
-    /// Replaces the value, and wakes the waiters.
-    pub fn set(&self, value: T) {
+    pub(crate) fn set(&self, value: T) {
         self.modify(|current| {
             *current = value;
             true
@@ -43,7 +40,7 @@ impl<T> Watched<T> {
     }
 
     /// Runs `change`, and wakes the waiters if it returns `true`.
-    pub fn modify(&self, change: impl FnOnce(&mut T) -> bool) -> bool {
+    pub(crate) fn modify(&self, change: impl FnOnce(&mut T) -> bool) -> bool {
         let mut value = self.value.write();
         let is_modified = change(&mut value);
         if is_modified {
@@ -55,7 +52,7 @@ impl<T> Watched<T> {
     }
 
     /// Waits until `extract` returns a result for the current value.
-    pub async fn wait_for<R>(&self, mut extract: impl FnMut(&T) -> Option<R>) -> R {
+    pub(crate) async fn wait_for<R>(&self, mut extract: impl FnMut(&T) -> Option<R>) -> R {
         loop {
             // A `Notified` receives `notify_waiters` from its creation on.
             let changed = self.changed.notified();
@@ -66,8 +63,7 @@ impl<T> Watched<T> {
         }
     }
 
-    /// Waits until `condition` holds for the current value.
-    pub async fn wait_until(&self, condition: impl Fn(&T) -> bool) {
+    pub(crate) async fn wait_until(&self, condition: impl Fn(&T) -> bool) {
         self.wait_for(|value| condition(value).then_some(())).await;
     }
 }

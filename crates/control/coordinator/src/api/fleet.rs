@@ -1,15 +1,11 @@
 //! Backing up the state, verifying a host, and comparing the state with its VMs.
 
 use std::collections::BTreeSet;
-use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::body::Body;
 use axum::extract::{Path, State};
-use axum::response::IntoResponse;
-use futures::StreamExt;
-use http::header::CONTENT_TYPE;
+use bytes::Bytes;
 use sandplane_lifecycle::{Assignment, ClusterState, Host, HostId, Intent, LogIndex, VmKey};
 use sandplane_protocol::json::Checked;
 use sandplane_protocol::node::{ListVms, VerifyHost};
@@ -18,12 +14,11 @@ use sandplane_protocol::{ApiError, ErrorCode, api};
 
 use super::conversions::to_api_error;
 use super::wait::HOST_TIMEOUT;
-use crate::controllers::recovery::host_stores::run_host_challenge;
-use crate::controllers::recovery::read_recovered_state;
-use crate::handle::get_cluster_id;
+use crate::host_stores::run_host_challenge;
+use crate::host_verification::verify_from_any_replica;
 use crate::hosts::get_identity;
-use crate::hosts::verification::verify_from_any_replica;
-use crate::node::Node;
+use crate::node::{Node, get_cluster_id};
+use crate::recovery::read_recovered_state;
 
 /// Export the coordinators' state, with every command that was acknowledged before the call.
 #[utoipa::path(
@@ -33,13 +28,9 @@ use crate::node::Node;
         (status = "default", description = "Error", body = ApiError),
     )
 )]
-pub(super) async fn export_backup(
-    State(node): State<Arc<Node>>,
-) -> Result<impl IntoResponse, ApiError> {
+pub(super) async fn export_backup(State(node): State<Arc<Node>>) -> Result<Bytes, ApiError> {
     get_cluster_id(&read_recovered_state(&node).await?)?;
-    // The head precedes the encoding, so a client has no reason to ask a second replica.
-    let blocks = node.replica.export_backup().await?.map(Ok::<_, Infallible>);
-    Ok(([(CONTENT_TYPE, "application/octet-stream")], Body::from_stream(blocks)))
+    Ok(node.replica.export_backup().await?)
 }
 
 /// Test that a host answers at its URL, accepts the current token and can write to the object store.

@@ -10,8 +10,8 @@ use axum::response::IntoResponse;
 use futures::future;
 use http::{HeaderMap, HeaderValue};
 use sandplane_lifecycle::{
-    Accepted, Attempt, CallId, ClusterState, DeadReason, Refusal, ResumeFence, ResumeOptions,
-    Session, SessionCommand, SessionId, SessionState,
+    Accepted, Attempt, CallId, ClusterState, Command, DeadReason, Refusal, ResumeFence,
+    ResumeOptions, Session, SessionId, SessionState,
 };
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::resume_fence::{
@@ -29,12 +29,11 @@ use super::verification::{
 };
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
 use super::waiters::Priority;
-use crate::controllers::recovery::log_check::check_before_start;
-use crate::controllers::recovery::record_hints::store_record_hint;
-use crate::controllers::recovery::{prepare_recovered_session, read_recovered_state};
-use crate::handle::ARCHIVE_TIMEOUT;
 use crate::hosts::bindings::BindingWatch;
+use crate::log_check::check_before_start;
 use crate::node::{Node, ReturnedBinding};
+use crate::record_hints::store_record_hint;
+use crate::recovery::{prepare_recovered_session, read_recovered_state};
 
 /// Number of times that one request resumes a session that others keep evicting.
 const MAX_RESUME_ROUNDS: usize = 8;
@@ -144,12 +143,8 @@ async fn make_active(
             (Err(error), _) => Err(error),
             (Ok(()), Some(refusal)) => Ok(Err(refusal)),
             (Ok(()), None) => {
-                node.propose(SessionCommand::Resume(
-                    id.clone(),
-                    request.options.clone(),
-                    Some(fence),
-                ))
-                .await
+                node.propose(Command::FencedResume(id.clone(), request.options.clone(), fence))
+                    .await
             }
         };
         let error = match outcome {
@@ -286,14 +281,8 @@ pub(super) async fn wait_for_binding(
         let death = wait_for_confirmed_corruption(node, id, accepted).await;
         return Err(death.unwrap_or_else(|| ErrorCode::Unavailable.with_message(cause)));
     }
-    // The host decides, because it can know a later archived index than this replica.
-    let run_index = node.read(|state| Some(state.get_session(id)?.get_run_index()));
-    let limit = if run_index > Some(node.archive.get_index()) {
-        (ARCHIVE_TIMEOUT, "the object store to archive the log, and the host to apply the binding")
-    } else {
-        (HOST_TIMEOUT, "the host to apply the binding")
-    };
-    let watch = BindingWatch::new(node, id);
+    let (watch, limit) =
+        (BindingWatch::new(node, id), (HOST_TIMEOUT, "the host to apply the binding"));
     let wait = wait_for_session(node, id, limit, |state, session| {
         let is_pending =
             session.state() == SessionState::Active && !watch.is_applied(state, session);
@@ -331,9 +320,7 @@ async fn hasten_drain_eviction(node: &Node, id: &SessionId) -> Option<Attempt> {
         assignments.find_map(|(_, assignment)| assignment.is_drain.then_some(assignment.epoch))
     })?;
     // The eviction ends without this too, so a failure only delays it.
-    if let Ok(Err(_refusal)) =
-        node.propose(SessionCommand::ForceDrainEviction(id.clone(), epoch)).await
-    {
+    if let Ok(Err(_refusal)) = node.propose(Command::HastenDrain(id.clone(), epoch)).await {
         return None;
     }
     let session = node.read(|state| state.get_session(id)).filter(|it| it.epoch() == epoch);

@@ -6,32 +6,26 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query, RawQuery, State};
 use http::StatusCode;
-use sandplane_lifecycle::{
-    Command, DeadReason, NewSession, Outcome, Refusal, SessionCommand, SessionId, SessionSpec,
-    SessionState,
-};
+use sandplane_lifecycle::{Command, NewSession, Refusal, SessionId, SessionSpec, SessionState};
 use sandplane_protocol::json::{Checked, JsonBody, MAX_JSON_BYTES, parse_json, read_body};
 use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_runtime::Body;
 use sandplane_snapshot::check_listable_name;
 
-use super::admission::{begin_wait, reserve_wait};
+use super::admission::reserve_wait;
 use super::checkpoint::wait_for_checkpoint;
 use super::commit;
-use super::conversions::{describe_session, is_idle_before_archive, read_session, to_api_error};
+use super::conversions::{read_session, to_api_error, to_api_session};
 use super::resume::wait_for_binding;
-use super::wait::{HOST_TIMEOUT, describe_removal, wait_for_archived_save, wait_for_session};
+use super::wait::{HOST_TIMEOUT, describe_removal, wait_for_session};
 use super::waiters::Priority;
-use crate::controllers::recovery::log_check::check_before_start;
-use crate::controllers::recovery::read_recovered_state;
-use crate::controllers::recovery::record_hints::store_record_hint;
-use crate::controllers::recovery::store_witnesses::check_restored_store;
-use crate::handle::ARCHIVE_TIMEOUT;
 use crate::node::Node;
-use crate::tombstones::{has_tombstone, write_tombstone};
+use crate::record_hints::store_record_hint;
+use crate::recovery::read_recovered_state;
+use crate::store_witnesses::check_restored_store;
+use crate::tombstones::{propose_creation, write_tombstone};
 
 const MAX_METADATA_BYTES: usize = SessionSpec::MAX_METADATA_BYTES;
-const MAX_LOOKUP_COUNT: usize = 3;
 const DEFAULT_PAGE_SIZE: u32 = 100;
 const MAX_PAGE_SIZE: u32 = 1000;
 
@@ -75,21 +69,13 @@ pub(super) async fn create_session(
         state
             .get_session(&id)
             .filter(is_settled)
-            .map(|session| describe_session(&node, state, &session))
-            .transpose()
-    })?;
+            .map(|session| to_api_session(&node, state, &session))
+    });
     let is_creating = accepted.is_new
         || (existing.is_none()
             && node.read(|state| state.get_session(&id).is_some_and(|it| it.saved().is_none())));
     let session = match existing {
-        Some(session) => {
-            // Only a VM that has served shows that the create is archived.
-            if session.state != SessionState::Active {
-                let run_index = node.read(|state| Some(state.get_session(&id)?.get_run_index()));
-                node.wait_for_archive(run_index.unwrap_or_default(), ARCHIVE_TIMEOUT).await?;
-            }
-            session
-        }
+        Some(session) => session,
         None => wait_for_binding(&node, &id, accepted).await?.0,
     };
     if is_creating && session.state != SessionState::Active {
@@ -102,25 +88,6 @@ pub(super) async fn create_session(
     Ok((if accepted.is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(session)))
 }
 
-/// Commits the creation of a session, unless its id belonged to one whose record was removed.
-async fn propose_creation(node: &Node, request: NewSession) -> Result<Outcome, ApiError> {
-    check_before_start(node, &request.id).await?;
-    check_restored_store(node, &request.id).await?;
-    for _ in 0..MAX_LOOKUP_COUNT {
-        let id = &request.id;
-        let (is_lookup_needed, removal_index) =
-            node.read(|state| (state.may_have_tombstone(id), state.get_required_lookup(id)));
-        if is_lookup_needed && has_tombstone(node, id).await? {
-            return Ok(Err(Refusal::Dead(DeadReason::Deleted)));
-        }
-        match node.propose(SessionCommand::Create(request.clone(), removal_index)).await? {
-            Err(Refusal::StaleObservation) => {}
-            outcome => return Ok(outcome),
-        }
-    }
-    Err(ErrorCode::Unavailable.with_message("records were removed during each check of the id"))
-}
-
 /// Get a session. The read is linearizable, and is not activity.
 #[utoipa::path(
     get, path = "/v1/sessions/{id}", params(("id" = String, Path)),
@@ -130,12 +97,7 @@ pub(super) async fn get_session(
     State(node): State<Arc<Node>>,
     Checked(Path(id)): Checked<Path<SessionId>>,
 ) -> Result<Json<api::Session>, ApiError> {
-    let mut state = read_recovered_state(&node).await?;
-    if state.get_session(&id).is_some_and(|session| is_idle_before_archive(&session)) {
-        wait_for_archived_save(&node, &id).await?;
-        state = node.read(Clone::clone);
-    }
-    read_session(&node, &state, &id).map(Json)
+    read_session(&node, &read_recovered_state(&node).await?, &id).map(Json)
 }
 
 /// List sessions in ascending order of id.
@@ -159,8 +121,8 @@ pub(super) async fn list_sessions(
     let sessions: Vec<_> = matches
         .by_ref()
         .take(limit as usize)
-        .map(|session| describe_session(&node, &state, &session))
-        .collect::<Result<_, _>>()?;
+        .map(|it| to_api_session(&node, &state, &it))
+        .collect();
     let next_cursor = matches.next().and(sessions.last()).map(|session| session.id.clone());
     Ok(Json(api::SessionList { sessions, next_cursor }))
 }
@@ -183,7 +145,7 @@ pub(super) async fn evict_session(
     Checked(Path(id)): Checked<Path<SessionId>>,
     JsonBody(request): JsonBody<api::ExpectedEpoch>,
 ) -> Result<(StatusCode, Json<api::Session>), ApiError> {
-    commit(&node, SessionCommand::Evict(id.clone(), request.epoch)).await?;
+    commit(&node, Command::Evict(id.clone(), request.epoch)).await?;
     Ok((StatusCode::ACCEPTED, Json(read_after_commit(&node, &id)?)))
 }
 
@@ -202,7 +164,7 @@ pub(super) async fn checkpoint_session(
     JsonBody(request): JsonBody<api::ExpectedEpoch>,
 ) -> Result<Json<api::Session>, ApiError> {
     reserve_wait(&node, &id, Priority::Upload)?;
-    let accepted = commit(&node, SessionCommand::Checkpoint(id.clone(), request.epoch)).await?;
+    let accepted = commit(&node, Command::Checkpoint(id.clone(), request.epoch)).await?;
     wait_for_checkpoint(&node, &id, accepted).await.map(Json)
 }
 
@@ -224,11 +186,7 @@ pub(super) async fn set_idle_timeout(
         }
     };
     let timeout = request.seconds.map(Duration::from_secs);
-    let command = Command::Session(SessionCommand::UpdateIdleTimeout {
-        session: id.clone(),
-        generation,
-        timeout,
-    });
+    let command = Command::UpdateIdleTimeout { session: id.clone(), generation, timeout };
     match node.propose(command).await? {
         // Another update was applied during this request, which is ordered just before it.
         Err(Refusal::StaleGeneration { .. }) if request.generation.is_none() => {}
@@ -258,11 +216,7 @@ pub(super) async fn delete_session(
         )));
     }
     check_restored_store(&node, &id).await?;
-    let command = SessionCommand::Delete(id.clone(), query.epoch).into();
-    let outcome = node
-        .propose_with_timeout(command, ARCHIVE_TIMEOUT, || begin_wait(&node, &id, Priority::Upload))
-        .await?;
-    outcome.map_err(to_api_error)?;
+    commit(&node, Command::Delete(id.clone(), query.epoch)).await?;
     let destruction = wait_for_session(
         &node,
         &id,

@@ -8,36 +8,33 @@ use super::placement::RebalancingBudget;
 use super::{Accepted, ClusterState, Effect, Host, Refusal, ResumeStage, Session};
 use crate::{EventCause, HostId, LogIndex, SessionId, SessionState};
 
-pub(crate) struct Transaction<'a> {
-    pub(crate) state: &'a mut ClusterState,
-    pub(crate) accepted: Accepted,
-    pub(crate) effect: Effect,
+pub(super) struct Transaction<'a> {
+    pub(super) state: &'a mut ClusterState,
+    pub(super) accepted: Accepted,
+    pub(super) effect: Effect,
     /// The cause of the transitions that are stored from now on.
-    pub(crate) cause: EventCause,
-    /// Whether the VMs of the sessions that are stored from now on wait until this entry is archived.
-    pub(crate) delays_vms: bool,
+    pub(super) cause: EventCause,
     /// The budget after the placements so far. It is stored with their sessions.
-    pub(crate) rebalancing_budget: Cell<RebalancingBudget>,
+    pub(super) rebalancing_budget: Cell<RebalancingBudget>,
 }
 
 impl<'a> Transaction<'a> {
-    pub(crate) fn new(state: &'a mut ClusterState, index: LogIndex, cause: EventCause) -> Self {
+    pub(super) fn new(state: &'a mut ClusterState, index: LogIndex, cause: EventCause) -> Self {
         Self {
             rebalancing_budget: Cell::new(state.rebalancing_budget),
             state,
             accepted: Accepted { index, is_new: true, rollback_count: 0 },
             effect: Effect::default(),
             cause,
-            delays_vms: true,
         }
     }
 
-    pub(crate) fn index(&self) -> LogIndex {
+    pub(super) fn index(&self) -> LogIndex {
         self.accepted.index
     }
 
     /// Runs `change` on a copy of a visible session, and stores the copy unless `change` refuses.
-    pub(crate) fn update_session(
+    pub(super) fn update_session(
         &mut self,
         id: &SessionId,
         change: impl FnOnce(&Self, &mut Session) -> Result<(), Refusal>,
@@ -50,7 +47,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// Runs `change` on each session that has a VM on `host`.
-    pub(crate) fn update_sessions_on_host(
+    pub(super) fn update_sessions_on_host(
         &mut self,
         host: &HostId,
         change: impl Fn(&Self, &mut Session),
@@ -62,7 +59,7 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    pub(crate) fn store_session(&mut self, mut session: Session) {
+    pub(super) fn store_session(&mut self, mut session: Session) {
         self.state.erase_obsolete_metadata(&mut session);
         self.state.apply_record_hint(&mut session);
         let previous = self.state.get_record(&session.id);
@@ -72,7 +69,6 @@ impl<'a> Transaction<'a> {
         if let Some(previous) = &previous {
             self.fence_earlier_resumes(previous, &mut session);
         }
-        self.add_archive_waits(previous.as_deref(), &mut session);
         self.state.update_indexes(previous.as_deref(), &session);
         self.record_transition(previous.as_deref(), &session);
         self.state.rebalancing_budget = self.rebalancing_budget.get();
@@ -111,7 +107,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// Runs `change` on a host that exists. Hosts are never removed.
-    pub(crate) fn update_host<T>(&mut self, id: &HostId, change: impl FnOnce(&mut Host) -> T) -> T {
+    pub(super) fn update_host<T>(&mut self, id: &HostId, change: impl FnOnce(&mut Host) -> T) -> T {
         let index = self.index();
         let host = Arc::make_mut(self.state.hosts.get_mut(id).expect("the host is registered"));
         let get_lease_version = |host: &Host| (host.incarnation, host.lease().generation);
@@ -137,28 +133,27 @@ impl<'a> Transaction<'a> {
 }
 
 impl Session {
-    pub(crate) fn counts_as_deleted(&self) -> bool {
+    pub(super) fn counts_as_deleted(&self) -> bool {
         self.deleted_at_epoch.is_some() && self.exists()
     }
 
     /// Returns whether [`ClusterState::update_indexes`] only counts it as idle.
-    pub(crate) fn is_unindexed(&self) -> bool {
+    pub(super) fn is_unindexed(&self) -> bool {
         self.exists()
             && self.state() == SessionState::Idle
             && self.placements().next().is_none()
             && self.get_verification_key().is_none()
             && !self.has_epoch_alarm()
-            && !self.is_rollback_required()
     }
 }
 
 impl ClusterState {
     /// Returns a copy of a record, for a change.
-    pub(crate) fn copy_record(&self, id: &SessionId) -> Option<Session> {
+    pub(super) fn copy_record(&self, id: &SessionId) -> Option<Session> {
         self.get_record(id).map(Arc::unwrap_or_clone)
     }
 
-    pub(crate) fn update_indexes(&mut self, previous: Option<&Session>, session: &Session) {
+    pub(super) fn update_indexes(&mut self, previous: Option<&Session>, session: &Session) {
         let get_state = |session: &Session| session.exists().then(|| session.state());
         let (previous_state, state) = (previous.and_then(get_state), get_state(session));
         if previous_state != state {
@@ -182,9 +177,6 @@ impl ClusterState {
         }
         self.deleted_count += usize::from(session.counts_as_deleted());
         self.deleted_count -= usize::from(previous.is_some_and(Session::counts_as_deleted));
-        self.rollback_required_count += usize::from(session.is_rollback_required());
-        self.rollback_required_count -=
-            usize::from(previous.is_some_and(Session::is_rollback_required));
         self.template_hosts.update(previous, session);
         if let Some(key) = previous.and_then(Session::get_verification_key) {
             self.pending_verifications.remove(&key);

@@ -1,18 +1,14 @@
 //! Deciding what the agent does next with a VM.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
-use super::{
-    DestroyPermit, Eviction, HostView, KeptSnapshot, Process, ReadBackWork, RunState, UploadPlan,
-    UploadPriority, VmMachine,
-};
-use crate::{Assignment, Instant, Intent, LeasePeriod, RecordHint, SnapshotId, SnapshotRef};
+use super::{DestroyPermit, Eviction, HostView, Process, RunState, UploadPlan, VmMachine};
+use crate::{Assignment, Instant, Intent, LeasePeriod, SnapshotId};
 
-/// An effect of the machine. Those up to `Destroy` are operations: the agent reports the result as an
-/// `Observation`, and if it reports none, the machine asks again. The others take no time.
+/// An operation on a VM. The agent reports its result as an `Observation`; if it reports none, the
+/// machine asks for the operation again.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Action {
     /// Nothing, until the next input or the given time.
@@ -37,37 +33,17 @@ pub enum Action {
     StopWork,
     /// Destroy the VM.
     Destroy(DestroyPermit),
-    /// Give the upload in flight, and later ones, this priority.
-    SetUploadPriority(UploadPriority),
-    /// Count how long a forced eviction has kept admission closed.
-    RecordPause(Duration),
-    /// Write the stored snapshot to the host's disk, for the next agent.
-    PersistUpload(KeptSnapshot),
-    /// Look for the snapshot in the cluster's store. `StopWork` and `Upload` cancel that.
-    CheckUpload(SnapshotRef),
-    /// Run this read-back, and stop any other.
-    SetReadBack(Box<ReadBackWork>),
-    /// Store this hint, and stop storing any other.
-    StoreRollbackHint(Option<RecordHint>),
 }
 
 impl VmMachine {
-    /// Returns the background actions that are due, and then one operation. The agent finishes that
-    /// before it asks again, except for the background parts of `Restore` and `Upload`.
-    pub fn next_actions(&mut self, host: &HostView) -> Vec<Action> {
-        self.track_archive_wait(host);
-        let operation = self.next_operation(host);
-        let mut actions = self.take_background_actions(host.now);
-        actions.push(operation);
-        actions
-    }
-
-    fn next_operation(&mut self, host: &HostView) -> Action {
+    /// Returns the next operation. The agent finishes it before it asks again, except for the
+    /// background parts of `Restore` and `Upload`.
+    pub fn next_action(&mut self, host: &HostView) -> Action {
         if self.is_recorded_upload_running {
             return Action::StopWork;
         }
         if self.intent() == Some(Intent::Retire) {
-            return self.next_retirement_action(host);
+            return self.next_retirement_action();
         }
         match self.process {
             Process::Unchecked => match &self.assignment {
@@ -103,14 +79,12 @@ impl VmMachine {
 
     /// The host's own check before a destroy. Retirement has already aborted the open requests,
     /// and admits no more.
-    fn next_retirement_action(&mut self, host: &HostView) -> Action {
+    fn next_retirement_action(&mut self) -> Action {
         let is_busy = self.upload.is_some() || self.process == Process::Restoring;
         if is_busy && !is_bug_planted("r4_destroy_ignores_upload") {
             Action::StopWork
         } else if self.process == Process::Destroyed {
             Action::Wait(None)
-        } else if self.is_awaiting_archive(host) {
-            self.next_unarchived_retirement_action(host)
         } else {
             Action::Destroy(DestroyPermit::new(self.key.clone()))
         }
@@ -133,7 +107,6 @@ impl VmMachine {
             .lease
             .valid_period(host.now)
             .filter(|_| self.get_leased_assignment(host).is_some() && !self.awaits_freeze)
-            .filter(|_| !self.is_awaiting_archive(host))
             .filter(|_| self.get_unstored_rollback_hint().is_none());
         let expected_run_state = match (period, self.eviction) {
             (Some(_), Some(Eviction::Accepted { grace_deadline }))
@@ -154,12 +127,9 @@ impl VmMachine {
         let RunState::Running(period) = expected_run_state else { return Action::Freeze };
         if let Some(upload) = self.upload.as_mut().filter(|upload| upload.is_latest_state) {
             record_coverage("return_during_upload");
-            if !is_bug_planted("r2_capture_stays_final_after_run") {
-                upload.is_latest_state = false;
-            }
+            upload.is_latest_state = is_bug_planted("r2_capture_stays_final_after_run");
         }
         self.last_stored.iter_mut().for_each(|upload| upload.is_latest_state = false);
-        self.was_started = true;
         Action::Run(period)
     }
 

@@ -1,6 +1,6 @@
 //! The host's state machine for one VM.
 //!
-//! The agent feeds it assignments and observations, and asks it for the next [`Action`]s and the
+//! The agent feeds it assignments and observations, and asks it for the next [`Action`] and the
 //! pending event. Every call happens under one lock, so a decision to freeze or destroy is atomic
 //! with the admission of guest requests.
 //!
@@ -14,8 +14,6 @@
 
 mod actions;
 mod admission;
-mod archive;
-mod background;
 mod checkpoints;
 mod drain;
 mod events;
@@ -30,14 +28,12 @@ use std::time::Duration;
 
 pub use self::actions::Action;
 pub use self::admission::{AdmissionError, RequestTicket};
-pub use self::archive::VmEvidence;
-use self::background::BackgroundWork;
 use self::checkpoints::Checkpoints;
 pub use self::checkpoints::{CheckpointPolicy, DirtySizes};
 use self::drain::DeferredDrain;
 pub use self::permit::DestroyPermit;
 use self::read_back::EndedReadBacks;
-pub use self::read_back::{ReadBackPlan, ReadBackWork};
+pub use self::read_back::ReadBackPlan;
 pub use self::stored::KeptSnapshot;
 use self::unsavable::UnreadableCaptures;
 use self::uploads::{Damage, Upload};
@@ -46,7 +42,7 @@ use sandplane_testpoint::is_bug_planted;
 
 use crate::{
     Assignment, Attempt, ExitReason, HostLease, Incarnation, Instant, Intent, LeasePeriod,
-    LogIndex, ManifestDigest, RecordHint, RestoreFailure, VmContents, VmKey,
+    ManifestDigest, RecordHint, RestoreFailure, VmContents, VmKey,
 };
 
 /// The state of the host that a VM's decisions depend on.
@@ -58,8 +54,6 @@ pub struct HostView {
     pub incarnation: Incarnation,
     /// The agent's lease.
     pub lease: HostLease,
-    /// The index up to which the agent knows that the log is archived.
-    pub archived_index: LogIndex,
     /// A VM without activity for this long is idle.
     pub idle_timeout: Duration,
     /// How long a forced eviction waits for open requests.
@@ -123,7 +117,7 @@ pub enum Observation {
     MachineRebooted,
     /// `Find` learned that an earlier agent has stored this snapshot, and continues.
     EarlierUpload(KeptSnapshot),
-    /// `CheckUpload` has the answer of the cluster's store.
+    /// The cluster's store has answered about the manifest of [`VmMachine::get_unconfirmed_snapshot`].
     EarlierUploadChecked {
         /// Whether the store has the manifest.
         is_present: bool,
@@ -179,10 +173,6 @@ pub struct VmMachine {
     was_listed: bool,
     /// Whether this agent has seen the VM's process or its exit, or has tried to create it.
     was_found: bool,
-    /// Whether this agent has tried to run the VM.
-    was_started: bool,
-    /// Set while [`Self::is_awaiting_archive`].
-    archive_wait_start: Option<Instant>,
     /// Whether only [`Observation::MachineRebooted`] shows the exit.
     is_exit_unverified: bool,
     /// Whether guest requests of an earlier agent or epoch may still be on their way to the guest.
@@ -219,7 +209,6 @@ pub struct VmMachine {
     /// Rises whenever the open requests are aborted, which voids their tickets.
     abort_count: u64,
     last_activity: Instant,
-    background: BackgroundWork,
 }
 
 impl VmMachine {
@@ -231,8 +220,6 @@ impl VmMachine {
             process: Process::Unchecked,
             was_listed,
             was_found: false,
-            was_started: false,
-            archive_wait_start: None,
             is_exit_unverified: false,
             awaits_freeze: false,
             found_contents: VmContents::Unknown,
@@ -257,7 +244,6 @@ impl VmMachine {
             open_request_count: 0,
             abort_count: 0,
             last_activity: now,
-            background: BackgroundWork::default(),
         }
     }
 
@@ -300,6 +286,13 @@ impl VmMachine {
     /// Returns a time no later than the oldest unsaved write, or `None` if none is known.
     pub fn get_unsaved_since(&self) -> Option<Instant> {
         self.checkpoints.unsaved_since.filter(|_| self.intent() != Some(Intent::Retire))
+    }
+
+    /// Returns when a forced eviction closed admission, once, after its snapshot is recorded.
+    pub fn take_pause_start(&mut self) -> Option<Instant> {
+        let is_saved =
+            self.intent() == Some(Intent::Retire) && self.checkpoints.unsaved_since.is_none();
+        self.paused_at.take_if(|_| is_saved)
     }
 
     /// Returns whether any guest request is admitted and not finished.
@@ -404,7 +397,6 @@ impl VmMachine {
             Observation::DirtySizes(sizes) => self.checkpoints.record_measurement(sizes, now),
             Observation::Captured { is_incremental } => self.record_capture(is_incremental),
             Observation::Uploaded(manifest) => {
-                self.background.is_persisted_upload_stale = true;
                 self.upload_failure_count = 0;
                 self.unreadable_captures = UnreadableCaptures::default();
                 if let Some(upload) = &mut self.upload {
@@ -421,15 +413,10 @@ impl VmMachine {
             Observation::CaptureFailed => self.record_capture_failure(now),
             Observation::DamageFound => self.record_damage(),
             Observation::ReadBackEnded(plan) => self.record_read_back(plan),
-            Observation::Rebooted(count) => {
-                // The report can follow the end of an upload that has captured the new boot.
-                self.background.is_persisted_upload_stale |= count > self.reboot_count;
-                self.reboot_count = self.reboot_count.max(count);
-            }
+            Observation::Rebooted(count) => self.reboot_count = self.reboot_count.max(count),
             Observation::ExitReason(reason) => self.exit_reason = Some(reason),
             Observation::WorkStopped => {
                 self.is_recorded_upload_running = false;
-                self.background.is_checking_upload = false;
                 self.end_upload();
                 if self.process == Process::Restoring {
                     self.process = Process::Absent;
@@ -484,7 +471,6 @@ impl VmMachine {
         let period = host.lease.valid_period(host.now);
         self.get_leased_assignment(host).is_some()
             && !self.awaits_freeze
-            && !self.is_awaiting_archive(host)
             && self.get_unstored_rollback_hint().is_none()
             && period
                 .is_some_and(|period| self.process == Process::Alive(RunState::Running(period)))

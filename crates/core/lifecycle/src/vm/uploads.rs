@@ -108,7 +108,6 @@ impl VmMachine {
                 Action::StopWork
             }
             Some(_) => Action::Wait(None),
-            None if self.is_save_unarchived() => Action::Wait(None),
             None if self.is_eviction_accepted() || assignment.pending_checkpoint.is_some() => {
                 self.start_upload(assignment, host)
             }
@@ -138,7 +137,6 @@ impl VmMachine {
     pub(super) fn start_upload(&mut self, assignment: Arc<Assignment>, host: &HostView) -> Action {
         self.checkpoints.mark_unsaved();
         self.checkpoints.start_examination(self.has_open_requests(), host.now);
-        self.background.is_checking_upload = false;
         self.upload_count += 1;
         let id = SnapshotId {
             vm: self.key.vm,
@@ -228,6 +226,7 @@ impl VmMachine {
             && self.is_eviction_accepted()
             && !upload.is_from_earlier_eviction_epoch;
         let has_exited = self.process == Process::Exited && assignment.intent != Intent::Retire;
-        upload.is_latest_state && (is_same_eviction || has_exited)
+        let is_read_back = is_same_eviction && upload.basis == SnapshotBasis::Incremental;
+        upload.is_latest_state && (is_read_back || has_exited)
     }
 }

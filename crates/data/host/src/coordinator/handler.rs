@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use sandplane_lifecycle::{
-    AssignmentUpdate, Instant, LogIndex, LogStatus, Observation, StoreId, Timeouts, VmEvent,
-    VmReport,
+    AssignmentUpdate, Instant, LogIndex, Observation, StoreId, Timeouts, VmEvent, VmReport,
 };
-use sandplane_protocol::host_stream::{ConfirmedStore, HostProgress};
+use sandplane_protocol::host_stream::ConfirmedStore;
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_testpoint::record_coverage;
 
@@ -16,20 +15,10 @@ use crate::coordinator::link::{LinkHandler, VmReports};
 use crate::host::Host;
 
 impl LinkHandler for Host {
-    fn apply_assignments(self: Arc<Self>, update: AssignmentUpdate) -> Option<HostProgress> {
+    fn apply_assignments(self: Arc<Self>, update: AssignmentUpdate) -> LogIndex {
         let mut state = self.state.lock();
-        if update.log.is_replaced_by(&state.log) {
-            return None;
-        }
         self.apply_update(&mut state, update);
-        Some(HostProgress {
-            applied_index: state.applied_index,
-            archived_index: state.archived_index,
-        })
-    }
-
-    fn is_timeline_replaced(&self, log: &LogStatus) -> bool {
-        log.is_replaced_by(&self.state.lock().log)
+        state.applied_index
     }
 
     fn record_heartbeat_reply(&self, timeouts: Timeouts, granted_at: Option<Instant>) {

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use sandplane_coordinator::AppliedCommand;
 use sandplane_lifecycle::{
-    ClusterId, Command, DeadReason, Epoch, HostCommand, IntegrityCommand, Intent, PlacementCommand,
-    RecoveryCommand, RecoveryPhase, SavedSnapshot, Session, SessionCommand, SessionId,
-    SessionState, SnapshotBasis, VmEvent, VmId,
+    ClusterId, Command, DeadReason, Epoch, Intent, RecoveryPhase, SavedSnapshot, Session,
+    SessionId, SessionState, SnapshotBasis, VmEvent, VmId,
 };
+use sandplane_protocol::rpc::encode_message;
 use sandplane_testpoint::record_coverage;
 use sandplane_vm::Geometry;
 
-use super::hosts::HostChange;
+use super::hosts::HostCommand;
 use super::restore::restore_snapshot;
 use super::resumes::check_late_duplicate;
 use super::truth::{SessionTruth, VerifiedSnapshot, VmTruth};
@@ -27,7 +27,7 @@ impl Monitor {
         let AppliedCommand { term, index, command } = applied;
         let state = &mut *self.state.lock();
         let MonitorState { committed, log, completed_resumes, .. } = state;
-        let checksum = crate::archive_check::compute_command_checksum(term, &command);
+        let checksum = crc32fast::hash(&encode_message(&(term, &command)));
         if log.last_key_value().is_some_and(|(last_index, _)| index <= *last_index) {
             if log.get(&index) != Some(&checksum) {
                 let message = format!("index {index} was applied before, but not as {command:?}");
@@ -41,35 +41,23 @@ impl Monitor {
         let previous_state = committed.clone();
         let described = self.timeline.is_enabled().then(|| describe_command(&command));
         let rollback_epoch = match &command {
-            Command::Session(SessionCommand::Resume(_, options, _)) if options.allow_rollback => {
-                options.epoch
-            }
+            Command::FencedResume(_, options, _) if options.allow_rollback => options.epoch,
             _ => None,
         };
         let is_late_duplicate = completed_resumes.is_late_duplicate(&command);
         let examined_index = match &command {
-            Command::Integrity(IntegrityCommand::RecordVerification { examined_index, .. }) => {
-                Some(*examined_index)
-            }
+            Command::RecordVerification { examined_index, .. } => Some(*examined_index),
             _ => None,
         };
-        let is_late_search =
-            matches!(command, Command::Recovery(RecoveryCommand::RecordLateSearch { .. }));
-        let is_lease_command = matches!(
-            command,
-            Command::Host(HostCommand::DegradeLease { .. })
-                | Command::Host(HostCommand::ConfirmLost(..))
-        );
-        let (host_command, rewrites) = (HostChange::new(&command), list_rewrites(&command));
+        let is_late_search = matches!(command, Command::RecordLateSearch { .. });
+        let is_lease_command =
+            matches!(command, Command::DegradeLease { .. } | Command::ConfirmLost(..));
+        let (host_command, rewrites) = (HostCommand::new(&command), list_rewrites(&command));
         let (outcome, effect) = committed.apply(term, index, command);
         for (session, text) in described.into_iter().flatten() {
             let refusal = outcome.as_ref().err().map(|it| format!("; refused: {it}"));
             let text = format_args!("commits {index}: {text}{}", refusal.unwrap_or_default());
             self.timeline.record(session.as_ref(), text);
-        }
-        state.archived_states.add_state(index, &state.committed);
-        for id in &effect.sessions {
-            self.report_result(Some(id), state.check_shown_snapshot(id));
         }
         let host_result = match &host_command {
             Some(command) => self.check_host_command(state, &previous_state, command, &outcome),
@@ -139,7 +127,6 @@ impl Monitor {
                     is_late_search,
                 ),
                 self.check_final_snapshot((cluster, damage), truth, records, is_host_draining),
-                self.check_rollback_target((cluster, damage), truth, records),
                 change.check_activation(truth),
                 change.check_idle_eviction(truth, self.world.now(), self.idle_timeout),
                 change.check_loss(truth, is_lease_command && self.world.now() < *expiry_deadline),
@@ -224,7 +211,7 @@ impl Monitor {
 
 /// Returns the sessions for which `command` reports a snapshot that does not build on its parent.
 fn list_rewrites(command: &Command) -> Vec<SessionId> {
-    let Command::Host(HostCommand::Report { reports, .. }) = command else { return Vec::new() };
+    let Command::Report { reports, .. } = command else { return Vec::new() };
     let rewrites = reports.iter().filter(|report| {
         matches!(&report.event, VmEvent::SnapshotStored(it) if it.basis != SnapshotBasis::Incremental)
     });
@@ -234,7 +221,7 @@ fn list_rewrites(command: &Command) -> Vec<SessionId> {
 /// Returns a line for each session that `command` names, or one for the cluster.
 fn describe_command(command: &Command) -> Vec<(Option<SessionId>, String)> {
     let session = match command {
-        Command::Host(HostCommand::Report { host, incarnation, reports, .. }) => {
+        Command::Report { host, incarnation, reports, .. } => {
             let describe = |report: &sandplane_lifecycle::VmReport| {
                 let event = match &report.event {
                     VmEvent::SnapshotStored(it) => {
@@ -249,16 +236,17 @@ fn describe_command(command: &Command) -> Vec<(Option<SessionId>, String)> {
             };
             return reports.iter().map(describe).collect();
         }
-        Command::Session(SessionCommand::Create(request, _)) => Some(&request.id),
-        Command::Session(SessionCommand::Resume(session, ..))
-        | Command::Session(SessionCommand::Evict(session, _))
-        | Command::Session(SessionCommand::Checkpoint(session, _))
-        | Command::Session(SessionCommand::UpdateIdleTimeout { session, .. })
-        | Command::Integrity(IntegrityCommand::RequestVerification(session))
-        | Command::Integrity(IntegrityCommand::RecordVerification { session, .. })
-        | Command::Placement(PlacementCommand::MoveRestore { session, .. })
-        | Command::Session(SessionCommand::Delete(session, _))
-        | Command::Session(SessionCommand::ApproveCollection { session, .. }) => Some(session),
+        Command::CreateSession(request) => Some(&request.id),
+        Command::FencedResume(session, ..)
+        | Command::Evict(session, _)
+        | Command::Checkpoint(session, _)
+        | Command::SetIdleTimeout(session, _)
+        | Command::UpdateIdleTimeout { session, .. }
+        | Command::RequestVerification(session)
+        | Command::RecordVerification { session, .. }
+        | Command::MoveRestore { session, .. }
+        | Command::Delete(session, _)
+        | Command::ApproveCollection { session, .. } => Some(session),
         _ => None,
     };
     vec![(session.cloned(), format!("{command:?}"))]

@@ -19,7 +19,6 @@ mod resumes;
 mod truth;
 mod undisturbed;
 mod vms;
-mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
@@ -111,9 +110,8 @@ pub(crate) struct MonitorState {
     damage: integrity::DamageLog,
     /// The drain or undrain that each host has applied last.
     drain_requests: BTreeMap<HostId, hosts::DrainRequest>,
-    archived_states: waits::ArchivedStates,
     /// Checksum of each applied command.
-    pub(crate) log: BTreeMap<LogIndex, u32>,
+    log: BTreeMap<LogIndex, u32>,
 }
 
 struct Waiter {

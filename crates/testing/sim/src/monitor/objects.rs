@@ -24,7 +24,6 @@ pub(crate) fn parse_writer(key: &str) -> Option<SnapshotId> {
 
 impl Monitor {
     pub(super) fn observe_store_event(&self, machine: &Machine, key: &str, event: StoreEvent) {
-        self.observe_archive_event(key, event);
         // No promise within the fault model depends on a hint, and each is overwritten in place.
         if key.split('/').nth(2) == Some("hints") {
             return;
@@ -106,8 +105,8 @@ fn check_object_change(
     );
     let is_needed = || match truth {
         Some(truth) => truth.saved.as_ref().is_some_and(|it| it.keys.contains(key)),
-        // A replica deletes its challenge, and trims the archived log.
-        None => key.split('/').nth(2) != Some("replicas") && !key.starts_with("archive/"),
+        // A replica deletes its challenge.
+        None => key.split('/').nth(2) != Some("replicas"),
     };
     require!(
         !matches!(event, StoreEvent::Deleted { .. }) || !is_needed(),

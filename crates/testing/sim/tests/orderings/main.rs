@@ -4,7 +4,6 @@
 #![allow(clippy::unwrap_used)]
 
 mod activity;
-mod archive_waits;
 mod cleanup;
 mod damage;
 mod drains;

@@ -4,7 +4,6 @@
 #![allow(clippy::unwrap_used)]
 
 mod acceptances;
-mod archive;
 mod backups;
 mod bucket_moves;
 mod integrity;

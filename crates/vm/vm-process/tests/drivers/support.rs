@@ -62,8 +62,6 @@ fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
         vm_reboot_count: 0,
         rollback_hint: None,
         is_rollback_unconfirmed: false,
-        required_index: Default::default(),
-        is_save_unarchived: false,
         suspended_eviction: None,
         pending_checkpoint: None,
         resume_index: Default::default(),
@@ -74,12 +72,11 @@ fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
         now,
         incarnation: Default::default(),
         lease: Default::default(),
-        archived_index: Default::default(),
         idle_timeout: Duration::ZERO,
         eviction_grace_period: Duration::ZERO,
         checkpoints: sandplane_lifecycle::CheckpointPolicy::DISABLED,
     };
-    match machine.next_actions(&host).pop().unwrap() {
+    match machine.next_action(&host) {
         Action::Destroy(permit) => permit,
         _ => panic!("the retired VM {key} may not be destroyed"),
     }

@@ -171,9 +171,7 @@ impl Reader {
             }
             match message {
                 ReplicaMessage::Assignments(update) => {
-                    if let Some(progress) = link.apply_update(update) {
-                        self.sender.try_send(&HostMessage::Applied(progress))?;
-                    }
+                    self.sender.try_send(&HostMessage::Applied(link.apply_update(update)))?;
                 }
                 ReplicaMessage::Elected(term) => link.record_role(self.index, term, true),
                 ReplicaMessage::FindChallenge(nonce) => {
