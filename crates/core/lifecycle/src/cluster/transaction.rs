@@ -144,6 +144,7 @@ impl Session {
             && self.placements().next().is_none()
             && self.get_verification_key().is_none()
             && !self.has_epoch_alarm()
+            && !self.is_rollback_required()
     }
 }
 
