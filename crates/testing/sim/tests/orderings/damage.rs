@@ -75,9 +75,7 @@ fn a_vm_reads_its_template_from_the_store_once_the_cache_evicts_it() {
     });
 }
 
-/// Known issue: the interval between bulk reads decays with time, and not with successful reads.
 #[test]
-#[should_panic(expected = "the eviction exceeds the settling bound")]
 fn eviction_ends_within_the_settling_bound_after_store_throttling() {
     const MEMORY_BYTES: u64 = 1024 * 4096;
     let mut config = create_config();
