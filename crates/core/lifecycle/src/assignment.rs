@@ -96,6 +96,10 @@ pub struct Assignment {
     /// holds.
     #[tag(16)]
     pub is_rewrite_required: bool,
+    /// Whether the restore must first read all of `saved` from the store, because its activation gives
+    /// up a VM that can hold the only intact copy of a page.
+    #[tag(27)]
+    pub is_verification_required: bool,
     /// Log index of the latest checkpoint request that no saved snapshot covers.
     #[tag(17)]
     pub pending_checkpoint: Option<LogIndex>,

@@ -37,6 +37,9 @@ pub enum RulesVersion {
     /// - Retired VMs do not keep a restore from moving, and a resume without a host unpins it.
     Version4,
     /// The rules of the first release after e5be025f.
+    ///
+    /// - A rollback that gives up a VM makes its host verify the snapshot, and its activation waits for
+    ///   a pending verification.
     Version5,
 }
 

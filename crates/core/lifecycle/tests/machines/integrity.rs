@@ -16,6 +16,14 @@ fn verify_snapshot(fixture: &mut Fixture, result: Integrity) {
     fixture.commit(fixture.create_verdict(result));
 }
 
+fn create_saved_session(version: RulesVersion) -> Fixture {
+    let mut fixture = Fixture::with_rules(version);
+    fixture.commit(SessionCommand::Create(create_request("s"), None));
+    fixture.report("a", VmEvent::Restored);
+    fixture.report("a", fixture.create_stored_event("a", SnapshotPurpose::Checkpoint));
+    fixture
+}
+
 fn create_idle_session() -> Fixture {
     let mut fixture = Fixture::with_active_session();
     fixture.evict_completely("a");
@@ -104,15 +112,22 @@ fn rollback_that_gives_up_a_vm_starts_only_after_the_pending_verification() {
 
 #[test]
 fn rollback_gives_up_a_vm_only_if_the_snapshot_is_intact_at_the_activation() {
-    for verdict in [None, Some(Corrupt), Some(Intact)] {
+    for (verdict, is_restored_first) in
+        [(Corrupt, false), (Corrupt, true), (Intact, false), (Intact, true)]
+    {
         let mut fixture = create_unreachable_session();
         fixture.commit(create_rollback(2));
+        assert!(fixture.get_assignment("b").is_verification_required);
         fixture.commit(IntegrityCommand::RequestVerification(get_session_id()));
-        if let Some(verdict) = verdict {
-            fixture.commit(fixture.create_verdict(verdict));
+        let mut commands =
+            [fixture.create_verdict(verdict), fixture.create_report("b", VmEvent::Restored)];
+        commands.rotate_left(is_restored_first.into());
+        for command in commands {
+            fixture.assert_state(SessionState::Resuming, 3);
+            assert_eq!(fixture.get_assignment("a").intent, Intent::Hold);
+            fixture.commit(command);
         }
-        fixture.report("b", VmEvent::Restored);
-        if verdict == Some(Intact) {
+        if verdict == Intact {
             assert_eq!(fixture.get_assignment("a").intent, Intent::Retire);
             continue;
         }
@@ -125,10 +140,11 @@ fn rollback_gives_up_a_vm_only_if_the_snapshot_is_intact_at_the_activation() {
     }
 }
 
-/// Returns a cluster after a rollback that the healthy host `b` failed, and whose restore host `c` completed
+/// Returns a cluster of version 4 after a rollback that the healthy host `b` failed, and whose restore host `c` completed
 /// during the verification. `c` now has `health`.
 fn create_abandoned_rollback(health: HostHealth) -> Fixture {
-    let mut fixture = create_unreachable_session();
+    let mut fixture = create_saved_session(RulesVersion::Version4);
+    fixture.degrade_lease("a", LeaseState::Expired);
     fixture.commit(create_rollback(2));
     fixture.register_host("c");
     fixture.report("b", create_restore_failure(RestoreFailureKind::DamagedRead));
@@ -233,14 +249,11 @@ fn retry_of_a_rollback_that_no_host_completed_prefers_a_healthy_host() {
 fn rollback_to_a_suspect_snapshot_proceeds_after_an_exit_and_before_version_4() {
     let mut exited = Fixture::with_saved_session();
     exited.report("a", VmEvent::Exited);
-    let mut released = Fixture::with_rules(RulesVersion::Version3);
-    released.commit(SessionCommand::Create(create_request("s"), None));
-    released.report("a", VmEvent::Restored);
-    released.report("a", released.create_stored_event("a", SnapshotPurpose::Checkpoint));
-    for mut fixture in [exited, released] {
+    for mut fixture in [exited, create_saved_session(RulesVersion::Version3)] {
         fixture.degrade_lease("a", LeaseState::Expired);
         fixture.commit(IntegrityCommand::RequestVerification(get_session_id()));
         fixture.commit(create_rollback(fixture.get_session().epoch().0));
+        assert!(!fixture.get_assignment("b").is_verification_required);
         fixture.report("b", VmEvent::Restored);
         assert_eq!(fixture.get_session().rollback_count(), 1);
     }

@@ -136,6 +136,7 @@ impl Monitor {
                     is_late_search,
                 ),
                 self.check_final_snapshot((cluster, damage), truth, records, is_host_draining),
+                self.check_rollback_target((cluster, damage), truth, records),
                 change.check_activation(truth),
                 change.check_idle_eviction(truth, self.world.now(), self.idle_timeout),
                 change.check_loss(truth, is_lease_command && self.world.now() < *expiry_deadline),

@@ -170,8 +170,9 @@ impl<'a> Verifier<'a> {
             let template = session.spec().template.clone();
             let saved = session.saved()?.clone();
             // Failed reads alone give no verdict, unless another node has found damage already, or the
-            // verdict only keeps an unsavable VM.
+            // verdict only keeps a VM that is unsavable or about to be given up.
             let may_reject_unreadable = session.has_unsavable_report()
+                || session.is_rollback_waiting()
                 || matches!(saved.integrity, Integrity::Incomplete | Integrity::Corrupt);
             Some((session.pending_verification()?, saved, template, may_reject_unreadable))
         });

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sandplane_encoding::Numbered;
 
-use crate::{LogIndex, SnapshotId, VmId};
+use crate::{Epoch, LogIndex, SnapshotId, VmId};
 
 /// Part of each session's record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
@@ -24,4 +24,10 @@ pub(crate) struct SessionFields {
     /// The VM's `resume_index` and the saved snapshot at the latest verification for an unsavable VM.
     #[tag(5)]
     pub(crate) unsavable_verification: Option<(LogIndex, SnapshotId)>,
+    /// The epoch at which the latest rollback that may give up a VM was accepted.
+    #[tag(6)]
+    pub(crate) verified_rollback_epoch: Option<Epoch>,
+    /// The latest VM that was restored while its rollback had to wait for a verification.
+    #[tag(7)]
+    pub(crate) waiting_vm: Option<VmId>,
 }

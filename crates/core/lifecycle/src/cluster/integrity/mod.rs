@@ -5,6 +5,7 @@
 
 pub(crate) mod command;
 mod fields;
+mod rollback;
 pub(crate) mod unsavable;
 
 use std::sync::Arc;
@@ -82,6 +83,7 @@ impl Session {
         let request_index = self.pending_verification()?;
         let priority = match self.saved()?.integrity {
             Integrity::Corrupt => VerificationPriority::BlocksResume,
+            _ if self.is_rollback_waiting() => VerificationPriority::BlocksResume,
             _ => VerificationPriority::Normal,
         };
         Some((priority, request_index, self.id.clone()))
@@ -116,18 +118,6 @@ impl Session {
 }
 
 impl Transaction<'_> {
-    /// Refuses a rollback that gives up a VM while the saved snapshot may be damaged, because that VM can
-    /// hold the only intact copy of its pages. After a restore, a host that is away can have such a VM.
-    pub(crate) fn check_rollback_target(&self, session: &Session) -> Result<(), Refusal> {
-        let may_have_vm = session.activated.is_some() || session.is_unverified;
-        let may_be_damaged = session.saved().is_some_and(|it| it.integrity != Integrity::Intact)
-            || self.state.is_template_damage_unexamined(session);
-        if may_have_vm && may_be_damaged && self.has_version4_rules() {
-            return Err(Refusal::AwaitingVerification);
-        }
-        Ok(())
-    }
-
     pub(crate) fn request_verification(&mut self, id: &SessionId) -> Result<(), Refusal> {
         self.update_session(id, |transaction, session| {
             session.request_verification(transaction.index());
@@ -171,6 +161,9 @@ impl Transaction<'_> {
             let extension = session.extension_mut();
             (extension.integrity.verified_index, extension.integrity.damage) =
                 (examined_index, damage.map(Arc::from));
+            if session.is_rollback_waiting() {
+                transaction.activate(session);
+            }
             Ok(())
         })
     }

@@ -449,6 +449,7 @@ impl Session {
                 // A session that was recovered from its VM alone may have an unknown template.
                 is_rewrite_required: self.has_suspect_parent()
                     || (self.saved.is_none() && (self.is_unverified || self.has_adopted_vm())),
+                is_verification_required: is_starting && self.is_verified_rollback(),
                 pending_checkpoint: activated.and_then(|vm| vm.pending_checkpoint),
                 idle_timeout: self.idle_timeout,
                 idle_timeout_version: self.extension().idle_timeout_version,

@@ -186,16 +186,10 @@ impl Transaction<'_> {
         }
     }
 
-    fn activate(&self, session: &mut Session) {
+    pub(crate) fn activate(&self, session: &mut Session) {
         // The damage may have been reported after the rollback began.
         if self.check_rollback_target(session).is_err() {
-            let cause = "the saved snapshot may be damaged, so the rollback keeps the former VM";
-            let vm = self.abandon_starting_vm(session, cause);
-            // A retry on a host with corrupt reads would make the snapshot suspect again.
-            if let Some(vm) = vm.filter(|vm| !vm.refusing_hosts.is_empty()) {
-                session.extension_mut().placement.rollback_retry_host = Some(vm.placement.host);
-            }
-            return;
+            return self.defer_activation(session);
         }
         let Some(starting) = session.starting.take() else { return };
         if starting.rollback_epoch.is_some() {

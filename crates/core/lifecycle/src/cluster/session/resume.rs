@@ -199,7 +199,9 @@ impl Transaction<'_> {
             return Err(Refusal::NothingSaved);
         }
         self.check_rollback_target(session)?;
-        self.start_vm(session, options.host, options.epoch)
+        self.start_vm(session, options.host, options.epoch)?;
+        self.require_host_verification(session);
+        Ok(())
     }
 
     /// Voids the resumes that were sent while the VM of `previous` was serving, if `session` has
