@@ -185,6 +185,19 @@ impl Host {
         (self.list_present_vms().count() + unassigned_count - overlap_count) as u64
     }
 
+    /// Returns how many of [`Self::vm_count`] were lost under an earlier incarnation, and have yet to be
+    /// reported by the current one.
+    pub fn count_unconfirmed_vms(&self) -> u64 {
+        let was_lost = |assignment: &&Assignment| {
+            assignment.absent_in.is_some() && self.has_lost_lease(assignment)
+        };
+        self.list_present_vms().filter(was_lost).count() as u64
+    }
+
+    fn has_lost_lease(&self, assignment: &Assignment) -> bool {
+        self.get_lease(assignment.incarnation).is_some_and(|lease| lease.state == LeaseState::Lost)
+    }
+
     fn list_present_vms(&self) -> impl Iterator<Item = &Assignment> {
         let assignments = self.assignments.values().map(|(_, assignment)| assignment.as_ref());
         assignments.filter(|assignment| !self.is_vm_lost(assignment))
@@ -198,8 +211,7 @@ impl Host {
         }
         let is_absent = assignment.absent_in == Some(self.incarnation)
             || is_bug_planted("r12_drained_before_search");
-        is_absent
-            && self.get_lease(assignment.incarnation).is_some_and(|it| it.state == LeaseState::Lost)
+        is_absent && self.has_lost_lease(assignment)
     }
 
     /// Returns the current incarnation's lease.
