@@ -41,7 +41,7 @@ def check_rollback() -> str:
     time.sleep(8)
     read = cluster.read_disk("s1", len(page), PAGE_OFFSET, timeout=10)
     check_that(read.body == page, "the saved page is read", "" if read.body == page else read)
-    return f"rollback {response.status}; read {read.status}; {describe_session(cluster, 's1')}; host-1: {host.list_vms()}"
+    return f"rollback {response.status}; read {read.status}; {describe_session(cluster, 's1')}"
 
 
 run_case(check_rollback, timeout=120)

@@ -60,7 +60,7 @@ async fn create_restored_vm(
     if let Some(saved) = assignment.saved.as_ref().filter(|_| assignment.is_verification_required)
         && !is_bug_planted("r22_rollback_skips_verification")
     {
-        host.engine.verify(saved).await?;
+        host.engine.verify_with_cached_template(saved).await?;
     }
     match (assignment.parent(), host.config.restore_mode) {
         (Some(snapshot), RestoreMode::Lazy) => {
