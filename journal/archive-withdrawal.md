@@ -28,3 +28,5 @@ The wrong guess was that each step could stand alone. The waits change what the 
 | 775ecb62 | Placement by one score, and the refusal of a restore on a full disk | Orderings pass; no `swarm` or scenario was run |
 | de6abfe3 | Work toward `max_unsaved_age` | Unfinished |
 | cecbda8d | The guests' network, and container images | Not run in CI |
+| 025c0d94 | The gated switch of R28, and the feature for test tools | Its new tests passed in a copy |
+| b3a98318 | Numbered fields, controllers and the loss fixes, without the archive | Its checks did not finish |
